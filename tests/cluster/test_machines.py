@@ -20,8 +20,8 @@ from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import get_domain
 from orbitsplit.records.events import RelayAdopted
 from orbitsplit.records.layout import CLUSTER_AGENTS_FILE
-from orbitsplit.scenario.imports import list_source_files
 from orbitsplit.simulation.world import build_world
+from orbitsplit.user_code.imports import list_source_files
 
 
 @pytest.fixture

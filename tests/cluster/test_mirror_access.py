@@ -12,8 +12,8 @@ from tests.experiment.studies import write_files
 
 from orbitsplit.experiment.cluster import file_server
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
-from orbitsplit.scenario.file_requests import FileRequest
-from orbitsplit.scenario.mirror import Mirror
+from orbitsplit.user_code.file_requests import FileRequest
+from orbitsplit.user_code.mirror import Mirror
 
 # `ROOT` exists only in the mirror. The requests are recorded, and get no files.
 PROGRAM = """
@@ -21,7 +21,7 @@ import bz2, glob, os, pathlib, subprocess, sys, tarfile, tempfile
 import numpy as np
 from orbitsplit.experiment import tasks
 from orbitsplit.experiment.executor import Task
-from orbitsplit.scenario import mirror
+from orbitsplit.user_code import mirror
 
 DIRECTORY, REQUESTS = pathlib.Path(sys.argv[1]), []
 ROOT = DIRECTORY / "launcher"
@@ -326,7 +326,7 @@ def test_file_that_no_subprocess_has_removed_keeps_its_name(tmp_path, statement)
     (own := tmp_path / "own").mkdir()
     (directory := tmp_path / "session").mkdir()
     source = f"""
-        from orbitsplit.scenario import mirror_moves, mirror_recovery
+        from orbitsplit.user_code import mirror_moves, mirror_recovery
         mirror_moves._read_inode = lambda path: int(os.access(path, os.F_OK))
         open("a", "w").write("1")
         with subprocess.Popen(["true", "a"]):

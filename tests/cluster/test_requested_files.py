@@ -16,9 +16,9 @@ from tests.experiment.test_late_writes import write_writing_study
 
 from orbitsplit import InputError, load_run
 from orbitsplit.errors import JobError
-from orbitsplit.scenario.file_requests import FileRequest, store_reply, wait_for_reply
-from orbitsplit.scenario.mirror import Mirror
-from orbitsplit.scenario.opened_files import list_opened_files, read_input_digests
+from orbitsplit.records.opened_files import list_opened_files, read_input_digests
+from orbitsplit.user_code.file_requests import FileRequest, store_reply, wait_for_reply
+from orbitsplit.user_code.mirror import Mirror
 
 SETTINGS = 'training.algorithm_factory = "algorithm.py:Algorithm"\n'
 # On a worker, the paths relative to `__file__` and to the working directory are in its mirror.
@@ -127,7 +127,7 @@ def test_code_writes_into_a_directory_that_only_the_launcher_has(tmp_path):
     (tmp_path / ".mirror.json").write_bytes(msgspec.json.encode(mirror))
     program = f"""if True:
         import os, pathlib
-        from orbitsplit.scenario.mirror import enter_mirror
+        from orbitsplit.user_code.mirror import enter_mirror
         enter_mirror(pathlib.Path("{tmp_path}"))
         os.makedirs("{tmp_path}/home/data/cache")
         assert os.path.isdir("{tmp_path}/home/logs")

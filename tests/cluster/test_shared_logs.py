@@ -7,7 +7,7 @@ import tarfile
 import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_study
 
-from orbitsplit.scenario.opened_files import read_input_digests
+from orbitsplit.records.opened_files import read_input_digests
 
 DIRECTORIES = ["'{study}'", "'.'", "os.path.dirname(__file__)"]
 # Only a worker writes, because the trial round's strategy sees no version 3.

@@ -16,7 +16,7 @@ from tests.experiment.studies import (
 )
 
 from orbitsplit import InputError
-from orbitsplit.scenario import load_factory
+from orbitsplit.user_code.factories import load_factory
 
 EXTENSION = {"resume": True, "overrides": {"stop.max_versions": 3}}
 TABLE = "class Table:\n    gain = 2\n"

@@ -7,7 +7,7 @@ import pytest
 
 from orbitsplit import InputError, load_scenario, run_job, run_sweep
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
-from orbitsplit.scenario import list_source_files
+from orbitsplit.user_code.imports import list_source_files
 
 
 def test_change_in_an_imported_module_is_detected(tmp_path):

@@ -9,7 +9,7 @@ from tests.experiment.releases import read_file_states, resume_run, unpack_direc
 from tests.experiment.test_received_records import resume_job
 
 from orbitsplit.experiment.output_directory import is_locked, lock_directory
-from orbitsplit.scenario.opened_files import OpenedFile, log_opened_file
+from orbitsplit.records.opened_files import OpenedFile, log_opened_file
 
 
 def create_linked_copy(directory):

@@ -17,7 +17,7 @@ from tests.experiment.studies import (
 )
 
 from orbitsplit import InputError
-from orbitsplit.scenario.opened_files import WRITTEN, list_opened_files, read_input_digests
+from orbitsplit.records.opened_files import WRITTEN, list_opened_files, read_input_digests
 
 HEADER = "import os, sqlite3, subprocess\nPATH = Path(__file__).with_name('gain.wav')\n"
 QUERY = "execute('select gain from gains').fetchone()[0]"

@@ -12,7 +12,7 @@ from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.models import layer_stages
 from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.learning.training.sessions import BatchSampler
-from orbitsplit.scenario import load_factory
+from orbitsplit.user_code.factories import load_factory
 
 LAYERS = """
 from torch.ao.quantization import FakeQuantize, MinMaxObserver

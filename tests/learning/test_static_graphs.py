@@ -14,7 +14,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
 from orbitsplit.learning.models.torch_stage import TorchStage
-from orbitsplit.scenario import load_factory
+from orbitsplit.user_code.factories import load_factory
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 

@@ -12,7 +12,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.models import layer_stages, torch_stage
 from orbitsplit.learning.training.sessions import BatchSampler
-from orbitsplit.scenario import load_factory
+from orbitsplit.user_code.factories import load_factory
 
 DEFINITIONS = """
 import array, collections, itertools, random, types

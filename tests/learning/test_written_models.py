@@ -17,7 +17,7 @@ from torch.nn import functional
 from orbitsplit.learning import learner as learner_module
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
-from orbitsplit.scenario import load_factory
+from orbitsplit.user_code.factories import load_factory
 
 pytestmark = pytest.mark.filterwarnings("ignore:Using padding='same'")
 

@@ -15,9 +15,9 @@ from tests.plugins.test_rounds import (  # noqa: F401
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.protocol.policies import SensorCandidate, load_policies
-from orbitsplit.scenario import Factory
-from orbitsplit.scenario.module_copies import ModuleCopies
 from orbitsplit.simulation.world import build_world
+from orbitsplit.user_code.factories import Factory
+from orbitsplit.user_code.module_copies import ModuleCopies
 
 COUNTER = "COUNTS = []\ndef count_calls():\n    COUNTS.append(None)\n    return len(COUNTS)\n"
 PACKAGE_INDICES = itertools.count()

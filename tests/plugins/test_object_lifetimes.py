@@ -10,7 +10,7 @@ from tests.experiment.studies import MODEL_SETTINGS, format_model, run_study, wr
 from orbitsplit.errors import InputError
 from orbitsplit.learning.plugins.algorithm import load_algorithm
 from orbitsplit.learning.plugins.instances import create_plugin
-from orbitsplit.scenario import Factory
+from orbitsplit.user_code.factories import Factory
 
 EXTRAS_ALGORITHM = """
 class Plugin:

@@ -10,9 +10,9 @@ from orbitsplit.scenario import (
     apply_overrides,
     format_scenario,
     list_input_files,
-    load_factory,
     load_scenario,
 )
+from orbitsplit.user_code.factories import load_factory
 
 
 def test_empty_file_gives_the_defaults(write_file):

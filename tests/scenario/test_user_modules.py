@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from tests.experiment.studies import write_files
 
-from orbitsplit.scenario import Factory, load_factory
-from orbitsplit.scenario.module_copies import ModuleCopies
+from orbitsplit.user_code.factories import Factory, load_factory
+from orbitsplit.user_code.module_copies import ModuleCopies
 
 # The body of `create`, and the file that defines `VALUE`
 LAYOUTS = {

@@ -19,8 +19,8 @@ from orbitsplit.learning.learner import Learner, build_learner
 from orbitsplit.learning.models.portability import calls_user_code
 from orbitsplit.learning.process_settings import read_process_settings
 from orbitsplit.scenario import Scenario, list_factories
-from orbitsplit.scenario.job_guard import check_reads
 from orbitsplit.simulation.world import World, build_world
+from orbitsplit.user_code.job_guard import check_reads
 
 
 @check_reads()

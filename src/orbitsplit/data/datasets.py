@@ -21,9 +21,9 @@ from orbitsplit.data.npz_reader import (
 )
 from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
+from orbitsplit.records.file_digests import hash_input, read_file_stamp
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.file_digests import hash_input, read_file_stamp
 from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
 from orbitsplit.tables.names import normalize_name
 from orbitsplit.threads import map_in_threads

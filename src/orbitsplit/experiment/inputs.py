@@ -11,23 +11,18 @@ from typing import Any
 import tomli_w
 
 from orbitsplit.errors import InputError
-from orbitsplit.scenario import (
-    Scenario,
-    list_factories,
-    list_input_files,
-    list_source_files,
-)
-from orbitsplit.scenario.file_digests import (
+from orbitsplit.records.file_digests import (
     FileStamp,
     hash_if_readable,
     hash_input,
     read_file_stamp,
 )
-from orbitsplit.scenario.imports import get_main_path
-from orbitsplit.scenario.input_guard import get_module_digests, is_new_import
-from orbitsplit.scenario.opened_files import VERSION_KEY, WRITTEN, is_opened_key, list_opened_files
+from orbitsplit.records.opened_files import VERSION_KEY, WRITTEN, is_opened_key, list_opened_files
+from orbitsplit.scenario import Scenario, list_factories, list_input_files
 from orbitsplit.scenario.relocation import iterate_copies
 from orbitsplit.scenario.table_cache import cache_by_table
+from orbitsplit.user_code.imports import get_main_path, list_source_files
+from orbitsplit.user_code.input_guard import get_module_digests, is_new_import
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")

@@ -17,9 +17,9 @@ from orbitsplit.experiment.inputs import (
 from orbitsplit.experiment.scheduler import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
 from orbitsplit.records.layout import JOB_DIRECTORY
+from orbitsplit.records.opened_files import KEY_PREFIX
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import list_job_directories
-from orbitsplit.scenario.opened_files import KEY_PREFIX
 
 Identity = frozenset[tuple[str, str]]
 Inputs = Mapping[str, str]

@@ -51,6 +51,7 @@ from orbitsplit.experiment.output_directory import (
     write_scenario,
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.records.file_digests import FileStamp
 from orbitsplit.records.layout import (
     CHECKPOINT_COPY_DIRECTORY,
     INPUTS_FILE,
@@ -58,12 +59,11 @@ from orbitsplit.records.layout import (
     SUMMARY_FILE,
     VERDICT_FILE,
 )
+from orbitsplit.records.opened_files import read_opened_log
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario, list_factories
-from orbitsplit.scenario.file_digests import FileStamp
-from orbitsplit.scenario.input_guard import CHANGE_MESSAGE
-from orbitsplit.scenario.opened_files import read_opened_log
-from orbitsplit.scenario.written_paths import find_overwritten_inputs
+from orbitsplit.user_code.input_guard import CHANGE_MESSAGE
+from orbitsplit.user_code.written_paths import find_overwritten_inputs
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict

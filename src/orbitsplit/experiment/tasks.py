@@ -51,11 +51,11 @@ from orbitsplit.learning import kernels
 from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
 from orbitsplit.records.machine import record_machine
 from orbitsplit.scenario import Scenario, load_scenario
-from orbitsplit.scenario.job_guard import complete_trace, guard_task
-from orbitsplit.scenario.mirror import enter_mirror
-from orbitsplit.scenario.native_readers import wrap_native_readers
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World, build_world
+from orbitsplit.user_code.job_guard import complete_trace, guard_task
+from orbitsplit.user_code.mirror import enter_mirror
+from orbitsplit.user_code.native_readers import wrap_native_readers
 
 MAX_REASON_LENGTH = 4000
 FIGURE_LIST_FILE = "figures.json"

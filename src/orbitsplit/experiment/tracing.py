@@ -10,9 +10,7 @@ from orbitsplit.backends.watchdog import compute_silence_timeout_s
 from orbitsplit.experiment.executor import Executor, Task, TaskKind
 from orbitsplit.experiment.scheduler import ScheduledJob, create_task_directory, run_tasks
 from orbitsplit.records.layout import SUMMARY_FILE
-from orbitsplit.scenario import list_factories
-from orbitsplit.scenario.job_guard import MODIFIED_KEY, SEARCHED_KEY
-from orbitsplit.scenario.opened_files import (
+from orbitsplit.records.opened_files import (
     FORMAT_VERSION,
     VERSION_KEY,
     WRITTEN,
@@ -20,6 +18,8 @@ from orbitsplit.scenario.opened_files import (
     list_opened_files,
     read_opened_log,
 )
+from orbitsplit.scenario import list_factories
+from orbitsplit.user_code.job_guard import MODIFIED_KEY, SEARCHED_KEY
 
 # With a factory's own settings, these decide what it is called with.
 _TRACED_PREFIXES = ("data.path", "data.synthetic.", "training.scheme")

@@ -31,17 +31,17 @@ from orbitsplit.learning.process_settings import (
     read_process_settings,
 )
 from orbitsplit.learning.seeding import seed_generators
+from orbitsplit.records.file_digests import hash_if_readable
 from orbitsplit.records.layout import RUN_FILE, SCENARIO_FILE
+from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.file_digests import hash_if_readable
-from orbitsplit.scenario.input_guard import watch_call
-from orbitsplit.scenario.module_copies import ModuleCopies
-from orbitsplit.scenario.opened_files import read_input_digests
 from orbitsplit.scenario.relocation import iterate_copies
-from orbitsplit.scenario.run_inputs import RunGuard
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.learning import Model
+from orbitsplit.user_code.input_guard import watch_call
+from orbitsplit.user_code.module_copies import ModuleCopies
+from orbitsplit.user_code.run_inputs import RunGuard
 
 BATCH_SIZE = 64
 

@@ -17,7 +17,7 @@ from typing import Any
 
 from torch import nn
 
-from orbitsplit.scenario.module_copies import find_plain_name, get_active_copies
+from orbitsplit.user_code.module_copies import find_plain_name, get_active_copies
 
 _PROTOCOL = 2  # that of `torch.save`. A reducer of `copyreg` is not told the pickler's.
 

@@ -21,7 +21,7 @@ from orbitsplit.learning.models.torch_fingerprint import (
 )
 from orbitsplit.learning.models.torch_snapshot import StateSnapshot, inspect_pass_code
 from orbitsplit.learning.seeding import digest_generators, save_generators
-from orbitsplit.scenario.sources import discard_reusable_sources
+from orbitsplit.user_code.sources import discard_reusable_sources
 
 _ORDER_CAUSE = "it iterates over a set of strings: start Python with PYTHONHASHSEED=0, which gives the job's order"
 _INPUT_CAUSE = (

@@ -13,9 +13,10 @@ from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.plugins.instances import create_plugin
 from orbitsplit.learning.plugins.witnesses import discard_output
 from orbitsplit.learning.seeding import save_generators
-from orbitsplit.scenario import Factory, Scenario, find_factory
-from orbitsplit.scenario.input_guard import watch_call
+from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.base import Section
+from orbitsplit.user_code.factories import Factory, find_factory
+from orbitsplit.user_code.input_guard import watch_call
 
 SAMPLE_GROWTH = 1.25  # of the call count, between two checks of a policy by a new object
 

@@ -1,8 +1,6 @@
 """Scenarios and sweeps: schema, loading, overrides and validation."""
 
-from orbitsplit.scenario.factories import Factory, find_factory, load_factory
 from orbitsplit.scenario.files import list_factories, list_input_files
-from orbitsplit.scenario.imports import list_source_files
 from orbitsplit.scenario.loading import apply_overrides, format_scenario, load_scenario
 from orbitsplit.scenario.overrides import Overrides
 from orbitsplit.scenario.schema import Scenario
@@ -10,19 +8,15 @@ from orbitsplit.scenario.sweep import SEED_KEYS, Sweep, SweepJob, is_sweep_file,
 
 __all__ = [
     "SEED_KEYS",
-    "Factory",
     "Overrides",
     "Scenario",
     "Sweep",
     "SweepJob",
     "apply_overrides",
-    "find_factory",
     "format_scenario",
     "is_sweep_file",
     "list_factories",
     "list_input_files",
-    "list_source_files",
-    "load_factory",
     "load_scenario",
     "load_sweep",
 ]

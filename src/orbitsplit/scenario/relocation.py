@@ -4,8 +4,8 @@ import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from orbitsplit.scenario.file_digests import hash_if_readable
-from orbitsplit.scenario.opened_files import read_input_digests
+from orbitsplit.records.file_digests import hash_if_readable
+from orbitsplit.records.opened_files import read_input_digests
 
 
 def iterate_copies(path: Path, digest: str | None, directories: Iterable[Path]) -> Iterator[Path]:

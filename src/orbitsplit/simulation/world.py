@@ -21,8 +21,8 @@ from orbitsplit.protocol.timing import derive_timing
 from orbitsplit.protocol.training.batteries import check_battery_capacity
 from orbitsplit.records.names import NodeNames
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.factories import check_optional_arguments
 from orbitsplit.simulation.fault_targets import check_fault_targets
+from orbitsplit.user_code.factories import check_optional_arguments
 
 
 @dataclass(frozen=True, kw_only=True)

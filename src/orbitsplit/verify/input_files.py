@@ -5,9 +5,9 @@ import logging
 from collections.abc import Iterator
 from pathlib import Path
 
+from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.opened_files import read_input_digests
-from orbitsplit.scenario.run_inputs import RunGuard
+from orbitsplit.user_code.run_inputs import RunGuard
 
 
 @contextlib.contextmanager

@@ -22,11 +22,11 @@ from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AUDIT_DIRECTORY
+from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario, list_factories
-from orbitsplit.scenario.opened_files import read_input_digests
-from orbitsplit.scenario.run_inputs import RunGuard
 from orbitsplit.units import to_microseconds
+from orbitsplit.user_code.run_inputs import RunGuard
 from orbitsplit.verify.large_matrices import (
     MAX_RECOMPUTED_RANK,
     build_audit_strategy,

@@ -32,10 +32,10 @@ from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.records.layout import NODE_DIRECTORY
 from orbitsplit.scenario import load_scenario
-from orbitsplit.scenario.job_guard import guard_task
-from orbitsplit.scenario.mirror_recovery import remove_with_mirrors
 from orbitsplit.simulation.placement import create_placement
 from orbitsplit.system_limits import count_cores
+from orbitsplit.user_code.job_guard import guard_task
+from orbitsplit.user_code.mirror_recovery import remove_with_mirrors
 
 ROOT_TIMEOUT_S = 600.0
 INHERITED_NAME = "inherited"

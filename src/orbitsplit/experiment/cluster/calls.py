@@ -12,8 +12,8 @@ from orbitsplit.experiment.cluster.inputs import RelocatedInputs, read_input, re
 from orbitsplit.experiment.cluster.workers import LATE_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.executor import Task
 from orbitsplit.records.layout import SCENARIO_FILE
+from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.opened_files import read_input_digests
 
 TRANSFER_TIMEOUT_S = 600.0
 MIN_LOSS_TIMEOUT_S = 2 * LATE_TIMEOUT_S

@@ -12,16 +12,16 @@ import msgspec
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.workers import WorkerTable
-from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
-from orbitsplit.scenario.file_requests import (
+from orbitsplit.records.file_digests import is_changed_since, read_file_clock_ns
+from orbitsplit.records.opened_files import OpenedFile, is_library_file, log_opened_file
+from orbitsplit.user_code.file_requests import (
     CHANGED_TIME_NS,
     PLACEHOLDER_TIME_NS,
     UNCHANGED_TIME_NS,
     FileRequest,
     MirrorEntry,
 )
-from orbitsplit.scenario.opened_files import OpenedFile, is_library_file, log_opened_file
-from orbitsplit.scenario.written_paths import is_written_path, record_written_path
+from orbitsplit.user_code.written_paths import is_written_path, record_written_path
 
 
 class FileServer:

@@ -13,12 +13,12 @@ import msgspec
 from orbitsplit.errors import InputError, is_user_file
 from orbitsplit.records.files import write_once
 from orbitsplit.records.layout import INPUTS_FILE, MIRROR_FILE
+from orbitsplit.records.opened_files import WRITTEN, list_opened_files
 from orbitsplit.scenario import Scenario, format_scenario, list_factories, list_input_files
 from orbitsplit.scenario.files import replace_files
-from orbitsplit.scenario.imports import get_main_path, list_import_directories, list_source_files
-from orbitsplit.scenario.input_guard import format_change
-from orbitsplit.scenario.mirror import Mirror
-from orbitsplit.scenario.opened_files import WRITTEN, list_opened_files
+from orbitsplit.user_code.imports import get_main_path, list_import_directories, list_source_files
+from orbitsplit.user_code.input_guard import format_change
+from orbitsplit.user_code.mirror import Mirror
 
 MAX_RETAINED_BYTE_COUNT = 256 << 20  # of one file
 

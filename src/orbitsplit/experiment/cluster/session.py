@@ -14,7 +14,7 @@ from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import lock_directory
-from orbitsplit.scenario.mirror_recovery import remove_with_mirrors
+from orbitsplit.user_code.mirror_recovery import remove_with_mirrors
 
 DIRECTORY_PREFIX = "session-"
 POLL_INTERVAL_S = 0.05

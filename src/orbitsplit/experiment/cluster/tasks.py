@@ -48,15 +48,15 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.machine import read_machine_record
 from orbitsplit.records.run import Run
-from orbitsplit.scenario.file_requests import (
+from orbitsplit.user_code.file_requests import (
     PENDING_SUFFIX,
     UNCHANGED_TIME_NS,
     MirrorEntry,
     has_content,
     store_reply,
 )
-from orbitsplit.scenario.mirror import Mirror
-from orbitsplit.scenario.mirror_recovery import recover_files, remove_with_mirrors
+from orbitsplit.user_code.mirror import Mirror
+from orbitsplit.user_code.mirror_recovery import recover_files, remove_with_mirrors
 
 HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
 HEARTBEAT_INTERVAL_S = 0.5

@@ -10,10 +10,10 @@ from orbitsplit.protocol.consensus.record import QUORUM_SIZE, VersionInfo, encod
 from orbitsplit.protocol.stored import StoredVersion, list_archived_infos, read_blob, read_record
 from orbitsplit.records.disk_reader import open_disk
 from orbitsplit.records.events import ReaderAdopted
+from orbitsplit.records.file_digests import hash_if_readable
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root
 from orbitsplit.records.run import Run
-from orbitsplit.scenario.file_digests import hash_if_readable
 from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
 
 

@@ -12,19 +12,19 @@ from msgspec.structs import replace
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.inputs import describe_settings, flatten_table
 from orbitsplit.experiment.output_directory import list_sweep_directories, read_json
+from orbitsplit.records.file_digests import FileStamp, read_file_stamp
 from orbitsplit.records.layout import INPUTS_FILE, SWEEP_FILE
+from orbitsplit.records.opened_files import is_opened_key, read_opened_log
 from orbitsplit.records.run import FORMER_FORMAT_VERSIONS, Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.exclusions import reset_ignored_keys
-from orbitsplit.scenario.file_digests import FileStamp, read_file_stamp
 from orbitsplit.scenario.keys import Key, SettingError, format_key, format_value, walk_values
 from orbitsplit.scenario.migration import (
     FORMAT_1_TABLES,
     apply_format_1_defaults,
     remove_default_move_limit,
 )
-from orbitsplit.scenario.opened_files import is_opened_key, read_opened_log
 from orbitsplit.scenario.schema import FormerDefault, convert_to_toml
 from orbitsplit.scenario.sections.learning import FORMER_STEP_RATES, Training
 from orbitsplit.scenario.sections.sensors import UNLIMITED_DISTANCE_KM

@@ -26,15 +26,15 @@ from orbitsplit.protocol.timing import compute_step_durations, describe_round_li
 from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
+from orbitsplit.records.file_digests import hash_input
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario import list_input_files
-from orbitsplit.scenario.file_digests import hash_input
 from orbitsplit.scenario.forks import list_forks
-from orbitsplit.scenario.input_guard import get_guard
 from orbitsplit.scenario.schema import convert_to_toml
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_seconds
+from orbitsplit.user_code.input_guard import get_guard
 
 SUMMARIZED_METRICS = ("accuracy", "macro_recall", "macro_average_precision", "macro_auroc")
 RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safetensors")

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterable, Iterator
 from types import CodeType, FunctionType
 
 from orbitsplit.learning.models.torch_state import is_library, list_names
-from orbitsplit.scenario.clocks import CLOCK_NAMES
+from orbitsplit.user_code.clocks import CLOCK_NAMES
 
 # A statement that only calls one of these writes a log or waits.
 _OUTPUT_NAMES = frozenset(

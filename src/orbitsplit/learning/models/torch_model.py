@@ -41,8 +41,8 @@ from orbitsplit.learning.models.torch_state import can_reach
 from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
-from orbitsplit.scenario import Factory
 from orbitsplit.scenario.sections.learning import Model, Training
+from orbitsplit.user_code.factories import Factory
 
 # A thread pool would not survive a fork, and would make results depend on the core count.
 torch.set_num_threads(1)

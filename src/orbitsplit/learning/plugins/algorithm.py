@@ -25,7 +25,8 @@ from orbitsplit.learning.plugins.instances import (
 )
 from orbitsplit.learning.strategies import RoundSummary
 from orbitsplit.records.layout import BROADCAST_PREFIX
-from orbitsplit.scenario import Factory, Scenario
+from orbitsplit.scenario import Scenario
+from orbitsplit.user_code.factories import Factory
 
 EXTRAS_PREFIX = "extras/"  # of their names in a payload
 METHOD_NAMES = (

@@ -22,7 +22,7 @@ from orbitsplit.learning.plugins.instances import (
     convert_tensor,
     get_size_limit,
 )
-from orbitsplit.scenario import Factory
+from orbitsplit.user_code.factories import Factory
 
 METHOD_NAMES = ("count_bytes", "encode_tensor", "decode_tensor")
 _CHECKSUMS = struct.Struct(f"<{CHECKSUM_COUNT}Q")

@@ -32,9 +32,10 @@ from orbitsplit.learning.plugins.witnesses import (
 )
 from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
-from orbitsplit.scenario import Factory, Scenario, find_factory
-from orbitsplit.scenario.input_guard import watch_call
-from orbitsplit.scenario.module_copies import ModuleCopies
+from orbitsplit.scenario import Scenario
+from orbitsplit.user_code.factories import Factory, find_factory
+from orbitsplit.user_code.input_guard import watch_call
+from orbitsplit.user_code.module_copies import ModuleCopies
 
 Result = TypeVar("Result")
 # No result may exceed this multiple of the float32 values that it derives from, plus a constant.

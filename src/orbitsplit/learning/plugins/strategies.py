@@ -7,7 +7,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.plugins.instances import PluginInstance, create_plugin
 from orbitsplit.learning.strategies import RoundSummary
-from orbitsplit.scenario import Factory
+from orbitsplit.user_code.factories import Factory
 
 METHOD_NAMES = ("create_state", "update_parameters", "get_weight")
 

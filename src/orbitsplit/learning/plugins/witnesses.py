@@ -18,7 +18,7 @@ from typing import Any, TextIO
 
 import numpy as np
 
-from orbitsplit.scenario.module_copies import ModuleCopies
+from orbitsplit.user_code.module_copies import ModuleCopies
 
 # A witness whose state grows faster, as a history of tensors does, is replaced by a new one.
 MAX_GROWTH_BYTE_COUNT = 16 << 20  # while its session count doubles

@@ -21,10 +21,10 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from orbitsplit.errors import InputError, JobError, RestartError, is_user_file
-from orbitsplit.scenario.clocks import substitute_module
-from orbitsplit.scenario.imports import SHARED_NAMES, Location, find_top_level_module
-from orbitsplit.scenario.mirror import fetch_module, redirect_path
-from orbitsplit.scenario.sources import MODULE_PREFIX, Sources
+from orbitsplit.user_code.clocks import substitute_module
+from orbitsplit.user_code.imports import SHARED_NAMES, Location, find_top_level_module
+from orbitsplit.user_code.mirror import fetch_module, redirect_path
+from orbitsplit.user_code.sources import MODULE_PREFIX, Sources
 
 _OWNER_NAME = "__module_copies__"  # in the copies' builtins
 _UNIMPORTABLE_MAIN_NAME = "__factory__"

@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from orbitsplit.scenario.mirror import is_user_call
+from orbitsplit.user_code.mirror import is_user_call
 
 MAPPED_WRITE_EVENT = "orbitsplit.mapped_write"  # with the file's real path
 _IN_PLACE_OPERATORS = (

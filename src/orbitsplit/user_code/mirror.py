@@ -18,18 +18,22 @@ from typing import Any
 import msgspec
 
 from orbitsplit.errors import JobError
+from orbitsplit.records.file_digests import is_changed_since, read_file_clock_ns
 from orbitsplit.records.layout import MIRROR_FILE
-from orbitsplit.scenario import mirror_links, mirror_moves
-from orbitsplit.scenario.file_digests import is_changed_since, read_file_clock_ns
-from orbitsplit.scenario.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
-from orbitsplit.scenario.mirror_entries import DirectoryIterator
-from orbitsplit.scenario.mirror_programs import install_wrappers
-from orbitsplit.scenario.opened_files import OpenedFile, is_library_file
-from orbitsplit.scenario.sources import MODULE_PREFIX
-from orbitsplit.scenario.written_paths import is_written_path
+from orbitsplit.records.opened_files import OpenedFile, is_library_file
+from orbitsplit.user_code import mirror_links, mirror_moves
+from orbitsplit.user_code.file_requests import FileRequest, RequestKind, has_content, wait_for_reply
+from orbitsplit.user_code.mirror_entries import DirectoryIterator
+from orbitsplit.user_code.mirror_programs import install_wrappers
+from orbitsplit.user_code.sources import MODULE_PREFIX
+from orbitsplit.user_code.written_paths import is_written_path
 
 # These pass on the user's calls. What any other module of orbitsplit looks for is its own file.
-_WRAPPER_MODULES = (__name__, "orbitsplit.scenario.native_readers", "orbitsplit.scenario.searches")
+_WRAPPER_MODULES = (
+    __name__,
+    "orbitsplit.user_code.native_readers",
+    "orbitsplit.user_code.searches",
+)
 
 
 class Mirror(msgspec.Struct):

@@ -11,14 +11,14 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from orbitsplit.errors import InputError, format_user_error
-from orbitsplit.scenario.clocks import PausedClock, reads_clock
 from orbitsplit.scenario.files import get_factory_source
-from orbitsplit.scenario.input_guard import InputGuard, get_guard
 from orbitsplit.scenario.keys import format_suggestion, format_value
-from orbitsplit.scenario.log_handlers import remove_duplicate_handlers
-from orbitsplit.scenario.module_copies import ModuleCopies, load_shared_copies
 from orbitsplit.scenario.sections.base import Section
-from orbitsplit.scenario.sources import Sources, reuse_sources
+from orbitsplit.user_code.clocks import PausedClock, reads_clock
+from orbitsplit.user_code.input_guard import InputGuard, get_guard
+from orbitsplit.user_code.log_handlers import remove_duplicate_handlers
+from orbitsplit.user_code.module_copies import ModuleCopies, load_shared_copies
+from orbitsplit.user_code.sources import Sources, reuse_sources
 
 _KEYWORD_KINDS = (inspect.Parameter.POSITIONAL_OR_KEYWORD, inspect.Parameter.KEYWORD_ONLY)
 # By the name of an annotation: the TOML types that fit it, and their description.

@@ -14,9 +14,9 @@ import threading
 import uuid
 from collections.abc import Iterable, Iterator
 
-from orbitsplit.scenario import mirror_links
-from orbitsplit.scenario.file_events import IN_DELETE_SELF, IN_OPEN, FileWatcher
-from orbitsplit.scenario.mirror_links import ROOT_MARKER_SUFFIX, is_linked, read_own_path
+from orbitsplit.user_code import mirror_links
+from orbitsplit.user_code.file_events import IN_DELETE_SELF, IN_OPEN, FileWatcher
+from orbitsplit.user_code.mirror_links import ROOT_MARKER_SUFFIX, is_linked, read_own_path
 
 _logger = logging.getLogger(__name__)
 _lock_owners: set[int] = set()

@@ -8,17 +8,17 @@ from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from orbitsplit.errors import InputError
-from orbitsplit.scenario import file_observer
-from orbitsplit.scenario.file_digests import hash_if_readable, read_file_clock_ns
-from orbitsplit.scenario.open_files import list_open_paths
-from orbitsplit.scenario.opened_files import (
+from orbitsplit.records.file_digests import hash_if_readable, read_file_clock_ns
+from orbitsplit.records.opened_files import (
     VERSION_KEY,
     WRITTEN,
     OpenedFile,
     is_library_file,
     list_opened_files,
 )
-from orbitsplit.scenario.sources import FileObserver, Sources
+from orbitsplit.user_code import file_observer
+from orbitsplit.user_code.open_files import list_open_paths
+from orbitsplit.user_code.sources import FileObserver, Sources
 
 CHANGE_MESSAGE = "is absent or has changed since the job's start"
 _MAX_WATCHED_COUNT = 32  # of files, above which the closed ones are forgotten

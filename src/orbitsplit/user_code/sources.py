@@ -7,8 +7,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from types import CodeType
 
-from orbitsplit.scenario.file_digests import hash_if_readable
-from orbitsplit.scenario.imports import (
+from orbitsplit.records.file_digests import hash_if_readable
+from orbitsplit.user_code.imports import (
     Location,
     build_search_path,
     find_factory_directory,

@@ -7,23 +7,32 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from orbitsplit.errors import RestartError
-from orbitsplit.scenario import file_observer
-from orbitsplit.scenario.file_digests import (
+from orbitsplit.records.file_digests import (
     FileStamp,
     is_changed_since,
     read_file_clock_ns,
     read_file_stamp,
 )
-from orbitsplit.scenario.file_requests import CHANGED_TIME_NS, UNCHANGED_TIME_NS
+from orbitsplit.records.opened_files import (
+    WRITTEN,
+    OpenedFile,
+    list_opened_files,
+    log_opened_file,
+    read_input_digests,
+    read_opened_log,
+)
 from orbitsplit.scenario.files import list_factories, list_input_files
-from orbitsplit.scenario.input_guard import (
+from orbitsplit.scenario.schema import Scenario
+from orbitsplit.user_code import file_observer
+from orbitsplit.user_code.file_requests import CHANGED_TIME_NS, UNCHANGED_TIME_NS
+from orbitsplit.user_code.input_guard import (
     InputGuard,
     format_change,
     format_new_input,
     get_guard,
     install_guard,
 )
-from orbitsplit.scenario.mirror import (
+from orbitsplit.user_code.mirror import (
     enter_mirror,
     fetch_write_status,
     get_request_directory,
@@ -32,21 +41,12 @@ from orbitsplit.scenario.mirror import (
     report_write,
     restore_path,
 )
-from orbitsplit.scenario.module_copies import get_active_copies
-from orbitsplit.scenario.native_readers import wrap_native_readers
-from orbitsplit.scenario.open_files import separate_offsets
-from orbitsplit.scenario.opened_files import (
-    WRITTEN,
-    OpenedFile,
-    list_opened_files,
-    log_opened_file,
-    read_input_digests,
-    read_opened_log,
-)
-from orbitsplit.scenario.schema import Scenario
-from orbitsplit.scenario.searches import observe_searches
-from orbitsplit.scenario.sources import Sources
-from orbitsplit.scenario.written_paths import is_written_path, record_written_path
+from orbitsplit.user_code.module_copies import get_active_copies
+from orbitsplit.user_code.native_readers import wrap_native_readers
+from orbitsplit.user_code.open_files import separate_offsets
+from orbitsplit.user_code.searches import observe_searches
+from orbitsplit.user_code.sources import Sources
+from orbitsplit.user_code.written_paths import is_written_path, record_written_path
 
 # In place of a factory's key, it marks a written file of a trace that the user may have edited.
 MODIFIED_KEY = "modified"

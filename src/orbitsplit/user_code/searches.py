@@ -7,8 +7,8 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any
 
-from orbitsplit.scenario.mirror import is_user_call
-from orbitsplit.scenario.module_copies import get_frame_copies
+from orbitsplit.user_code.mirror import is_user_call
+from orbitsplit.user_code.module_copies import get_frame_copies
 
 
 def observe_searches() -> None:

@@ -8,8 +8,8 @@ import os
 from collections.abc import Mapping
 from pathlib import Path
 
-from orbitsplit.scenario.file_digests import hash_if_readable
-from orbitsplit.scenario.opened_files import WRITTEN, list_opened_files
+from orbitsplit.records.file_digests import hash_if_readable
+from orbitsplit.records.opened_files import WRITTEN, list_opened_files
 
 _LOG_NAME = "written-paths"  # It is deleted with its directory, when the command ends.
 

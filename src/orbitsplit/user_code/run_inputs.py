@@ -5,18 +5,18 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.opened_files import VERSION_KEY, WRITTEN, OpenedFile
 from orbitsplit.scenario.files import list_factories, list_input_files, replace_files
-from orbitsplit.scenario.input_guard import (
+from orbitsplit.scenario.relocation import iterate_copies
+from orbitsplit.scenario.schema import Scenario
+from orbitsplit.user_code.input_guard import (
     InputGuard,
     apply_guard,
     find_module_difference,
     format_change,
     format_new_input,
 )
-from orbitsplit.scenario.opened_files import VERSION_KEY, WRITTEN, OpenedFile
-from orbitsplit.scenario.relocation import iterate_copies
-from orbitsplit.scenario.schema import Scenario
-from orbitsplit.scenario.sources import Sources, discard_reusable_sources, reuse_sources
+from orbitsplit.user_code.sources import Sources, discard_reusable_sources, reuse_sources
 
 
 class RunGuard(InputGuard):

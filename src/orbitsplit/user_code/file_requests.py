@@ -15,8 +15,8 @@ import msgspec
 
 from orbitsplit.errors import JobError
 from orbitsplit.records.files import write_atomically
-from orbitsplit.scenario.opened_files import OpenedFile
-from orbitsplit.scenario.written_paths import record_written_path
+from orbitsplit.records.opened_files import OpenedFile
+from orbitsplit.user_code.written_paths import record_written_path
 
 PENDING_SUFFIX, ANSWERED_SUFFIX = ".pending", ".answered"
 REPLY_TIMEOUT_S = 600.0

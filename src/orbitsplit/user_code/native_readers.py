@@ -14,8 +14,8 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
-from orbitsplit.scenario.mapped_writes import observe_mapped_writes
-from orbitsplit.scenario.mirror import (
+from orbitsplit.user_code.mapped_writes import observe_mapped_writes
+from orbitsplit.user_code.mirror import (
     create_parent,
     fetch_file,
     find_command_links,

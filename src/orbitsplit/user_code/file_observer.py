@@ -12,17 +12,17 @@ from types import FrameType
 from typing import Any
 
 from orbitsplit.errors import is_user_file
-from orbitsplit.scenario import mirror_links, mirror_moves
-from orbitsplit.scenario.file_requests import FileRequest
-from orbitsplit.scenario.mapped_writes import MAPPED_WRITE_EVENT
-from orbitsplit.scenario.module_copies import ModuleCopies, get_active_copies, get_frame_copies
-from orbitsplit.scenario.native_readers import (
+from orbitsplit.user_code import mirror_links, mirror_moves
+from orbitsplit.user_code.file_requests import FileRequest
+from orbitsplit.user_code.mapped_writes import MAPPED_WRITE_EVENT
+from orbitsplit.user_code.module_copies import ModuleCopies, get_active_copies, get_frame_copies
+from orbitsplit.user_code.native_readers import (
     ARGUMENT_EVENT,
     OPEN_EVENT,
     SAVE_EVENT,
     parse_database_path,
 )
-from orbitsplit.scenario.sources import Sources
+from orbitsplit.user_code.sources import Sources
 
 _EVENTS = frozenset(("open", "os.rename", "sqlite3.connect", "pickle.find_class")) | {
     OPEN_EVENT,

@@ -14,13 +14,13 @@ import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
-from orbitsplit.scenario.file_requests import (
+from orbitsplit.user_code.file_requests import (
     CHANGED_TIME_NS,
     PLACEHOLDER_TIME_NS,
     UNCHANGED_TIME_NS,
 )
-from orbitsplit.scenario.mirror_links import ROOT_MARKER_SUFFIX
-from orbitsplit.scenario.mirror_moves import apply_moves, iterate_links
+from orbitsplit.user_code.mirror_links import ROOT_MARKER_SUFFIX
+from orbitsplit.user_code.mirror_moves import apply_moves, iterate_links
 
 _SENT_TIMES_NS = (PLACEHOLDER_TIME_NS, UNCHANGED_TIME_NS, CHANGED_TIME_NS)
 

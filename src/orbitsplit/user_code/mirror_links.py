@@ -13,8 +13,8 @@ import threading
 from collections.abc import Callable
 from pathlib import Path
 
-from orbitsplit.scenario.file_digests import is_changed_since
-from orbitsplit.scenario.file_requests import has_content, is_requested_copy
+from orbitsplit.records.file_digests import is_changed_since
+from orbitsplit.user_code.file_requests import has_content, is_requested_copy
 
 ROOT_MARKER_SUFFIX = ".orbitsplit-mirror"  # of an empty file beside each mirror's root
 RECORD_SUFFIX = ".links"  # of a directory beside the root, with an entry for each linked path
