@@ -173,7 +173,7 @@ class Injector:
     def _list_crash_rows(self, name: str, is_replay: bool) -> list[FaultFired | ColdStarted]:
         """A replay that a kill makes diverge is discarded, and a cold start is its record."""
         run = self._job.run
-        node = run.names.parse(name.partition("..")[0])
+        node = run.node_table.parse_name(name.partition("..")[0])
         return [
             row
             for row in run.read_events()

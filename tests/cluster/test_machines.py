@@ -31,7 +31,7 @@ def world(scenario_path):
 
 def count_most_domains(world, placement, machines):
     domains = {}
-    for satellite in range(world.names.satellite_count):
+    for satellite in world.node_table.satellites:
         machine = machines[placement.node_hosts[satellite]]
         domains.setdefault(machine, set()).add(get_domain(satellite))
     return max(map(len, domains.values()))

@@ -8,6 +8,7 @@ from orbitsplit.contacts.plan import ContactPlan, build_contact_plan
 from orbitsplit.contacts.rows import CONTACT_DTYPE
 from orbitsplit.contacts.sources import TableSource
 from orbitsplit.fleet.relays import build_relays
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import load_scenario
 
 REGIONS = [
@@ -39,7 +40,10 @@ def build_crosslink_plan():
     """Return a builder of a plan without relays from contact tuples or rows."""
 
     def build_plan(contacts, satellite_count):
-        source = TableSource(np.array(contacts, CONTACT_DTYPE), np.zeros(satellite_count, int))
+        node_table = NodeTable(satellite_count, 0, 0)
+        source = TableSource(
+            np.array(contacts, CONTACT_DTYPE), node_table, np.zeros(satellite_count, int)
+        )
         return ContactPlan(BlockStore(source, np.empty(0, int), None), pass_window_us=1)
 
     return build_plan

@@ -146,7 +146,7 @@ def test_relay_nodes_map_plan_numbers(build_world, tmp_path):
     path.write_text(CSV_HEADER + "900,20,0,60,5\n7,50,0,80,6\n10,30,0,9,1\n40,10,0,9,1\n")
     overrides = create_overrides(path, "csv") | {"fleet.regions": [{"relay_count": 2}]}
     plan = build_world(overrides | {"constellation.relay_nodes": [900, 7]})[2]
-    assert (plan.satellite_count, plan.pass_window_us) == (5, 70 * SECOND_US)
+    assert (plan.node_table.satellite_count, plan.pass_window_us) == (5, 70 * SECOND_US)
     assert [plan.list_relay_contacts(relay, 0)[0].destination for relay in (0, 1)] == [1, 4]
     with pytest.raises(InputError, match=r"line 5: node 40 is neither.*relay_nodes"):
         build_world(overrides)

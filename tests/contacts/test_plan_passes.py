@@ -133,7 +133,8 @@ def test_satellite_count_that_includes_a_relay_is_refused(build_plan):
     for number, name in enumerate(names, 1):
         rows = [row.replace(name, str(number)) for row in rows]
     without_last_relay = [row for row in rows if "10" not in row.split(",")[:2]]
-    assert build_plan(without_last_relay, {"constellation.satellite_count": 8}).satellite_count == 8
+    plan = build_plan(without_last_relay, {"constellation.satellite_count": 8})
+    assert plan.node_table.satellite_count == 8
     with pytest.raises(InputError, match=r"satellite_count = 9 .* set it to 8"):
         build_plan(rows, {"constellation.satellite_count": 9})
 

@@ -39,8 +39,8 @@ def run_tiny(tmp_path):
 )
 def test_bytes_are_those_of_the_link_log(run_tiny, overrides):
     run = run_tiny(overrides)
-    measures, first_relay = compute_measures(run), run.names.satellite_count
-    uplinks = [row for row in run.read_transmissions() if row.source_node >= first_relay]
+    measures, relay_nodes = compute_measures(run), run.node_table.relays
+    uplinks = [row for row in run.read_transmissions() if row.source_node in relay_nodes]
 
     def count_bytes(rows, time_s):
         return sum(row.byte_count for row in rows if row.end_us <= to_microseconds(time_s))
@@ -64,7 +64,7 @@ def test_depleted_job_has_paid_for_its_final_version(run_tiny):
     summary = run.summary
     assert summary["reason"] == "batteries_depleted"
     assert summary["final_time_s"] <= summary["stop_time_s"] < run.metrics[-1]["time_s"]
-    assert summary["depleted_sensor_count"] == run.names.sensor_count
+    assert summary["depleted_sensor_count"] == run.node_table.sensor_count
     contribution_count = sum(row["contribution_count"] for row in run.training_metrics)
     byte_count = run.verdict.quantities["relay_uplink_byte_count"]
     assert byte_count >= contribution_count * run.info["update_byte_count"] > 0

@@ -65,7 +65,7 @@ def test_round_that_a_relay_crash_ends_costs_only_its_messages(run_tiny):
     """Each sensor has sent one step, got its gradient, and then sends a second to a dead relay."""
     run = run_tiny(SLOW_STEPS | RELAY_CRASH | {"stop.max_time_s": 80})
     (sizes,), byte_counts = run.info["step_message_byte_counts"], compute_measures(run)["bytes"]
-    sensor_count = 3 * run.names.relay_count
+    sensor_count = 3 * run.node_table.relay_count
     assert byte_counts["sensor_uplink"] == sensor_count * 2 * sizes["activations"]
     assert byte_counts["sensor_downlink"] == sensor_count * (
         sizes["invitation"] + sizes["gradient"]

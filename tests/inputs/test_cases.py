@@ -20,7 +20,9 @@ CASES = Path(__file__).parent / "cases"
 def list_contacts(name):
     scenario = load_scenario(CASES / name)
     plan = build_contact_plan(scenario, build_relays(scenario))
-    return np.concatenate(list(plan.iterate_contacts(86400 * SECOND_US))), plan.satellite_count
+    return np.concatenate(
+        list(plan.iterate_contacts(86400 * SECOND_US))
+    ), plan.node_table.satellite_count
 
 
 def test_region_in_another_case_keeps_its_settings():

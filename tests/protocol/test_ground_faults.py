@@ -42,7 +42,7 @@ def test_a_restarted_relay_fetches_during_its_boot_query(tmp_path):
     fault = {"at_s": WINDOW_S + 10, "duration_s": return_s - WINDOW_S - 10, "targets": ["relay-0"]}
     scenario = create_ring_scenario(tmp_path, ground_kbit_s=4, overrides={"faults": [fault]})
     trial = run_job(scenario, 5 * WINDOW_S)
-    relay_node = trial.world.names.satellite_count
+    relay_node = trial.world.node_table.get_relay_node(0)
     first_bytes_us = {}
     for name, rows in trial._files.logs.items():
         for row in select_rows(rows if name.startswith("links/") else [], events.Transmission):

@@ -50,7 +50,7 @@ def test_upload_resumes_after_a_fault_of_its_gateway(tmp_path, kind, max_delay_s
 def test_upload_reaches_a_slowed_gateway_as_it_crosses(tmp_path, is_slowed_later):
     byte_count = 20_000
     world = build_world(create_ring_scenario(tmp_path, ground_kbit_s=200))
-    relay, conditions = world.names.satellite_count, Conditions(world)
+    relay, conditions = world.node_table.get_relay_node(0), Conditions(world)
     conditions.states[0] = conditions.states[relay] = RUNNING
     links, slot_us = SatelliteLinks(world, conditions, 0, 0), world.timing.slot_us
     part = UploadPart(create_header(0, bytes(byte_count)), 0, bytes(byte_count))

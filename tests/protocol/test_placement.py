@@ -32,13 +32,13 @@ def test_two_losses_cut_off_neither_the_last_holder_nor_the_quorum():
     record, plan = max(records, key=lambda item: item.get_position()), trial.world.plan
     holders = {holder.satellite for holder in record.archive.shards[0].holders}
     replicas = {member.satellite for member in record.members}
-    satellites, min_degree = range(plan.satellite_count), 4
+    satellites, min_degree = plan.node_table.satellites, 4
     for time_us in range(0, ORBIT_S * SECOND_US, 200 * SECOND_US):
         neighbors = [plan.list_neighbors(satellite, time_us) for satellite in satellites]
         min_degree = min(min_degree, *(len(neighbors[node]) for node in holders))
         for lost in itertools.combinations(holders, 2):
             (last,) = holders.difference(lost)
-            assert len(find_reachable(neighbors, last, lost)) > plan.satellite_count // 2
+            assert len(find_reachable(neighbors, last, lost)) > plan.node_table.satellite_count // 2
         for lost in itertools.combinations(replicas, 2):
             live = replicas.difference(lost)
             assert len(find_reachable(neighbors, min(live), lost) & live) == QUORUM_SIZE

@@ -8,7 +8,7 @@ import safetensors.numpy
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import FORMAT_VERSION, write_atomically
-from orbitsplit.records.names import NodeNames
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.records.run import load_run
 
 FACTS = {
@@ -73,12 +73,18 @@ def test_failed_write_leaves_no_temporary_file(tmp_path):
 
 
 def test_node_names():
-    names = NodeNames(5, 2, 3)
-    assert [names.format(node) for node in (4, 5, 7)] == ["satellite-4", "relay-0", "sensor-0"]
-    assert [names.parse(names.format(node)) for node in range(10)] == list(range(10))
+    node_table = NodeTable(5, 2, 3)
+    assert [node_table.format_name(node) for node in (4, 5, 7)] == [
+        "satellite-4",
+        "relay-0",
+        "sensor-0",
+    ]
+    assert [node_table.parse_name(node_table.format_name(node)) for node in range(10)] == list(
+        range(10)
+    )
 
 
 @pytest.mark.parametrize("name", ["relay-2", "relay-01", "relay--1", "gateway-0", ""])
 def test_invalid_node_name(name):
     with pytest.raises(InputError, match=repr(name)):
-        NodeNames(5, 2, 3).parse(name)
+        NodeTable(5, 2, 3).parse_name(name)

@@ -55,7 +55,7 @@ def replay_seed(seed, run_directory):
     trial = Trial(seed)
     print(
         f"{trial.profile}: W = {trial.world.timing.pass_window_us / 1e6:g} s, "
-        f"{trial.world.names}, a record crosses a link in {trial.specification.crossing_s:.3g} s"
+        f"{trial.world.node_table}, a record crosses a link in {trial.specification.crossing_s:.3g} s"
     )
     try:
         trial.run(run_directory)

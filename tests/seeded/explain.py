@@ -37,9 +37,9 @@ def format_seconds(time_us):
     return "never" if time_us >= NEVER_US else f"{round(time_us / 1e6, 1):g}"
 
 
-def format_node(names, node):
+def format_node(node_table, node):
     """Return s3 for a satellite, r0 for a relay and n7 for a sensor."""
-    kind, _, index = names.format(node).partition("-")
+    kind, _, index = node_table.format_name(node).partition("-")
     return {"satellite": "s", "relay": "r", "sensor": "n"}[kind] + index
 
 
@@ -59,14 +59,16 @@ def format_message(message):
 
 
 @contextmanager
-def record_messages(names):
+def record_messages(node_table):
     """Yield a list that gets the time and text of each message that is delivered or reported lost."""
     entries = []
 
     def wrap_handler(handler, arrow, message_types):
         def record_message(machine, peer, message):
             if isinstance(message, message_types):
-                node, other = (format_node(names, item) for item in (machine._context.node, peer))
+                node, other = (
+                    format_node(node_table, item) for item in (machine._context.node, peer)
+                )
                 text = f"{node}{arrow}{other} {format_message(message)}"
                 entries.append((machine._context.now_us, text))
             handler(machine, peer, message)
@@ -132,7 +134,7 @@ def list_relay_entries(records):
 def format_faults(records, start_us, end_us):
     return "; ".join(
         f"{f'slow x{fault.rate_factor:g}' if fault.rate_factor else fault.kind} "
-        f"{','.join(format_node(records.names, node) for node in fault.nodes)} "
+        f"{','.join(format_node(records.node_table, node) for node in fault.nodes)} "
         f"{format_seconds(fault.time_us)}-{format_seconds(fault.end_us)}"
         for fault in records.get_rows(events.FaultFired)
         if fault.time_us <= end_us and start_us - records.pass_window_us <= fault.end_us
@@ -141,10 +143,12 @@ def format_faults(records, start_us, end_us):
 
 def format_passes(records, start_us, end_us):
     contacts, relays = records.contacts.select_overlapping(start_us, end_us), defaultdict(list)
-    first_relay = records.names.satellite_count
-    for row in (contacts.source >= first_relay).nonzero()[0]:
+    node_table = records.node_table
+    for row in node_table.is_relay(contacts.source).nonzero()[0]:
         key = contacts.start_us[row], contacts.end_us[row], contacts.destination[row]
-        relays[*key, contacts.kbit_s[row]].append(str(contacts.source[row] - first_relay))
+        relays[*key, contacts.kbit_s[row]].append(
+            str(node_table.get_relay_index(contacts.source[row]))
+        )
     return "; ".join(
         f"s{satellite} {format_seconds(rise_us)}-{format_seconds(set_us)} "
         f"r{','.join(indices)} {kbit_s:.3g}k"
@@ -156,7 +160,7 @@ def compare_cycle(records, deadlines, rule, start_us, commit_us):
     """Return the best relay's ideal milestones, and how late the fleet first reached each."""
     cycles = [
         (deadlines.plan_cycle(relay, start_us, rule), relay)
-        for relay in range(records.names.relay_count)
+        for relay in range(records.node_table.relay_count)
     ]
     cycle, relay = min(cycles, key=lambda entry: entry[0][-1])
     close_times_us = sorted(to_microseconds(item.time_s) for item in records.manifests.values())
@@ -234,7 +238,10 @@ def explain_seed(seed, has_messages):
         f"staleness {scenario.round.max_staleness_versions}, loss {scenario.links.loss_fraction}, "
         f"a record crosses a link in {trial.specification.crossing_s:.2g}"
     ]
-    with tempfile.TemporaryDirectory() as temporary, record_messages(trial.world.names) as messages:
+    with (
+        tempfile.TemporaryDirectory() as temporary,
+        record_messages(trial.world.node_table) as messages,
+    ):
         try:
             trial.run(Path(temporary, "run"))
         except ViolationError as error:

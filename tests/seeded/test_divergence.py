@@ -31,8 +31,8 @@ def start_trial(monkeypatch, is_defective):
 
 
 def disconnect_other_relays(trial, end_us):
-    names = trial.world.names
-    nodes = [names.satellite_count + relay for relay in range(1, names.relay_count)]
+    node_table = trial.world.node_table
+    nodes = list(node_table.relays[1:])
     trial._simulation.supervisor.start_link_fault(0, "link_outage", nodes, 0, end_us)
 
 
@@ -46,7 +46,7 @@ def test_one_non_finite_contribution_is_no_divergence_while_the_others_are_idle(
 
 def test_job_diverges_once_every_relay_is_refused(monkeypatch):
     trial = start_trial(monkeypatch, lambda relay: True)
-    with pytest.raises(JobError, match=f"diverged: all {trial.world.names.relay_count} "):
+    with pytest.raises(JobError, match=f"diverged: all {trial.world.node_table.relay_count} "):
         trial._run_recovery()
     assert trial._simulation.now_us < trial.world.scenario.stop.max_commit_gap_s * SECOND_US
 

@@ -30,7 +30,7 @@ def create_duplicate_trial(directory, monkeypatch):
     def crash_relay_after_upload():
         while not delayed_parts:
             trial._simulation.run_slot()
-        trial._simulation.crash_unplanned([trial.world.names.satellite_count], "empty")
+        trial._simulation.crash_unplanned([trial.world.node_table.get_relay_node(0)], "empty")
         run_faults()
 
     monkeypatch.setattr(Aggregator, "handle_upload_part", delay_first_payload)

@@ -69,7 +69,7 @@ class Constellation:
         self.installed = m.Write(
             replace(first.record, term=Term(0, 0, 0, 0), members=FIRST_MEMBERS), first.blobs
         )
-        for node in range(world.names.satellite_count):
+        for node in world.node_table.satellites:
             self.boot_node(node, self.installed if node < len(FIRST_MEMBERS) else None)
 
     def boot_node(self, node, installed=None):
@@ -303,7 +303,7 @@ def test_aggregator_without_a_quorum_answers_no_nonce(world):
 
 
 def test_relay_keeps_its_contribution_across_a_restart(world):
-    files, node = MemoryFiles(None), world.names.satellite_count
+    files, node = MemoryFiles(None), world.node_table.get_relay_node(0)
     context = create_context(world, files, node, 0)
     relay = Relay(context, is_provisioned=True)
     file = world.learner.initial_version
@@ -323,7 +323,7 @@ def test_relay_uploads_nothing_before_it_has_asked_to(world, monkeypatch):
     monkeypatch.setattr(
         GatewaySelector, "_is_uncontended", lambda *_: False
     )  # the link needs grants
-    context = create_context(world, MemoryFiles(None), world.names.satellite_count, 0)
+    context = create_context(world, MemoryFiles(None), world.node_table.get_relay_node(0), 0)
     relay = Relay(context, is_provisioned=True)
     file = world.learner.initial_version
     relay.handle_message(
@@ -345,7 +345,9 @@ def test_relay_uploads_nothing_before_it_has_asked_to(world, monkeypatch):
 
 def test_restarted_relay_adopts_nothing_before_its_nonce_is_answered(world):
     file = world.learner.initial_version
-    context = create_context(world, MemoryFiles(None), world.names.satellite_count, SECOND_US)
+    context = create_context(
+        world, MemoryFiles(None), world.node_table.get_relay_node(0), SECOND_US
+    )
     relay = Relay(context, is_provisioned=False)
     part = m.VersionPart(
         0, create_first_write(world).record.round.versions[0], len(file), 0, file, 0
@@ -417,7 +419,7 @@ def test_every_satellite_is_asked_before_a_manifest_counts_as_lost(world, has_co
     assert [node for node, _ in network.take_sent()] == [1]
     assert lookup.handle_reply(1, m.ManifestReply(0, 0, (), None))
     assert lookup.find_outcome(6, header) is None
-    assert len(network.take_sent()) == world.names.satellite_count
+    assert len(network.take_sent()) == world.node_table.satellite_count
     if has_copy:
         merged = Outcome(0, 0, header.payload_digest, 1, None)
         assert lookup.handle_reply(5, m.ManifestReply(0, 0, (1,), merged))

@@ -40,7 +40,7 @@ class Trial:
         self.specification = specification = draw(generator, seed, Path(self._directory.name))
         self.profile = specification.profile
         self.world = build_world(specification.scenario)
-        self._satellites = range(self.world.names.satellite_count)
+        self._satellites = self.world.node_table.satellites
         self._files = MemoryFiles(generator)
         self._crash_fraction = specification.kill_fraction
         self._fault_end_us = specification.fault_end_s * SECOND_US

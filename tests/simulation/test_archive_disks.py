@@ -20,7 +20,7 @@ def start_trial(version_count):
 
 def list_holders(trial, number):
     holders = []
-    for node in range(trial.world.names.satellite_count):
+    for node in trial.world.node_table.satellites:
 
         def read(key, node=node):
             return type(trial._files).read(trial._files, node, key)
@@ -85,7 +85,7 @@ def test_job_repairs_copies_that_are_lost_in_its_last_slot(damage_disks):
 
 def test_crash_of_a_process_logs_the_restart_time_of_each_tier():
     trial = start_trial(2)
-    simulation, relay = trial._simulation, trial.world.names.satellite_count
+    simulation, relay = trial._simulation, trial.world.node_table.get_relay_node(0)
     simulation.crash_unplanned([0, relay])
     rows = [row for row in trial.events if isinstance(row, FaultFired)][-2:]
     assert [(row.nodes, row.end_us) for row in rows] == [

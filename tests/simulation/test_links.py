@@ -21,7 +21,7 @@ def send_version(directory, starts_s, kbit_s=8, loss_fraction=0.0):
     """Send DATA at each of `starts_s`. Return the links, the deliveries and the undelivered parts."""
     overrides = {"links.loss_fraction": loss_fraction}
     world = build_world(create_ring_scenario(directory, ground_kbit_s=kbit_s, overrides=overrides))
-    relay, conditions = world.names.satellite_count, Conditions(world)
+    relay, conditions = world.node_table.get_relay_node(0), Conditions(world)
     conditions.states[0] = conditions.states[relay] = RUNNING
     links = SatelliteLinks(world, conditions, 0, 0)
     info = replace(create_first_write(world).record.round.versions[0], digest=compute_digest(DATA))

@@ -134,7 +134,7 @@ def test_history_is_valid_if_a_group_dies_before_it_replies(tmp_path, monkeypatc
             return deliver(host, deliveries, global_us)
         lost = {item for item in groups if groups[item] == groups[min(message.attachments)]}
         lost_by_group_count[group_count] = (min(lost), message.arrivals_us[min(lost)][1])
-        nodes = [first_sensor + sensor for sensor in sorted(lost)]
+        nodes = [sensor_nodes[sensor] for sensor in sorted(lost)]
         trial.events.append(events.FaultFired(time_us, -1, "crash", nodes, "intact", time_us, 0.0))
         if not has_logged:
             kept = {key: value for key, value in message.attachments.items() if key not in lost}
@@ -145,7 +145,7 @@ def test_history_is_valid_if_a_group_dies_before_it_replies(tmp_path, monkeypatc
     monkeypatch.setattr(Host, "deliver_to_sensors", lose_one_group)
     seed = next(seed for seed in SEEDS if get_profile(seed) == "fault_free")
     trial = Trial(seed, draw_mobile_specification)
-    first_sensor = trial.world.names.satellite_count + trial.world.names.relay_count
+    sensor_nodes = trial.world.node_table.sensors
     trial.run(tmp_path / "run")
     assert lost_by_group_count.keys() == {1, 2}
     rows = orbitsplit.load_run(tmp_path / "run").read_history()

@@ -15,7 +15,7 @@ def test_resume_waits_until_enough_satellites_are_up(running_count, must_wait):
     # The past fault needs an index in the scenario's schedule.
     trial = next(trial for trial in map(Trial, range(20)) if trial.world.scenario.faults)
     trial._crash_fraction = 0
-    satellites = list(range(running_count, trial.world.names.satellite_count))
+    satellites = list(range(running_count, trial.world.node_table.satellite_count))
     trial.events.append(FaultFired(0, 0, "crash", satellites, "intact", 600 * SECOND_US, 0.0))
     trial._start_simulation(60 * SECOND_US)
     trial._simulation.faults.cancel_faults()

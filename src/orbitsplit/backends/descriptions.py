@@ -10,14 +10,16 @@ from orbitsplit.simulation.world import World
 
 def format_ranges(world: World, ranges: NodeRanges) -> list[str]:
     """Return the names of the nodes. A range of sensors is written `sensor-0..sensor-99`."""
-    names, nodes = world.names, []
+    node_table, nodes = world.node_table, []
     for start, stop in ranges:
-        sensor_start = max(start, names.satellite_count + names.relay_count)
+        sensor_start = max(start, node_table.sensors.start)
         if sensor_start >= stop - 1:
             sensor_start = stop
-        nodes += [names.format(node) for node in range(start, sensor_start)]
+        nodes += [node_table.format_name(node) for node in range(start, sensor_start)]
         if sensor_start < stop:
-            nodes.append(f"{names.format(sensor_start)}..{names.format(stop - 1)}")
+            nodes.append(
+                f"{node_table.format_name(sensor_start)}..{node_table.format_name(stop - 1)}"
+            )
     return nodes
 
 

@@ -49,8 +49,8 @@ class DetachedBodies:
         has_duplicates |= any(fault.rate_factor for fault in faults)  # see `Network.handle_delayed`
         has_duplicates |= world.scenario.links.has_contact_faults()  # see `Packet.is_redundant`
         self._has_crashes = any(fault.kind == "crash" for fault in faults)
-        has_satellite = index in placement.node_hosts[: world.names.satellite_count]
-        self._is_enabled = has_satellite and not has_duplicates and self._survives_faults(index)
+        has_router = bool(placement.list_routers(index))
+        self._is_enabled = has_router and not has_duplicates and self._survives_faults(index)
         self._unsent: list[tuple[int, PacketBody]] = []
         self._bodies: dict[DetachedBody, SatelliteMessage] = {}  # in order of arrival
         self._spilled: dict[DetachedBody, tuple[int, int]] = {}  # length and offset

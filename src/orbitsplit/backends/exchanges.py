@@ -37,7 +37,7 @@ class Exchanges:
         submit_round: Callable[[RelayDriver], None],
     ) -> None:
         """`submit_round` is called for a relay whose timeline has produced a round's plan."""
-        self._first_relay = world.names.satellite_count
+        self._relay_nodes = world.node_table.relays
         self._placement = placement
         self._index = index
         self._host = host
@@ -64,7 +64,7 @@ class Exchanges:
 
     def remove_stopped_cells(self) -> None:
         for relay in {*self._runnable, *self._open}:
-            if self._first_relay + relay not in self._host.drivers:
+            if self._relay_nodes[relay] not in self._host.drivers:
                 self._runnable.pop(relay, None)
                 self._open.pop(relay, None)
 
@@ -137,7 +137,7 @@ class Exchanges:
             self._runnable[cell.relay] = exchange.driver
 
     def _answer_batch(self, batch: SensorBatch) -> None:
-        boot_us = self._host.conditions.boot_times_us.get(self._first_relay + batch.relay)
+        boot_us = self._host.conditions.boot_times_us.get(self._relay_nodes[batch.relay])
         if boot_us != batch.exchange[0]:
             return  # The relay has crashed since.
         replies = self._host.deliver_to_sensors(batch.deliveries, batch.global_us)

@@ -104,8 +104,8 @@ class RunFiles:
         self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool
     ) -> None:
         node_disk = self._get_disk(node)
-        is_satellite = node < self._world.names.satellite_count
-        if self._keeps_snapshots if is_satellite else self._has_old_relay_disks:
+        is_relay = self._world.node_table.is_relay(node)
+        if self._has_old_relay_disks if is_relay else self._keeps_snapshots:
             self._take_snapshot(node, node_disk, time_us // self._world.timing.round_us)
         node_disk.commit(stores, needs_sync)
         if needs_sync and self._request_wakeup:
@@ -188,7 +188,7 @@ class RunFiles:
         self._syncing_nodes.discard(node)
 
     def _get_directory(self, parent: str, node: int) -> Path:
-        return self._run_directory / parent / self._world.names.format(node)
+        return self._run_directory / parent / self._world.node_table.format_name(node)
 
     def _get_disk(self, node: int) -> NodeDisk:
         node_disk = self._open_disks.pop(node, None) or self._disks.get(node)
@@ -215,9 +215,7 @@ class RunFiles:
 
 def create_history_logs(world: World, group_count: int, run_directory: Path) -> None:
     """Create them for hosts that jobs share, which would all queue for the directory's lock."""
-    first_relay = world.names.satellite_count
-    relays = range(first_relay, first_relay + world.names.relay_count)
-    names = [format_history_name(world, node) for node in relays]
+    names = [format_history_name(world, node) for node in world.node_table.relays]
     names += [f"{HISTORY_DIRECTORY}/{format_group_name(index)}.log" for index in range(group_count)]
     for name in names:
         LogWriter(run_directory / name, is_intact=True).close()

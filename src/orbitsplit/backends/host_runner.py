@@ -66,10 +66,8 @@ class HostRunner:
         self._unsent: dict[int, list[AnyEnvelope]] = {}
         # Every satellite takes the busy roles in turn, and its process would keep that peak.
         # A process with many satellites soon needs it again.
-        satellite_count = placement.node_hosts[: world.names.satellite_count].count(index)
-        self._trim_period_us = (
-            -(-satellite_count // SATELLITES_PER_TRIM_ROUND) * world.timing.round_us
-        )
+        router_count = len(placement.list_routers(index))
+        self._trim_period_us = -(-router_count // SATELLITES_PER_TRIM_ROUND) * world.timing.round_us
         self._trim_due_us = self._trim_period_us or NEVER_US
 
     def begin_slot(self, time_us: int, horizon_us: int) -> None:
@@ -90,7 +88,7 @@ class HostRunner:
         if result.failure:
             raise JobError(result.failure)
         _, relay, invited_us = result.key
-        driver = self.host.drivers.get(self._world.names.satellite_count + relay)
+        driver = self.host.drivers.get(self._world.node_table.get_relay_node(relay))
         if isinstance(driver, RelayDriver):
             update = Update(
                 result.read_payload(payload), result.defect, result.checksums, result.relay_state

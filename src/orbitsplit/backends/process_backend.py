@@ -96,7 +96,7 @@ class ProcessBackend:
 
     def kill_processes(self, time_us: int, nodes: Collection[int]) -> None:
         placement = self._placement
-        hosts = {placement.node_hosts[node] for node in nodes if node < len(placement.node_hosts)}
+        hosts = {placement.node_hosts[node] for node in nodes if node in placement.node_hosts}
         victims = [
             host
             for host in sorted(hosts)

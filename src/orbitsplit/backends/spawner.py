@@ -52,7 +52,7 @@ class ForkSpawner:
         self._children = ChildTable()
         self._socket_directory = SocketDirectory()
         self.poller = Poller()
-        size = choose_pool_size(count_cores(), placement.host_count, world.names.relay_count)
+        size = choose_pool_size(count_cores(), placement.host_count, world.node_table.relay_count)
         self.pool_directory = self._socket_directory.path
         settings = PoolSettings(
             self.pool_directory, size, world.get_learner, create_network, can_share_blobs(world)

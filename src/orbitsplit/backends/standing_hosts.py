@@ -53,7 +53,7 @@ _CREDENTIALS = struct.Struct("iII")  # of SO_PEERCRED: pid, uid and gid
 
 def run_standing_hosts(world: World, placement: Placement, directory: Path) -> None:
     """Start the hosts of jobs like `world`, with sockets in `directory`. Return when one exits."""
-    size = choose_pool_size(count_cores(), placement.host_count, world.names.relay_count)
+    size = choose_pool_size(count_cores(), placement.host_count, world.node_table.relay_count)
     learners = LearnerReader(directory, world.dataset)
     settings = PoolSettings(directory, size, learners.get_learner, None, can_share_blobs(world))
     # A job whose model holds the user's code has workers of its own, and so have those like it.
@@ -190,7 +190,7 @@ class StandingSpawner:
         """Fork workers that inherit the user's code. Return once the hosts can connect."""
         world, placement, _ = self._assignment
         directory.mkdir()
-        size = choose_pool_size(count_cores(), placement.host_count, world.names.relay_count)
+        size = choose_pool_size(count_cores(), placement.host_count, world.node_table.relay_count)
         settings = PoolSettings(directory, size, world.get_learner, None, can_share_blobs(world))
         pool = WorkerPool(settings, self.poller)
         with open_short_path(directory) as short_directory:

@@ -30,7 +30,7 @@ class LinkBounds(NamedTuple):
     max_delay_us: int
 
 
-def encode_adjacency(crosslinks: Rows, satellite_count: int, start_us: int, end_us: int) -> bytes:
+def encode_adjacency(crosslinks: Rows, router_count: int, start_us: int, end_us: int) -> bytes:
     """`crosslinks` overlap the range of time, and are sorted by source."""
     link_count, rates, delays_us = len(crosslinks), crosslinks["kbit_s"], crosslinks["delay_us"]
     bounds = LinkBounds(1.0, 1.0, 0, 0)
@@ -38,7 +38,7 @@ def encode_adjacency(crosslinks: Rows, satellite_count: int, start_us: int, end_
         bounds = LinkBounds(rates.min(), rates.max(), delays_us.min(), delays_us.max())
     starts_us, ends_us = crosslinks["start_us"].copy(), crosslinks["end_us"].copy()
     destinations = crosslinks["destination"].astype("<u2")
-    first_rows = np.searchsorted(crosslinks["source"], np.arange(satellite_count))
+    first_rows = np.searchsorted(crosslinks["source"], np.arange(router_count))
     open_us = (np.minimum(ends_us, end_us) - np.maximum(starts_us, start_us)).sum().item()
     max_entry_count = max(MAX_SMALL_ENTRY_COUNT, MAX_ENTRIES_PER_LINK * link_count)
     window_us = max(MIN_WINDOW_US, open_us // max_entry_count)
@@ -59,10 +59,10 @@ def encode_adjacency(crosslinks: Rows, satellite_count: int, start_us: int, end_
 
 
 class Adjacency:
-    def __init__(self, data: memoryview, satellite_count: int) -> None:
+    def __init__(self, data: memoryview, router_count: int) -> None:
         *bounds, self.window_us, link_count, offset_count = _HEADER.unpack_from(data)
         self.bounds = LinkBounds(*bounds)
-        self._satellite_count = satellite_count
+        self._router_count = router_count
         offsets_start = _HEADER.size + link_count * _ENDING.size
         receivers_start = offsets_start + 4 * offset_count
         self._endings = data[_HEADER.size : offsets_start]
@@ -74,7 +74,7 @@ class Adjacency:
 
         Those are its links that are open at the start of the block's `window`.
         """
-        return self._offsets[window * self._satellite_count :][: self._satellite_count + 1]
+        return self._offsets[window * self._router_count :][: self._router_count + 1]
 
     def iterate_endings(self, after_us: int) -> Iterator[tuple[int, int, int]]:
         """Yield the end, sender and receiver of each link that ends after `after_us`, in order."""

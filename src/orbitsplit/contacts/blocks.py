@@ -25,6 +25,7 @@ from orbitsplit.contacts.rows import (
     Rows,
     compute_region_passes,
     order_contacts,
+    select_crosslinks,
     select_ground_contacts,
     select_overlapping,
     select_rows,
@@ -48,7 +49,7 @@ class Block:
     """Everything that overlaps one hour. Rows become Python objects on first use."""
 
     def __init__(
-        self, buffer: bytes | memoryview | mmap.mmap, node_count: int, satellite_count: int
+        self, buffer: bytes | memoryview | mmap.mmap, node_count: int, router_count: int
     ) -> None:
         """Raise ValueError if `buffer` is truncated."""
         header = np.frombuffer(buffer, _INDEX_DTYPE, len(_ROW_DTYPES) + node_count + 1)
@@ -67,8 +68,8 @@ class Block:
         self._crosslink_rows = view[header.nbytes + self.contacts.nbytes :][
             : self.crosslinks.nbytes
         ]
-        self.adjacency = Adjacency(view[offset - arrays[3].nbytes : offset], satellite_count)
-        self._counts = (node_count, satellite_count)
+        self.adjacency = Adjacency(view[offset - arrays[3].nbytes : offset], router_count)
+        self._counts = (node_count, router_count)
         self._by_link: dict[tuple[int, int], list[Contact]] = {}
         self._by_source: dict[int, list[Contact]] = {}
         self._region_passes: list[RegionPass] | None = None
@@ -127,11 +128,12 @@ class BlockStore:
         self, source: ContactSource, region_index: IntArray, cache_directory: Path | None
     ) -> None:
         self.source = source
-        self.node_count = source.satellite_count + len(region_index)
         self._region_index = region_index
         self._blocks: dict[int, Block] = {}
         self._ground_contacts: dict[int, Rows] = {}
-        digest = compute_cache_key(CACHE_FORMAT_VERSION, source.digest, region_index)
+        digest = compute_cache_key(
+            CACHE_FORMAT_VERSION, source.digest, source.node_table.relays, region_index
+        )
         self._directory = cache_directory and cache_directory / f"contacts-{digest[:32]}"
 
     def is_shared(self) -> bool:
@@ -150,7 +152,7 @@ class BlockStore:
         """
         if self._directory is not None or index in self._blocks:
             contacts = self.get_block(index).contacts
-            return select_ground_contacts(contacts, self.source.satellite_count)
+            return select_ground_contacts(contacts, self.source.node_table)
         if index in self._ground_contacts:
             return self._ground_contacts[index]
         range_us = (index * BLOCK_US, (index + 1) * BLOCK_US)
@@ -176,20 +178,22 @@ class BlockStore:
         return self._map_block(index) or self._open_block(data)
 
     def _open_block(self, buffer: bytes | mmap.mmap) -> Block:
-        return Block(buffer, self.node_count, self.source.satellite_count)
+        node_table = self.source.node_table
+        return Block(buffer, node_table.disk_node_limit, len(node_table.routers))
 
     def _encode_block(self, start_us: int, end_us: int) -> bytes:
-        satellite_count = self.source.satellite_count
+        node_table = self.source.node_table
         contacts = self.source.compute_contacts(start_us, end_us)
-        passes = compute_region_passes(contacts, satellite_count, self._region_index)
+        passes = compute_region_passes(contacts, node_table, self._region_index)
         contacts = select_overlapping(contacts, start_us, end_us)
         contacts = select_rows(contacts, order_contacts(contacts))
-        is_crosslink = np.maximum(contacts["source"], contacts["destination"]) < satellite_count
-        crosslinks = select_rows(contacts, is_crosslink)
-        adjacency = encode_adjacency(crosslinks, satellite_count, start_us, end_us)
+        crosslinks = select_crosslinks(contacts, node_table)
+        adjacency = encode_adjacency(crosslinks, len(node_table.routers), start_us, end_us)
         crosslinks = select_rows(crosslinks, np.argsort(crosslinks["start_us"], kind="stable"))
         passes = select_overlapping(passes, start_us, end_us)
         arrays = (contacts, crosslinks, passes, np.frombuffer(adjacency, np.uint8))
-        source_offsets = np.searchsorted(contacts["source"], np.arange(self.node_count + 1))
+        source_offsets = np.searchsorted(
+            contacts["source"], np.arange(node_table.disk_node_limit + 1)
+        )
         header = np.concatenate([[len(array) for array in arrays], source_offsets])
         return b"".join(array.data for array in (header.astype(_INDEX_DTYPE), *arrays))

@@ -10,6 +10,7 @@ from orbitsplit.contacts.rows import Rows, join_adjacent, select_rows, select_up
 from orbitsplit.contacts.sources import TableSource
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
 from orbitsplit.tables.names import ignore_similar_names
@@ -31,20 +32,16 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
             "other nodes are named satellite-N or relay-N; use one form"
         )
     if plan.nodes[0].tier:
-        satellite_count, numbers = _map_named_nodes(path, plan, relays.count)
+        node_table, numbers = _map_named_nodes(path, plan, relays)
     elif settings.relay_nodes:
-        satellite_count, numbers = _map_listed_nodes(path, plan, settings, relays.count)
+        node_table, numbers = _map_listed_nodes(path, plan, settings, relays)
     else:
-        satellite_count, numbers = _map_consecutive_nodes(path, plan, settings, relays.count)
-    if not REPLICA_COUNT <= satellite_count <= MAX_SATELLITE_COUNT:
-        raise InputError(
-            f"{path}: the plan has {satellite_count} satellites; {REPLICA_COUNT} replicas need at "
-            f"least {REPLICA_COUNT}, and the limit is {MAX_SATELLITE_COUNT}"
-        )
+        node_table, numbers = _map_consecutive_nodes(path, plan, settings, relays)
     contacts = plan.contacts.copy()
     for name in ("source", "destination"):
         contacts[name] = np.array(numbers)[contacts[name]]
-    has_satellite = np.minimum(contacts["source"], contacts["destination"]) < satellite_count
+    has_satellite = node_table.is_satellite(contacts["source"])
+    has_satellite |= node_table.is_satellite(contacts["destination"])
     if not has_satellite.all():
         _logger.warning(
             "%s: %d contacts between two relays are ignored", path, np.count_nonzero(~has_satellite)
@@ -59,17 +56,31 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
                 f"{path}, which names its relays; remove it"
             )
         if not (plan.nodes[0].tier or settings.relay_nodes):
-            _check_first_relay(path, contacts, satellite_count, relays.count)
+            _check_first_relay(path, contacts, node_table)
+    satellite_count = node_table.satellite_count
     plane_count = min(settings.plane_count, satellite_count)
     plane_index = np.arange(satellite_count) * plane_count // satellite_count
-    return TableSource(contacts, plane_index)
+    return TableSource(contacts, node_table, plane_index)
 
 
-def _check_first_relay(path: Path, contacts: Rows, satellite_count: int, relay_count: int) -> None:
+def _create_node_table(path: Path, satellite_count: int, relays: Relays) -> NodeTable:
+    if not REPLICA_COUNT <= satellite_count <= MAX_SATELLITE_COUNT:
+        raise InputError(
+            f"{path}: the plan has {satellite_count} satellites; {REPLICA_COUNT} replicas need at "
+            f"least {REPLICA_COUNT}, and the limit is {MAX_SATELLITE_COUNT}"
+        )
+    return relays.create_node_table(satellite_count)
+
+
+def _check_first_relay(path: Path, contacts: Rows, node_table: NodeTable) -> None:
     """Raise InputError if the last relays are absent, and as many satellites look like relays."""
-    sources, destinations = contacts["source"], contacts["destination"]
+    satellite_count, relay_count = node_table.satellite_count, node_table.relay_count
+    # The ends of each contact in the file's numbering, but from 0.
+    sources, destinations = np.searchsorted(
+        node_table.disk_nodes, [contacts["source"], contacts["destination"]]
+    )
     first_relay = int(np.maximum(sources, destinations).max(initial=0)) + 1 - relay_count
-    uplinks = select_uplinks(contacts, satellite_count)
+    uplinks = select_uplinks(contacts, node_table)
     if first_relay >= satellite_count or len(uplinks) == 0:
         return
     is_suspect = (sources >= first_relay) & (sources < satellite_count)
@@ -86,24 +97,25 @@ def _check_first_relay(path: Path, contacts: Rows, satellite_count: int, relay_c
         )
 
 
-def _map_named_nodes(path: Path, plan: PlanFile, relay_count: int) -> tuple[int, list[int]]:
+def _map_named_nodes(path: Path, plan: PlanFile, relays: Relays) -> tuple[NodeTable, list[int]]:
     satellite_count = max((n.number + 1 for n in plan.nodes if n.tier == "satellite"), default=0)
     for node, location in zip(plan.nodes, plan.node_locations, strict=True):
-        if node.tier == "relay" and node.number >= relay_count:
+        if node.tier == "relay" and node.number >= relays.count:
             raise InputError(
                 f"{path}, {location}: relay-{node.number} does not exist; the fleet has "
-                f"{relay_count} relays, numbered from 0"
+                f"{relays.count} relays, numbered from 0"
             )
-    return satellite_count, [n.number + satellite_count * (n.tier == "relay") for n in plan.nodes]
+    node_table = _create_node_table(path, satellite_count, relays)
+    return node_table, [node_table.parse_name(f"{n.tier}-{n.number}") for n in plan.nodes]
 
 
 def _map_listed_nodes(
-    path: Path, plan: PlanFile, settings: Constellation, relay_count: int
-) -> tuple[int, list[int]]:
-    if len(settings.relay_nodes) != relay_count:
+    path: Path, plan: PlanFile, settings: Constellation, relays: Relays
+) -> tuple[NodeTable, list[int]]:
+    if len(settings.relay_nodes) != relays.count:
         raise InputError(
             f"constellation.relay_nodes has {len(settings.relay_nodes)} nodes, but the fleet has "
-            f"{relay_count} relays"
+            f"{relays.count} relays"
         )
     numbers = {node.number for node in plan.nodes}
     if missing := sorted(set(settings.relay_nodes) - numbers):
@@ -111,20 +123,24 @@ def _map_listed_nodes(
             f"{path}: constellation.relay_nodes has {missing[0]}, which has no contact"
         )
     satellites = sorted(numbers - set(settings.relay_nodes))
-    mapping = {number: node for node, number in enumerate([*satellites, *settings.relay_nodes])}
-    return len(satellites), [mapping[node.number] for node in plan.nodes]
+    node_table = _create_node_table(path, len(satellites), relays)
+    mapping = dict(zip(satellites, node_table.satellites, strict=True))
+    mapping |= zip(settings.relay_nodes, node_table.relays, strict=True)
+    return node_table, [mapping[node.number] for node in plan.nodes]
 
 
 def _map_consecutive_nodes(
-    path: Path, plan: PlanFile, settings: Constellation, relay_count: int
-) -> tuple[int, list[int]]:
+    path: Path, plan: PlanFile, settings: Constellation, relays: Relays
+) -> tuple[NodeTable, list[int]]:
     satellite_count = settings.satellite_count
+    node_table = _create_node_table(path, satellite_count, relays)
+    nodes = node_table.disk_nodes
     for node, location in zip(plan.nodes, plan.node_locations, strict=True):
-        if not 1 <= node.number <= satellite_count + relay_count:
+        if not 1 <= node.number <= len(nodes):
             raise InputError(
                 f"{path}, {location}: node {node.number} is neither a satellite (1 to "
                 f"constellation.satellite_count = {satellite_count}) nor a relay "
-                f"({satellite_count + 1} to {satellite_count + relay_count}); for other "
+                f"({satellite_count + 1} to {len(nodes)}); for other "
                 "numberings, list the relays in constellation.relay_nodes"
             )
-    return satellite_count, [node.number - 1 for node in plan.nodes]
+    return node_table, [nodes[node.number - 1] for node in plan.nodes]

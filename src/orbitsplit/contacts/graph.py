@@ -7,12 +7,12 @@ from orbitsplit.contacts.rows import Rows, select_rows
 MAX_DIAMETER_SOURCE_COUNT = 256
 
 
-def find_components(crosslinks: Rows, satellite_count: int) -> list[list[int]]:
+def find_components(crosslinks: Rows, router_count: int) -> list[list[int]]:
     """Return the connected components, largest first, ignoring the direction of links.
 
     This is a union-find over all links at once. A component's root is its lowest satellite.
     """
-    roots = np.arange(satellite_count)
+    roots = np.arange(router_count)
     first, second = roots[crosslinks["source"]], roots[crosslinks["destination"]]
     while (is_joining := first != second).any():
         first, second = first[is_joining], second[is_joining]
@@ -26,16 +26,16 @@ def find_components(crosslinks: Rows, satellite_count: int) -> list[list[int]]:
     return sorted(components.values(), key=len, reverse=True)
 
 
-def compute_hop_diameter(crosslinks: Rows, satellite_count: int) -> int:
+def compute_hop_diameter(crosslinks: Rows, router_count: int) -> int:
     """Return the largest hop count of a shortest path between two satellites that have one.
 
     All breadth-first searches advance together, one bit each. A large constellation is searched
     from `MAX_DIAMETER_SOURCE_COUNT` evenly spaced satellites, which keeps the cost linear.
     """
-    source_count = min(satellite_count, MAX_DIAMETER_SOURCE_COUNT)
+    source_count = min(router_count, MAX_DIAMETER_SOURCE_COUNT)
     searches = np.arange(source_count)
-    bits = np.zeros((satellite_count, MAX_DIAMETER_SOURCE_COUNT), dtype=bool)
-    bits[searches * satellite_count // source_count, searches] = True
+    bits = np.zeros((router_count, MAX_DIAMETER_SOURCE_COUNT), dtype=bool)
+    bits[searches * router_count // source_count, searches] = True
     reached = np.packbits(bits, axis=1).view(np.uint64)
     order = np.argsort(crosslinks["destination"])
     sources = crosslinks["source"][order]
@@ -49,19 +49,19 @@ def compute_hop_diameter(crosslinks: Rows, satellite_count: int) -> int:
         hop_count += 1
 
 
-def find_chains(crosslinks: Rows, satellite_count: int) -> set[frozenset[int]]:
+def find_chains(crosslinks: Rows, router_count: int) -> set[frozenset[int]]:
     """Return each path of satellites with at most two neighbors, and the satellites at its ends.
 
     The loss of two satellites of a chain cuts off those between them. A whole component is no chain.
     """
     sources, destinations = crosslinks["source"], crosslinks["destination"]
-    is_weak = np.bincount(sources, minlength=satellite_count) <= 2
+    is_weak = np.bincount(sources, minlength=router_count) <= 2
     if not is_weak.any():
         return set()
     inner = select_rows(crosslinks, is_weak[sources] & is_weak[destinations])
     return {
         frozenset([*path, *ends])
-        for path in find_components(inner, satellite_count)
+        for path in find_components(inner, router_count)
         if is_weak[path[0]]
         and (ends := set(destinations[np.isin(sources, path)].tolist()).difference(path))
     }

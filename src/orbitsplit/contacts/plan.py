@@ -27,6 +27,7 @@ from orbitsplit.contacts.rows import (
     join_adjacent,
     mark_adjacent,
     merge_overlapping,
+    select_crosslinks,
     select_ground_contacts,
     select_overlapping,
     select_rows,
@@ -71,7 +72,8 @@ class ContactPlan:
         early_end_fraction: float = 0.0,
     ) -> None:
         self.blocks = blocks
-        self.satellite_count = blocks.source.satellite_count
+        self.node_table = blocks.source.node_table
+        self._router_count = len(self.node_table.routers)
         self.plane_index = blocks.source.plane_index
         self.pass_window_us = pass_window_us
         self._failure_key = hashlib.sha256(f"contact-failures:{seed}".encode()).digest()
@@ -85,7 +87,7 @@ class ContactPlan:
         self._joined_passes = _index_joined_passes(self._table) if self._table else {}
         self._chains = self._find_chains()
         self.initial_hop_diameter = graph.compute_hop_diameter(
-            self._select_crosslinks(0), self.satellite_count
+            self._select_crosslinks(0), self._router_count
         )
         self.hop_diameter = self._find_hop_diameter()
 
@@ -99,7 +101,7 @@ class ContactPlan:
         source = self.blocks.source
         if not isinstance(source, TableSource):
             return None
-        return int(select_uplinks(source.contacts, self.satellite_count)["end_us"].max())
+        return int(select_uplinks(source.contacts, self.node_table)["end_us"].max())
 
     def prepare_until(self, until_us: int) -> None:
         """Compute the plan through `until_us`, so that other processes find it in the cache."""
@@ -171,14 +173,15 @@ class ContactPlan:
 
     def list_relay_contacts(self, relay: int, time_us: int) -> list[Contact]:
         """Return the relay's uplinks that are open at `time_us`, in order of satellite."""
-        contacts = self._get_block(time_us).list_contacts(self.satellite_count + relay)
+        contacts = self._get_block(time_us).list_contacts(self.node_table.get_relay_node(relay))
         return [contact for contact in contacts if contact.start_us <= time_us < contact.end_us]
 
     def find_next_rise_us(self, relay: int, time_us: int) -> int:
         """Return the start of the next pass or, if none is near, a time at which to ask again."""
+        node = self.node_table.get_relay_node(relay)
         end_index = (time_us + RISE_SEARCH_US) // BLOCK_US + 1
         for index in range(time_us // BLOCK_US, end_index):
-            contacts = self.blocks.get_block(index).list_contacts(self.satellite_count + relay)
+            contacts = self.blocks.get_block(index).list_contacts(node)
             later_rows = [contact for contact in contacts if contact.start_us > time_us]
             for row in sorted(later_rows, key=attrgetter("start_us")):
                 if self._is_pass_start(row):
@@ -193,9 +196,9 @@ class ContactPlan:
 
     def list_neighbors(self, satellite: int, time_us: int) -> list[int]:
         """Return the satellites to which `satellite` has an open crosslink, in ascending order."""
-        neighbors = []
+        neighbors, routers = [], self.node_table.routers
         for contact in self._get_block(time_us).list_contacts(satellite):
-            if contact.destination >= self.satellite_count:
+            if contact.destination not in routers:
                 break
             if contact.start_us <= time_us < contact.end_us:
                 neighbors.append(contact.destination)
@@ -233,7 +236,7 @@ class ContactPlan:
 
     def find_components(self, time_us: int) -> list[list[int]]:
         """Return the sets of satellites that crosslinks connect at `time_us`, largest first."""
-        return graph.find_components(self._select_crosslinks(time_us), self.satellite_count)
+        return graph.find_components(self._select_crosslinks(time_us), self._router_count)
 
     def find_component(self, satellite: int, time_us: int) -> set[int]:
         return next(set(nodes) for nodes in self.find_components(time_us) if satellite in nodes)
@@ -285,11 +288,11 @@ class ContactPlan:
 
     def write_contacts_csv(self, path: Path, until_us: int) -> None:
         """Write the contacts that really opened by `until_us`."""
-        write_plan(path, "csv", self.iterate_contacts(until_us, real=True), self.satellite_count)
+        write_plan(path, "csv", self.iterate_contacts(until_us, real=True), self.node_table)
 
     def export_contacts(self, path: Path, format_name: str, until_us: int) -> None:
         """Write the planned contacts that start by `until_us` as `csv`, `ion` or `hdtn`."""
-        write_plan(path, format_name, self.iterate_contacts(until_us), self.satellite_count)
+        write_plan(path, format_name, self.iterate_contacts(until_us), self.node_table)
 
     def _get_block(self, time_us: int) -> Block:
         index = time_us // BLOCK_US
@@ -306,11 +309,14 @@ class ContactPlan:
         """
         if self._table is None:
             return math.inf
-        rows, window_us = _select_table_crosslinks(self._table), self.pass_window_us
+        rows, window_us = (
+            select_crosslinks(self._table.contacts, self.node_table),
+            self.pass_window_us,
+        )
 
         def compute_median_kbit_s(time_us: int) -> float:
             rates = select_overlapping(rows, time_us, time_us + 1)["kbit_s"]
-            return float(np.median(rates)) if len(rates) >= self.satellite_count else math.inf
+            return float(np.median(rates)) if len(rates) >= self._router_count else math.inf
 
         changes_us = np.union1d(rows["start_us"], rows["end_us"])
         return min(
@@ -326,7 +332,7 @@ class ContactPlan:
         diameter = self.initial_hop_diameter
         if self._table is None:
             return diameter
-        rows, count = _select_table_crosslinks(self._table), self.satellite_count
+        rows, count = select_crosslinks(self._table.contacts, self.node_table), self._router_count
         changes_us = np.union1d(rows["start_us"], rows["end_us"])
         later_diameter = max(
             (
@@ -348,7 +354,7 @@ class ContactPlan:
         chains = {
             chain
             for time_us in times_us
-            for chain in graph.find_chains(self._select_crosslinks(time_us), self.satellite_count)
+            for chain in graph.find_chains(self._select_crosslinks(time_us), self._router_count)
         }
         return chains if chains and all(map(self.is_connected, times_us)) else set()
 
@@ -360,7 +366,7 @@ class ContactPlan:
 
 def _index_joined_passes(table: TableSource) -> dict[tuple[int, int], list[Contact]]:
     """Return the ground passes of several rows by source and destination, in order of start."""
-    rows = select_ground_contacts(table.contacts, table.satellite_count)
+    rows = select_ground_contacts(table.contacts, table.node_table)
     is_joined = mark_adjacent(rows)
     is_member = np.zeros(len(rows), dtype=bool)
     is_member[1:] = is_joined
@@ -369,13 +375,6 @@ def _index_joined_passes(table: TableSource) -> dict[tuple[int, int], list[Conta
     for fields in join_adjacent(select_rows(rows, is_member)).tolist():
         passes.setdefault(fields[:2], []).append(Contact(*fields))
     return passes
-
-
-def _select_table_crosslinks(table: TableSource) -> Rows:
-    rows = table.contacts
-    return select_rows(
-        rows, np.maximum(rows["source"], rows["destination"]) < table.satellite_count
-    )
 
 
 def build_contact_plan(
@@ -410,13 +409,13 @@ def _list_pass_durations(blocks: BlockStore, joins_rows: bool) -> list[int]:
     """Return the durations of a table's passes, or of the uplinks in the first hours of orbits."""
     source = blocks.source
     if isinstance(source, TableSource):
-        uplinks = select_uplinks(source.contacts, source.satellite_count)
+        uplinks = select_uplinks(source.contacts, source.node_table)
         batches = [join_adjacent(uplinks) if joins_rows else uplinks]
     else:
         batches, region_pass_count = [], 0
         for index in range(MAX_WINDOW_BLOCK_COUNT):
             block = blocks.get_block(index)
-            uplinks = select_uplinks(block.contacts, source.satellite_count)
+            uplinks = select_uplinks(block.contacts, source.node_table)
             batches.append(select_rows(uplinks, uplinks["start_us"] >= index * BLOCK_US))
             region_pass_count += len(block.region_pass_rows)
             is_last = index + 1 >= MIN_WINDOW_BLOCK_COUNT

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from orbitsplit.fleet.geodesy import IntArray
+from orbitsplit.records.node_table import NodeTable
 
 Rows: TypeAlias = NDArray[np.void]
 Mask: TypeAlias = NDArray[np.bool_]
@@ -140,21 +141,27 @@ def join_adjacent(contacts: Rows, equal_columns: Sequence[NDArray[np.generic]] =
     return joined
 
 
-def select_ground_contacts(contacts: Rows, satellite_count: int) -> Rows:
+def select_ground_contacts(contacts: Rows, node_table: NodeTable) -> Rows:
     """Return the uplinks and downlinks."""
     return select_rows(
-        contacts, np.maximum(contacts["source"], contacts["destination"]) >= satellite_count
+        contacts, ~node_table.is_crosslink(contacts["source"], contacts["destination"])
     )
 
 
-def select_uplinks(contacts: Rows, satellite_count: int) -> Rows:
-    return select_rows(contacts, contacts["source"] >= satellite_count)
+def select_crosslinks(contacts: Rows, node_table: NodeTable) -> Rows:
+    return select_rows(
+        contacts, node_table.is_crosslink(contacts["source"], contacts["destination"])
+    )
 
 
-def compute_region_passes(contacts: Rows, satellite_count: int, region_index: IntArray) -> Rows:
+def select_uplinks(contacts: Rows, node_table: NodeTable) -> Rows:
+    return select_rows(contacts, node_table.is_relay(contacts["source"]))
+
+
+def compute_region_passes(contacts: Rows, node_table: NodeTable, region_index: IntArray) -> Rows:
     """Return the region passes that the uplinks among `contacts` form, in order of start."""
-    uplinks = select_uplinks(contacts, satellite_count)
-    regions = region_index[uplinks["source"] - satellite_count]
+    uplinks = select_uplinks(contacts, node_table)
+    regions = region_index[node_table.get_relay_index(uplinks["source"])]
     order = _order_intervals(uplinks["destination"], regions, uplinks["start_us"])
     uplinks = select_rows(uplinks, order)
     keys = compute_pair_keys(uplinks["destination"], regions[order])

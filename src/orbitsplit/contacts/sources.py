@@ -33,6 +33,7 @@ from orbitsplit.orbits.visibility import (
     find_crosslinks,
     find_passes,
 )
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US
 
@@ -51,7 +52,7 @@ FILLER_PERIOD_RANGE_US = (60 * SECOND_US, 1200 * SECOND_US)
 class ContactSource(Protocol):
     """A pure function from a time range to contacts. `digest` identifies the function."""
 
-    satellite_count: int
+    node_table: NodeTable
     plane_index: IntArray
     digest: str
 
@@ -86,7 +87,7 @@ class OrbitSource:
                 )
             self._pairs = list_grid_pairs(settings)
         self._orbits = orbits = build_orbits(settings)
-        self.satellite_count = orbits.satellite_count
+        self.node_table = relays.create_node_table(orbits.satellite_count)
         _check_pair_count(orbits.satellite_count, relays.count, self._pairs is None)
         self.plane_index = orbits.plane_index
         period_s = DAY_S / np.array([element.revolutions_per_day for element in orbits.elements])
@@ -130,7 +131,7 @@ class OrbitSource:
         passes = passes.select_entries(passes.end_s - passes.start_s >= settings.min_pass_s)
         return concatenate_contacts(
             _create_both_directions(
-                passes._replace(first=passes.first + self.satellite_count),
+                passes._replace(first=self.node_table.get_relay_node(passes.first)),
                 relays.uplink_kbit_s[passes.first],
                 relays.downlink_kbit_s[passes.first],
             )
@@ -150,12 +151,12 @@ def _check_pair_count(satellite_count: int, relay_count: int, links_all_pairs: b
 class TableSource:
     """A finite list of contacts, of which no two of one source and destination overlap."""
 
-    def __init__(self, contacts: Rows, plane_index: IntArray) -> None:
+    def __init__(self, contacts: Rows, node_table: NodeTable, plane_index: IntArray) -> None:
         self.contacts = contacts
-        self.satellite_count = len(plane_index)
+        self.node_table = node_table
         self.plane_index = plane_index
-        self.digest = compute_cache_key(contacts, self.satellite_count)
-        uplinks = select_uplinks(contacts, self.satellite_count)
+        self.digest = compute_cache_key(contacts, node_table.satellites)
+        uplinks = select_uplinks(contacts, self.node_table)
         passes = join_adjacent(uplinks)
         # A range must have all rows of a pass that it overlaps.
         longest_us = int((passes["end_us"] - passes["start_us"]).max(initial=0))
@@ -167,7 +168,7 @@ class TableSource:
         return select_overlapping(self.contacts, start_us - lookaround_us, end_us + lookaround_us)
 
     def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
-        return select_ground_contacts(self.compute_contacts(start_us, end_us), self.satellite_count)
+        return select_ground_contacts(self.compute_contacts(start_us, end_us), self.node_table)
 
 
 class AlwaysConnectedSource:
@@ -184,7 +185,7 @@ class AlwaysConnectedSource:
         """With `joins_rows`, the boundary between adjacent rows of one link is not a gap."""
         self.source, self._relays, self._joins_rows = source, relays, joins_rows
         self._period_us = int(np.clip(pass_window_us, *FILLER_PERIOD_RANGE_US))
-        self.satellite_count = source.satellite_count
+        self.node_table = source.node_table
         self.plane_index = source.plane_index
         self.digest = compute_cache_key(
             source.digest, self._period_us, joins_rows, relays.uplink_kbit_s, relays.downlink_kbit_s
@@ -199,23 +200,24 @@ class AlwaysConnectedSource:
     def _fill_gaps(
         self, compute_contacts: Callable[[int, int], Rows], start_us: int, end_us: int
     ) -> Rows:
-        period_us, relays, satellite_count = self._period_us, self._relays, self.satellite_count
+        period_us, relays, node_table = self._period_us, self._relays, self.node_table
         periods = range(max(0, start_us // period_us - 3), end_us // period_us + 3)
         contacts = compute_contacts(periods.start * period_us, periods.stop * period_us)
         # With one destination, the union of a relay's uplinks is its coverage.
-        coverage = select_uplinks(contacts, satellite_count)
+        coverage = select_uplinks(contacts, node_table)
         if self._joins_rows:
             coverage = join_adjacent(coverage)
         coverage["destination"] = 0
         coverage = merge_overlapping(coverage)
+        satellite_count = node_table.satellite_count
         stride = max(1, satellite_count // len(relays.region_names))
         parts = [contacts]
         for period in periods:
             first_us, last_us = period * period_us, (period + 1) * period_us
             is_covering = (coverage["start_us"] <= first_us) & (coverage["end_us"] > last_us)
             has_gap = np.ones(relays.count, dtype=bool)
-            has_gap[coverage["source"][is_covering] - satellite_count] = False
-            nodes = satellite_count + np.flatnonzero(has_gap)
+            has_gap[node_table.get_relay_index(coverage["source"][is_covering])] = False
+            nodes = node_table.get_relay_node(np.flatnonzero(has_gap))
             satellites = (relays.region_index[has_gap] * stride + period) % satellite_count
             times_us = (first_us, last_us + period_us // 4)
             for pair, kbit_s in (

@@ -10,28 +10,31 @@ from numpy.typing import NDArray
 from orbitsplit.contacts.parsers import BYTES_PER_KBIT
 from orbitsplit.contacts.rows import Rows
 from orbitsplit.errors import InputError
-from orbitsplit.records.names import NodeNames
-from orbitsplit.scenario.sections.world import MAX_RELAY_COUNT
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.units import SECOND_US
 
 EXPORT_FORMATS = ("csv", "ion", "hdtn")
 
 
-def write_plan(path: Path, format_name: str, batches: Iterable[Rows], satellite_count: int) -> None:
+def write_plan(
+    path: Path, format_name: str, batches: Iterable[Rows], node_table: NodeTable
+) -> None:
     """Write batches of contact rows. ION and HDTN keep the whole seconds within each contact."""
     if format_name not in EXPORT_FORMATS:
         raise InputError(f"format = {format_name!r} must be one of {', '.join(EXPORT_FORMATS)}")
     if format_name == "csv":
-        texts = _format_csv(batches, NodeNames(satellite_count, MAX_RELAY_COUNT, 0))
+        texts = _format_csv(batches, node_table)
     else:
         texts = _format_ion(batches) if format_name == "ion" else _format_hdtn(batches)
     with path.open("w", encoding="utf-8", newline="") as stream:
         stream.writelines(texts)
 
 
-def _format_csv(batches: Iterable[Rows], names: NodeNames) -> Iterator[str]:
+def _format_csv(batches: Iterable[Rows], node_table: NodeTable) -> Iterator[str]:
     yield "source,destination,start_s,end_s,kbit_s,delay_s\n"
-    formatters = (names.format,) * 2 + (_format_seconds,) * 2 + (_format_number, _format_seconds)
+    formatters = (
+        (node_table.format_name,) * 2 + (_format_seconds,) * 2 + (_format_number, _format_seconds)
+    )
     for rows in batches:
         columns = []
         for name, format_value in zip(rows.dtype.names or (), formatters, strict=True):

@@ -171,17 +171,13 @@ def _estimate_node_bytes(size: JobSize, process_count: int) -> int:
     copies_per_node = MIN_MODEL_COPIES_PER_NODE + (
         max_copy_count - MIN_MODEL_COPIES_PER_NODE
     ) * math.sqrt(process_count / size.default_process_count)
-    node_count = size.satellite_count + size.relay_count
-    return round(copies_per_node * node_count) * size.version_byte_count
+    return round(copies_per_node * size.disk_node_count) * size.version_byte_count
 
 
 @functools.lru_cache(maxsize=256)
 def fit_process_count(size: JobSize, process_limit: int | None, machine: Resources) -> int:
     """Return the most node processes, at least 1, with which a job fits `machine` by itself."""
-    if (
-        process_limit is None
-        and size.satellite_count + size.relay_count > size.default_process_count
-    ):
+    if process_limit is None and size.disk_node_count > size.default_process_count:
         packed_count = math.ceil(PACKED_PROCESSES_PER_CORE * machine.core_count)
         process_limit = min(max(packed_count, MIN_PACKED_PROCESS_COUNT), MAX_PACKED_PROCESS_COUNT)
     counts = range(2, min(limit_process_count(process_limit), size.default_process_count) + 1)
@@ -220,7 +216,7 @@ def check_memory(size: JobSize, machine: Resources) -> None:
             )
         raise InputError(
             f"the job needs about {format_bytes(byte_count)} of memory even in one process, for "
-            f"{size.satellite_count + size.relay_count:,} satellites and relays with a model of "
+            f"{size.disk_node_count:,} satellites and relays with a model of "
             f"{format_bytes(size.version_byte_count)}, but {read_memory_allowance().limit_name} "
             f"allows {format_bytes(available_byte_count)}; {remedy}"
         )

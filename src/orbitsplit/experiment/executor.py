@@ -37,6 +37,10 @@ class JobSize(msgspec.Struct, frozen=True):
     has_shared_memory: bool = True
     mobility_byte_count: int = 0  # of memory, for the sensors' moves
 
+    @property
+    def disk_node_count(self) -> int:
+        return self.satellite_count + self.relay_count
+
 
 class Inspection(msgspec.Struct, frozen=True):
     """What only a process with the job's model can tell about a stored job."""

@@ -84,7 +84,7 @@ def check_new_job(world: World) -> None:
 
 def check_replica_set(world: World) -> None:
     """Raise InputError if no satellite has routes to enough others for the first replica set."""
-    scenario, satellites = world.scenario, set(range(world.names.satellite_count))
+    scenario, satellites = world.scenario, set(world.node_table.core_nodes)
     other_count = REPLICA_COUNT - 1
     if (
         scenario.training.scheme == "central"

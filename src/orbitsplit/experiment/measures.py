@@ -95,9 +95,9 @@ def count_uploaded_bytes(run: Run, times_s: list[float]) -> list[int]:
     for part in list_sensor_traffic(run, rows.get_table)["sensor_uplink"]:
         indices = np.searchsorted(times_us, part.times_us)
         byte_counts += np.bincount(indices, part.byte_counts, len(byte_counts))
-    first_relay = run.names.satellite_count
+    relay_nodes = run.node_table.relays
     for link in run.read_transmissions():
-        if link.source_node >= first_relay and link.kind == "upload":
+        if link.source_node in relay_nodes and link.kind == "upload":
             byte_counts[bisect.bisect_left(times_us, link.end_us)] += link.byte_count
     return [round(byte_count) for byte_count in itertools.accumulate(byte_counts[:-1])]
 
@@ -119,12 +119,12 @@ def _measure_traffic(
     """Return the bytes of each tier until `stop_us`: in total, by kind, and up to each version's commit."""
     # End, bytes, end, bytes...
     transfers: defaultdict[tuple[str, str], array[float]] = defaultdict(lambda: array("d"))
-    first_relay = run.names.satellite_count
+    relay_nodes = run.node_table.relays
     for row in run.read_transmissions():
-        if row.source_node >= first_relay:
+        if row.source_node in relay_nodes:
             tier = "relay_uplink"
         else:
-            tier = "relay_downlink" if row.destination_node >= first_relay else "crosslink"
+            tier = "relay_downlink" if row.destination_node in relay_nodes else "crosslink"
         transfers[tier, row.kind].extend((row.end_us, row.byte_count))
     commits_us = [to_microseconds(row["time_s"]) for row in metrics]
     by_kind: dict[str, dict[str, int]] = {tier: {} for tier in TIER_LABELS}
@@ -195,7 +195,7 @@ def _measure_steps(rows: RowStore) -> dict[str, Any]:
 def _measure_relays(
     run: Run, rows: RowStore, manifests: list[dict[str, Any]], end_us: int
 ) -> list[dict[str, Any]]:
-    info, relay_count = run.info, run.names.relay_count
+    info, relay_count = run.info, run.node_table.relay_count
     inclusion_counts, weights = [0] * relay_count, [0] * relay_count
     versions, times_us = [], []
     commit_times_s = run.read_commit_times_s()
@@ -231,19 +231,19 @@ def _measure_relays(
 
 def _sum_training_times_us(run: Run, rows: RowStore, end_us: int) -> list[int]:
     """Return each relay's. A round without a `TrainingFinished` row lasted until a crash or `end_us`."""
-    first_relay, relay_count = run.names.satellite_count, run.names.relay_count
+    node_table, relay_count = run.node_table, run.node_table.relay_count
     ends_us = [[end_us] for _ in range(relay_count)]
     for row in rows.get_rows(events.TrainingFinished):
         ends_us[row.relay].append(row.time_us)
     for event in run.read_events():
         nodes: Iterable[int] = ()
         if isinstance(event, events.ColdStarted):
-            nodes = range(first_relay, first_relay + relay_count)
+            nodes = node_table.relays
         elif isinstance(event, events.FaultFired) and event.kind == "crash":
             nodes = event.nodes
         for node in nodes:
-            if 0 <= node - first_relay < relay_count:
-                ends_us[node - first_relay].append(event.time_us)
+            if node_table.is_relay(node):
+                ends_us[node_table.get_relay_index(node)].append(event.time_us)
     ends_us, totals_us = list(map(sorted, ends_us)), [0] * relay_count
     for start in rows.get_rows(events.TrainingStarted):
         if start.sensor_count and start.time_us < end_us:

@@ -217,7 +217,7 @@ def _read_pool_access(task: Task) -> PoolAccess:
 def _serve_pool_task(task: Task, machine: Resources) -> None:
     world = build_isolated_world(_load_guarded_scenario(task), Path(task.cache_directory))
     host_count = fit_process_count(measure_job_size(world), task.process_limit, machine)
-    size = choose_pool_size(machine.core_count, host_count, world.names.relay_count)
+    size = choose_pool_size(machine.core_count, host_count, world.node_table.relay_count)
     serve_pool(world, size, _read_pool_access(task), Path(task.directory, POOL_ADDRESS_NAME))
 
 

@@ -17,6 +17,7 @@ from orbitsplit.fleet.geodesy import (
 from orbitsplit.fleet.motion import Motion, Trajectory
 from orbitsplit.fleet.regions import match_regions
 from orbitsplit.fleet.relay_files import RATE_COLUMNS, read_relays, read_trajectories
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.world import Region
 from orbitsplit.tables.names import ignore_similar_names, normalize_name
@@ -44,6 +45,9 @@ class Relays:
     downlink_kbit_s: FloatArray
     sensor_kbit_s: FloatArray
     motion: Motion
+
+    def create_node_table(self, satellite_count: int) -> NodeTable:
+        return NodeTable(satellite_count, self.count, int(self.sensor_count.sum()))
 
 
 def build_relays(scenario: Scenario) -> Relays:

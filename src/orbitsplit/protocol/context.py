@@ -25,6 +25,7 @@ from orbitsplit.protocol.observations import Observation
 from orbitsplit.protocol.policies import Policies
 from orbitsplit.protocol.timing import Timing
 from orbitsplit.records.events import Row
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import NEVER_US
 
@@ -35,6 +36,7 @@ class Environment:
 
     scenario: Scenario
     timing: Timing
+    node_table: NodeTable
     plan: ContactPlan
     router: Router
     relays: Relays

@@ -176,7 +176,7 @@ class Network:
     def list_by_distance(self, preferred: Collection[int] = ()) -> list[int]:
         """Return the other satellites that the plan can reach, nearest and then `preferred` first."""
         context = self._context
-        others = [other for other in range(self._plan.satellite_count) if other != context.node]
+        others = [other for other in self._plan.node_table.core_nodes if other != context.node]
         # With `byte_count` 0, a hop without a light time would take no slot.
         routes = context.environment.router.find_routes(context.node, others, context.now_us, 1)
         return sorted(
@@ -213,9 +213,8 @@ class Network:
 
     def _count_slow_links(self, margin_us: int | None = None) -> int:
         backlog = self._context.device.get_link_backlog()
-        return sum(
-            self._is_slow(node, margin_us) for node in backlog if node < self._plan.satellite_count
-        )
+        routers = self._plan.node_table.routers
+        return sum(self._is_slow(node, margin_us) for node in backlog if node in routers)
 
     def _is_slow(self, neighbor: int, margin_us: int | None = None) -> bool:
         """A delay of up to `margin_us` does not count. The default is a control round trip."""

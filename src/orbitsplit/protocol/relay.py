@@ -45,7 +45,7 @@ class Relay:
         """`is_provisioned` is true only at the start of a new job, when no version was committed."""
         self._context = context
         self._plan = context.environment.plan
-        self._relay = context.node - self._plan.satellite_count
+        self._relay = context.environment.node_table.get_relay_index(context.node)
         self.is_stopped = False  # the observer has ended training
         self._nonce_us = None if is_provisioned else context.now_us  # while it is unanswered
         # The last answered nonce: no version above the minimum existed before this time.

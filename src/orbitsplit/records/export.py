@@ -110,8 +110,8 @@ def _read_entries(run: Run, links: bool, contribution: str | None, fleet: bool) 
 def _export_transmissions(run: Run) -> Iterator[Entry]:
     for row in sort_transmissions(run.read_link_rows()):
         yield {
-            "source": run.names.format(row.source_node),
-            "destination": run.names.format(row.destination_node),
+            "source": run.node_table.format_name(row.source_node),
+            "destination": run.node_table.format_name(row.destination_node),
             "start_s": to_seconds(row.time_us),
             "end_s": to_seconds(row.end_us),
             "byte_count": int(row.byte_count) if row.byte_count.is_integer() else row.byte_count,
@@ -202,9 +202,9 @@ class _RowFormatter:
             "predecessor": ("predecessor", format_satellite),
             "satellites": ("satellites", lambda items: list(map(format_satellite, items))),
             "sensors": ("sensors", lambda items: [f"sensor-{item}" for item in items]),
-            "nodes": ("nodes", lambda items: list(map(run.names.format, items))),
-            "source_node": ("source", run.names.format),
-            "destination_node": ("destination", run.names.format),
+            "nodes": ("nodes", lambda items: list(map(run.node_table.format_name, items))),
+            "source_node": ("source", run.node_table.format_name),
+            "destination_node": ("destination", run.node_table.format_name),
             "pass_end_us": ("sets_at_s", _convert_time),
             "end_us": ("end_s", _convert_time),
             # As numbers, 64-bit values would be rounded by JavaScript and jq.

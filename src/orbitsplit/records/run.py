@@ -52,7 +52,7 @@ from orbitsplit.records.layout import (
     omit_broadcast,
 )
 from orbitsplit.records.log import read_rows, read_synced_rows
-from orbitsplit.records.names import NodeNames
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.records.scheduled_rounds import DriverRow, resolve_schedules
 from orbitsplit.records.watermark import Watermark, read_final_watermark, read_watermark
 from orbitsplit.units import to_seconds
@@ -104,8 +104,8 @@ class Run:
         return settings
 
     @cached_property
-    def names(self) -> NodeNames:
-        return NodeNames(
+    def node_table(self) -> NodeTable:
+        return NodeTable(
             self.info["satellite_count"], self.info["relay_count"], self.info["sensor_count"]
         )
 

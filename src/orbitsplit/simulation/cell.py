@@ -65,7 +65,7 @@ class Cell:
         self._world = world
         self._conditions = conditions
         self.relay = relay
-        self._node = world.names.satellite_count + relay
+        self._node = world.node_table.get_relay_node(relay)
         self._slot_us = world.timing.slot_us
         self._generator = create_generator(world.scenario.seed, "cell", relay, boot_us)
         self._quality = get_sensor_link_quality(world, relay)
@@ -337,9 +337,9 @@ class Cell:
             or self._world.sensors.has_duty_cycle
         ):
             return
-        conditions, links = self._conditions, self._links
+        conditions, links, node_table = self._conditions, self._links, self._world.node_table
         if len({link[1:] for link in links.values()}) == 1 and all(
-            conditions.get_rate_factor(self._node, conditions.first_sensor + sensor) == 1
+            conditions.get_rate_factor(self._node, node_table.get_sensor_node(sensor)) == 1
             for sensor in links
         ):
             self._common_link = min(links.values())
@@ -416,7 +416,7 @@ class Cell:
     def _get_awake_kbit_s(self, sensor: int) -> float:
         """Return the rate that the faults leave to the link, while `sensor` is awake and attached."""
         return self._links[sensor].kbit_s * self._conditions.get_rate_factor(
-            self._node, self._conditions.first_sensor + sensor
+            self._node, self._world.node_table.get_sensor_node(sensor)
         )
 
     def _transmit_sends(self) -> None:

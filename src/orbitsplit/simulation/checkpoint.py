@@ -64,9 +64,9 @@ def _list_references(world: World, backend: Backend, observer: JobObserver) -> d
 
 
 def _list_unit_names(world: World) -> list[str]:
-    names = world.names
+    node_table = world.node_table
     return [
         MAIN_LOOP_UNIT_NAME,
-        *map(names.format, range(names.satellite_count + names.relay_count)),
-        *map(format_group_name, range(count_sensor_groups(names.relay_count))),
+        *map(node_table.format_name, node_table.disk_nodes),
+        *map(format_group_name, range(count_sensor_groups(node_table.relay_count))),
     ]

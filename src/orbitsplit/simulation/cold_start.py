@@ -86,7 +86,7 @@ def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int])
     connected = world.plan.find_component(first, now_us)
     by_domain = {get_domain(node): node for node in reversed(nearest) if node in connected}
     # A member that is down counts as a lost one, which the aggregator replaces or readmits.
-    others = [*satellites, *range(world.names.satellite_count)]
+    others = [*satellites, *world.node_table.core_nodes]
     chosen = list(dict.fromkeys([*by_domain.values(), *nearest, *others]))[:REPLICA_COUNT]
     incarnation = now_us // 1000
     record = replace(

@@ -19,10 +19,8 @@ RUNNING, PAUSED, DOWN = 0, 1, 2
 class Conditions:
     def __init__(self, world: World) -> None:
         self._world = world
-        names = world.names
-        self._satellite_count = names.satellite_count
-        self.first_sensor = names.satellite_count + names.relay_count
-        self.states = bytearray([DOWN]) * (self.first_sensor + names.sensor_count)
+        self._node_table = world.node_table
+        self.states = bytearray([DOWN]) * world.node_table.node_limit
         self.boot_times_us: dict[int, int] = {}  # of satellites and relays; -1 while down
         self.is_training_stopped = False
         self.is_undisturbed = True  # no node has been stopped, paused, moved or started late
@@ -39,7 +37,7 @@ class Conditions:
                 for start, stop in command.nodes:
                     self.states[start:stop] = bytes([state]) * (stop - start)
                     boot_us = time_us if state == RUNNING else -1
-                    nodes = range(start, min(stop, self.first_sensor))
+                    nodes = range(start, min(stop, self._node_table.disk_node_limit))
                     self.boot_times_us.update(dict.fromkeys(nodes, boot_us))
             case SetPaused():
                 for node in unpack_nodes(command.nodes):
@@ -52,7 +50,8 @@ class Conditions:
                 self._link_faults.pop(command.key, None)
             case MoveSensors():
                 for node in unpack_nodes(command.nodes):
-                    self._world.mobility.force_move(node - self.first_sensor, time_us)
+                    sensor = self._node_table.get_sensor_index(node)
+                    self._world.mobility.force_move(sensor, time_us)
             case StopTraining():
                 self.is_training_stopped = True
             case RestoreState():
@@ -67,10 +66,12 @@ class Conditions:
         for kind, nodes, rate_factor in self._link_faults.values():
             highest = max(source, destination)
             if kind == "partition":
-                if highest < self._satellite_count and (source in nodes) != (destination in nodes):
+                if (source in nodes) != (destination in nodes) and self._node_table.is_crosslink(
+                    source, destination
+                ):
                     return 0.0
             elif highest in nodes or (
-                highest < self.first_sensor and min(source, destination) in nodes
+                min(source, destination) in nodes and not self._node_table.is_sensor(highest)
             ):
                 factor = min(factor, rate_factor)
         return factor

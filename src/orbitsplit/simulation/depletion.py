@@ -41,8 +41,8 @@ class DepletionMonitor:
         )
 
     def _is_lost(self, sensor: int, now_us: int, moving_nodes: Container[int]) -> bool:
-        names = self._world.names
-        node = names.satellite_count + names.relay_count + sensor
+        node_table = self._world.node_table
+        node = node_table.get_sensor_node(sensor)
         if node in self._lost_nodes:
             return True
         if node in moving_nodes or not self._lost_nodes:
@@ -51,4 +51,4 @@ class DepletionMonitor:
         for time_us in self._move_times_us.get(node, ()):
             mobility.force_move(sensor, time_us)
         relay, _, next_move_us = mobility.get_attachment(sensor, now_us)
-        return names.satellite_count + relay in self._lost_nodes and next_move_us == NEVER_US
+        return node_table.get_relay_node(relay) in self._lost_nodes and next_move_us == NEVER_US

@@ -101,11 +101,11 @@ class Drain:
 
         A step on a slow link can take any time. No cell has run ahead of the drain's timeout.
         """
-        first_relay, activities = self._world.names.satellite_count, self._progress.relay_activities
+        node_table, activities = self._world.node_table, self._progress.relay_activities
         nodes = [
             node
             for node in self._iterate_undrained_nodes()
-            if activities.get(node - first_relay) == "training"
+            if activities.get(node_table.get_relay_index(node)) == "training"
             and not self._supervisor.is_unavailable(node)
         ]
         if nodes:
@@ -150,7 +150,7 @@ class Drain:
         A slowed one counts in proportion to its rate, because its round trips are slower too.
         """
         world, total = self._world, self._contact_totals.get(node)
-        relay = node - world.names.satellite_count
+        relay = world.node_table.get_relay_index(node)
         since_us = max(since_us, self._progress.relay_progress_us.get(relay, 0))
         if total is None or total.since_us != since_us:
             byte_count = 2.0 * world.get_phase(self._progress.version).learner.max_update_byte_count
@@ -163,7 +163,7 @@ class Drain:
             end_us = min(world.plan.get_real_end_us(contact), now_us)
             if end_us <= start_us:
                 continue
-            others = set(range(world.plan.satellite_count)) - {satellite}
+            others = set(world.node_table.core_nodes) - {satellite}
             routes = world.router.find_routes(satellite, others, start_us, 0, horizon_us=0)
             if len(routes) == len(others):
                 # A link that a fault has closed for good must not prolong the drain.
@@ -179,14 +179,14 @@ class Drain:
         return total
 
     def _iterate_undrained_nodes(self) -> Iterator[int]:
-        first_relay, activities = self._world.names.satellite_count, self._progress.relay_activities
-        for relay in range(self._world.names.relay_count):
+        node_table, activities = self._world.node_table, self._progress.relay_activities
+        for relay, node in enumerate(node_table.relays):
             activity = activities.get(relay, "submitting")  # unknown after a resume
-            down_until_us = self._supervisor.down_until_us.get(first_relay + relay)
+            down_until_us = self._supervisor.down_until_us.get(node)
             if activity != "idle" and (
                 down_until_us is None or (activity == "submitting" and down_until_us != NEVER_US)
             ):
-                yield first_relay + relay
+                yield node
 
     def _find_complete_holders(self) -> set[int]:
         """Return the archive's holders, or none while the record shows that a repair is open."""

@@ -26,7 +26,7 @@ from orbitsplit.units import NEVER_US, round_up
 
 
 def format_history_name(world: World, node: int) -> str:
-    return f"{HISTORY_DIRECTORY}/{world.names.format(node)}.log"
+    return f"{HISTORY_DIRECTORY}/{world.node_table.format_name(node)}.log"
 
 
 class Driver:
@@ -40,7 +40,7 @@ class Driver:
         self._storage = storage
         self._boot_us = boot_us
         self._history_name = format_history_name(world, node)
-        self._link_log_name = f"{LINK_DIRECTORY}/{world.names.format(node)}.log"
+        self._link_log_name = f"{LINK_DIRECTORY}/{world.node_table.format_name(node)}.log"
         self._inbox: list[tuple[int, int, int, int, AnyEnvelope]] = []
         self.have_rates_changed = False
         self.context = NodeContext(world, node, boot_us, self)
@@ -117,9 +117,9 @@ class Driver:
         """
         self.links.receive_offers(now_us, [])
         self.links.update_rates(now_us)
-        first_relay = self.context.environment.plan.satellite_count
+        node_table = self.context.environment.node_table
         for envelope in self.links.envelopes:
-            if isinstance(envelope, Undelivered) and envelope.peer >= first_relay:
+            if isinstance(envelope, Undelivered) and node_table.is_relay(envelope.peer):
                 self.add_envelope(envelope)
         self.links.envelopes.clear()
 
@@ -182,7 +182,7 @@ class RelayDriver(Driver):
         self, world: World, conditions: Conditions, storage: Storage, node: int, boot_us: int
     ) -> None:
         super().__init__(world, storage, Links(world, conditions, node), node, boot_us)
-        self.cell = Cell(world, conditions, node - world.names.satellite_count, boot_us)
+        self.cell = Cell(world, conditions, world.node_table.get_relay_index(node), boot_us)
         self.machine = Relay(self.context, is_provisioned=boot_us == 0)
         self._result: TrainingResult | None = None
         self._training_base: AdoptedVersion | None = None

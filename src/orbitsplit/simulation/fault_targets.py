@@ -4,16 +4,14 @@ import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.protocol.context import Environment
-from orbitsplit.records.names import NodeNames
 from orbitsplit.tables.names import normalize_name
 
 ROLE_TARGETS = ("aggregator", "successor", "replica", "archive")  # resolved when the fault fires
 
 
-def list_target_nodes(environment: Environment, names: NodeNames, target: str) -> list[int]:
+def list_target_nodes(environment: Environment, target: str) -> list[int]:
     """Return the node numbers of `target`, which is not a role."""
-    relays, first_relay = environment.relays, names.satellite_count
-    first_sensor = first_relay + names.relay_count
+    relays, node_table = environment.relays, environment.node_table
     group, _, argument = target.partition(":")
     if group in ("region", "sensors") and argument:
         keys = [normalize_name(name) for name in relays.region_names]
@@ -21,24 +19,24 @@ def list_target_nodes(environment: Environment, names: NodeNames, target: str) -
             raise InputError(f"region {argument!r} is not one of {list(relays.region_names)}")
         is_member = relays.region_index == keys.index(normalize_name(argument))
         if group == "region":
-            return [first_relay + int(relay) for relay in np.flatnonzero(is_member)]
+            return [node_table.get_relay_node(int(relay)) for relay in np.flatnonzero(is_member)]
         sensors = np.flatnonzero(is_member[environment.sensors.home_relay])
-        return [first_sensor + int(sensor) for sensor in sensors]
+        return [node_table.get_sensor_node(int(sensor)) for sensor in sensors]
     if group == "plane" and argument.isdecimal():
         return [int(node) for node in np.flatnonzero(environment.plan.plane_index == int(argument))]
     tiers = {
-        "satellites": range(first_relay),
-        "relays": range(first_relay, first_sensor),
-        "sensors": range(first_sensor, first_sensor + names.sensor_count),
+        "satellites": node_table.satellites,
+        "relays": node_table.relays,
+        "sensors": node_table.sensors,
     }
-    return list(tiers[target]) if target in tiers else [names.parse(target)]
+    return list(tiers[target]) if target in tiers else [node_table.parse_name(target)]
 
 
-def check_fault_targets(environment: Environment, names: NodeNames) -> None:
+def check_fault_targets(environment: Environment) -> None:
     for index, fault in enumerate(environment.scenario.faults):
         for target in fault.targets:
             try:
-                if target not in ROLE_TARGETS and not list_target_nodes(environment, names, target):
+                if target not in ROLE_TARGETS and not list_target_nodes(environment, target):
                     raise InputError("it names no node")
             except InputError as error:
                 raise InputError(f"faults[{index}].targets = {target!r}: {error}") from error

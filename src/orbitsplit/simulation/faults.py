@@ -181,10 +181,8 @@ class FaultSchedule:
     def _add_state(self, fault: Fault, first_version: int | None) -> FaultState:
         world, index = self._world, len(self._states)
         targets = [target for target in fault.targets if target not in ROLE_TARGETS]
-        nodes = [
-            node for target in targets for node in list_target_nodes(world, world.names, target)
-        ]
-        is_on_ground = max(nodes, default=0) >= world.names.satellite_count
+        nodes = [node for target in targets for node in list_target_nodes(world, target)]
+        is_on_ground = any(map(world.node_table.is_cell_node, nodes))
         armed_us = self._to_slot(fault.at_s)
         self._states.append(
             FaultState(index, fault, nodes, is_on_ground, armed_us, index, first_version)

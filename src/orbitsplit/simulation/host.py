@@ -143,7 +143,7 @@ class Host:
             if driver is None:
                 self._storage.close_disk(node, time_us, "intact")
             state = (driver, self._wake_times.get(node, NEVER_US))
-            writer.write_unit(self._world.names.format(node), state, disk)
+            writer.write_unit(self._world.node_table.format_name(node), state, disk)
         for index, group in self.groups.items():
             writer.write_unit(format_group_name(index), group)
         self._saved_digests = writer.used_digests
@@ -151,7 +151,7 @@ class Host:
     def _restore_state(self, time_us: int, directory: str) -> None:
         reader, self.now_us = self._create_reader(directory), time_us
         for node in self._nodes:
-            (driver, wake_us), disk = reader.read_unit(self._world.names.format(node))
+            (driver, wake_us), disk = reader.read_unit(self._world.node_table.format_name(node))
             if disk:
                 reader.restore_disk(self._storage, node, disk)
             if driver is None:
@@ -220,7 +220,7 @@ class Host:
         world, installed = self._world, self._installed
         members = {member.satellite for member in installed.record.members} if installed else ()
         for node in self._select_nodes(nodes):
-            if node < world.names.satellite_count:
+            if world.node_table.is_satellite(node):
                 write = installed if node in members else None
                 self.drivers[node] = SatelliteDriver(
                     world, self.conditions, self._storage, node, time_us, write
@@ -264,7 +264,8 @@ class Host:
             state.apply_move(time_us)
         if relays := self.list_relays():
             sensors = {
-                node - self.conditions.first_sensor for node in control.unpack_nodes(command.nodes)
+                self._world.node_table.get_sensor_index(node)
+                for node in control.unpack_nodes(command.nodes)
             }
             for driver in relays:
                 if driver.cell.cut_links(time_us, sensors):
@@ -292,7 +293,7 @@ class Host:
             has_open_work = driver is None or (
                 isinstance(driver, RelayDriver) and driver.has_open_work()
             )
-            if node >= self._world.names.satellite_count and has_open_work:
+            if self._world.node_table.is_relay(node) and has_open_work:
                 reason = "job_ended" if driver else "crash"
                 close_contributions(
                     self._storage, format_history_name(self._world, node), time_us, reason

@@ -151,7 +151,7 @@ class SatelliteLinks(Links):
         super().__init__(world, conditions, node)
         links = world.scenario.links
         self._generator = create_generator(world.scenario.seed, "links", node, boot_us)
-        self._satellite_count = world.names.satellite_count
+        self._node_table = world.node_table
         self._uplink = Channel(links.satellite_uplink_kbit_s, self.log)
         self._downlink = Channel(links.satellite_downlink_kbit_s, self.log)
         self._crosslinks: dict[int, Channel] = {}  # only those with a queue
@@ -249,7 +249,7 @@ class SatelliteLinks(Links):
             if transfer is None:
                 self._report_undelivered(now_us, self._node, destination, message)
                 continue
-            if destination >= self._satellite_count:
+            if destination in self._node_table.relays:
                 transfer.is_polled = (
                     kind == "version"
                     and self._downlink.count_transfers() >= UNPOLLED_DOWNLOAD_COUNT
@@ -411,9 +411,9 @@ class SatelliteLinks(Links):
         }
 
     def _get_quality(self, source: int, destination: int) -> LinkQuality:
-        relay = max(source, destination) - self._satellite_count
-        if relay < 0:
+        if self._node_table.is_crosslink(source, destination):
             return self._crosslink_quality
+        relay = self._node_table.get_link_relay_index(source, destination)
         return self._region_qualities[int(self._world.relays.region_index[relay])]
 
     def _create_transfer(
@@ -448,7 +448,7 @@ class SatelliteLinks(Links):
 
     def _log_loss(self, transfer: Transfer, end_us: int, byte_count: int) -> None:
         source, destination = transfer.source, transfer.destination
-        if max(source, destination) >= self._satellite_count:
+        if not self._node_table.is_crosslink(source, destination):
             start_us = max(end_us - compute_transmission_us(byte_count, transfer.link_kbit_s), 0)
             self.log.append(TransmissionLost(start_us, end_us, source, destination, transfer.kind))
 
@@ -506,7 +506,7 @@ class SatelliteLinks(Links):
         finish_us: int,
         delays_us: list[int],
     ) -> None:
-        is_polled = transfer.kind == "upload" and transfer.source >= self._satellite_count
+        is_polled = transfer.kind == "upload" and self._node_table.is_relay(transfer.source)
         period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
         if transfer.is_polled:
             period_us = self._world.timing.poll_us

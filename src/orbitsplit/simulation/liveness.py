@@ -39,7 +39,7 @@ class LivenessMonitor:
         diverged_count = len(progress.diverged_relays)
         if (
             diverged_count
-            and (has_timed_out or diverged_count == self._world.names.relay_count)
+            and (has_timed_out or diverged_count == self._world.node_table.relay_count)
             and self._progress.is_round_empty()
             and not is_stopped
         ):

@@ -307,22 +307,22 @@ class Simulation:
 
     def crash_unplanned(self, nodes: list[int], disk: str = "intact") -> None:
         """Restart `nodes`, which failed outside the scenario's schedule."""
-        time_us, names = self.now_us + self._timing.slot_us, self.world.names
+        time_us, node_table = self.now_us + self._timing.slot_us, self.world.node_table
         self._death_counts[nodes[0]] = self._death_counts.get(nodes[0], 0) + 1
         if self._death_counts[nodes[0]] > MAX_DEATHS_PER_HOST:
             raise JobError(
-                f"the process of {names.format(nodes[0])} died {MAX_DEATHS_PER_HOST} times without a commit"
+                f"the process of {node_table.format_name(nodes[0])} died {MAX_DEATHS_PER_HOST} times without a commit"
             )
-        ground = [node for node in nodes if node >= names.satellite_count]
+        ground = [node for node in nodes if node_table.is_cell_node(node)]
         boot_us = time_us + self._timing.slot_us
         ground_boot_us = self._get_ground_boot_us(boot_us)
-        satellites = [node for node in nodes if node < names.satellite_count]
-        for victims, end_us in ((satellites, boot_us), (ground, ground_boot_us)):
+        routers = [node for node in nodes if node_table.is_router(node)]
+        for victims, end_us in ((routers, boot_us), (ground, ground_boot_us)):
             if victims:
                 self.observer.record_event(
                     FaultFired(time_us, UNPLANNED, "crash", victims, disk, end_us, 0.0)
                 )
-        if satellites:
+        if routers:
             self._drain.record_loss(time_us)
         self.supervisor.crash_nodes(time_us, nodes, disk, boot_us)
         self.supervisor.hold_nodes(ground, ground_boot_us)
@@ -363,13 +363,12 @@ class Simulation:
         ) or not all(any(map(is_alive, holders)) for holders in progress.witnessed_holders.values())
 
     def _restart_fleet(self) -> None:
-        names = self.world.names
-        node_count = names.satellite_count + names.relay_count + names.sensor_count
-        self.supervisor.crash_nodes(self.now_us, range(node_count), "intact", self.now_us)
+        nodes = self.world.node_table.list_nodes()
+        self.supervisor.crash_nodes(self.now_us, nodes, "intact", self.now_us)
         self._install_record("quorum_lost", self._get_ground_boot_us(self.now_us))
 
     def _install_record(self, reason: str | None, ground_boot_us: int) -> None:
-        world, names, now_us = self.world, self.world.names, self.now_us
+        world, node_table, now_us = self.world, self.world.node_table, self.now_us
         write = (
             find_highest_record(self.observer.list_disks()) if reason else None
         ) or create_first_write(world)
@@ -380,17 +379,11 @@ class Simulation:
             check_against_history(write.record, self.observer.read_history())
             check_latest_version(write, self.observer.has_conflicting_version)
         supervisor = self.supervisor
-        supervisor.hold_nodes(range(names.satellite_count), now_us)
-        supervisor.hold_nodes(
-            range(
-                names.satellite_count,
-                names.satellite_count + names.relay_count + names.sensor_count,
-            ),
-            ground_boot_us,
-        )
+        supervisor.hold_nodes(node_table.routers, now_us)
+        supervisor.hold_nodes(node_table.list_cell_nodes(), ground_boot_us)
         satellites = [
             satellite
-            for satellite in range(names.satellite_count)
+            for satellite in node_table.core_nodes
             if supervisor.down_until_us[satellite] <= now_us
         ]
         try:
@@ -398,7 +391,7 @@ class Simulation:
         except JobError:
             # Too few satellites are up. The start waits for the next that returns, if one does.
             returns_us = [
-                supervisor.down_until_us[satellite] for satellite in range(names.satellite_count)
+                supervisor.down_until_us[satellite] for satellite in node_table.core_nodes
             ]
             next_us = min((time_us for time_us in returns_us if time_us > now_us), default=NEVER_US)
             if next_us == NEVER_US:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from orbitsplit.protocol.consensus.record import DOMAIN_COUNT, get_domain
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.simulation.control import NodeRanges, pack_nodes
 from orbitsplit.simulation.world import World
 
@@ -21,21 +22,23 @@ def count_sensor_groups(relay_count: int) -> int:
     )
 
 
-def count_default_processes(satellite_count: int, relay_count: int) -> int:
-    return min(satellite_count + relay_count + count_sensor_groups(relay_count), MAX_HOST_COUNT)
+def count_default_processes(node_table: NodeTable) -> int:
+    group_count = count_sensor_groups(node_table.relay_count)
+    return min(len(node_table.disk_nodes) + group_count, MAX_HOST_COUNT)
 
 
 @dataclass(frozen=True)
 class Placement:
     host_count: int
-    node_hosts: list[int]  # of satellites and relays, by node number
+    node_hosts: dict[int, int]  # by node, for `NodeTable.disk_nodes`
     group_hosts: list[int]
     sensor_groups: np.ndarray
+    node_table: NodeTable
 
     @functools.cached_property
     def _nodes_by_host(self) -> list[list[int]]:
         nodes: list[list[int]] = [[] for _ in range(self.host_count)]
-        for node, host in enumerate(self.node_hosts):
+        for node, host in self.node_hosts.items():
             nodes[host].append(node)
         return nodes
 
@@ -50,8 +53,11 @@ class Placement:
         """Return all nodes of `host`, sensors included."""
         nodes = list(self.list_nodes(host))
         for group in self.list_groups(host):
-            nodes += (self.list_members(group) + len(self.node_hosts)).tolist()
+            nodes += self.node_table.get_sensor_node(self.list_members(group)).tolist()
         return pack_nodes(nodes)
+
+    def list_routers(self, host: int) -> list[int]:
+        return list(filter(self.node_table.is_router, self.list_nodes(host)))
 
     def list_groups(self, host: int) -> list[int]:
         return [group for group, index in enumerate(self.group_hosts) if index == host]
@@ -60,28 +66,28 @@ class Placement:
         return np.flatnonzero(self.sensor_groups == group)
 
 
-def assign_satellites(satellite_count: int, host_count: int) -> list[int]:
-    """Return a host for each satellite. With three or more hosts, each has at most two domains."""
+def assign_routers(node_table: NodeTable, host_count: int) -> list[int]:
+    """Return a host for each router. With three or more hosts, each has at most two domains."""
     hosts = []
-    for satellite in range(satellite_count):
-        domain = get_domain(satellite)
+    for node in node_table.routers:
+        domain = get_domain(node)
         domain_hosts = range(domain, host_count, DOMAIN_COUNT) or range(
             domain % host_count, host_count, host_count
         )
-        hosts.append(domain_hosts[satellite // DOMAIN_COUNT % len(domain_hosts)])
+        hosts.append(domain_hosts[node // DOMAIN_COUNT % len(domain_hosts)])
     return hosts
 
 
 def place_nodes(world: World, process_limit: int) -> Placement:
-    satellite_count, relay_count = world.names.satellite_count, world.names.relay_count
+    router_count, relay_count = len(world.node_table.routers), world.node_table.relay_count
     group_count = count_sensor_groups(relay_count)
-    host_count = min(process_limit, count_default_processes(satellite_count, relay_count))
+    host_count = min(process_limit, count_default_processes(world.node_table))
     if host_count < MIN_HOSTS_FOR_SEPARATE_TIERS:
-        satellite_host_count, first_ground_host = min(host_count, satellite_count), 0
+        router_host_count, first_ground_host = min(host_count, router_count), 0
     else:
         # The clock waits for satellites, so they do not share a process with training.
-        share = host_count * satellite_count // (satellite_count + relay_count + group_count)
-        satellite_host_count = first_ground_host = min(max(share, 3), host_count - 1)
+        share = host_count * router_count // (router_count + relay_count + group_count)
+        router_host_count = first_ground_host = min(max(share, 3), host_count - 1)
     ground_count = min(host_count - first_ground_host, relay_count + group_count)
     if ground_count <= group_count:  # a relay shares the process of its home sensors
         group_hosts = [group % ground_count for group in range(group_count)]
@@ -97,12 +103,15 @@ def place_nodes(world: World, process_limit: int) -> Placement:
             relay_host_count + group % (ground_count - relay_host_count)
             for group in range(group_count)
         ]
-    node_hosts = assign_satellites(satellite_count, satellite_host_count)
+    node_hosts = assign_routers(world.node_table, router_host_count)
     node_hosts += [first_ground_host + host for host in relay_hosts]
     group_hosts = [first_ground_host + host for host in group_hosts]
     return create_placement(world, node_hosts, group_hosts)
 
 
 def create_placement(world: World, node_hosts: list[int], group_hosts: list[int]) -> Placement:
+    """`node_hosts` is in the order of `NodeTable.disk_nodes`."""
+    hosts_by_node = dict(zip(world.node_table.disk_nodes, node_hosts, strict=True))
+    host_count = max(node_hosts + group_hosts) + 1
     sensor_groups = world.sensors.home_relay % len(group_hosts)
-    return Placement(max(node_hosts + group_hosts) + 1, node_hosts, group_hosts, sensor_groups)
+    return Placement(host_count, hosts_by_node, group_hosts, sensor_groups, world.node_table)

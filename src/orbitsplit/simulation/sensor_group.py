@@ -36,7 +36,7 @@ class SensorGroup:
         self._world = world
         self._storage = storage
         self._members = members
-        self._member_nodes = members + world.names.satellite_count + world.names.relay_count
+        self._member_nodes = world.node_table.get_sensor_node(members)
         self._log_name = f"{HISTORY_DIRECTORY}/{format_group_name(index)}.log"
         self._effects = TrainingEffects()
         self._boot_us: dict[int, int] = {}  # of the sensors that are up

@@ -14,7 +14,7 @@ from orbitsplit.units import NEVER_US
 class Supervisor:
     def __init__(self, world: World, backend: Backend) -> None:
         self._backend = backend
-        self._satellite_count = world.names.satellite_count
+        self._node_table = world.node_table
         self.down_until_us: dict[int, int] = {}
         self._paused_until_us: dict[int, int] = {}
         self._incarnations: dict[int, int] = {}  # of the satellites that are up
@@ -86,7 +86,7 @@ class Supervisor:
             commands.append(control.SetPaused(pack_nodes(resumed), is_paused=False))
         if started := _pop_due(self.down_until_us, now_us):
             self._incarnations.update(
-                (node, now_us // 1000) for node in started if node < self._satellite_count
+                (node, now_us // 1000) for node in started if node in self._node_table.routers
             )
             commands.append(control.StartNodes(pack_nodes(started)))
         self._update_times()
@@ -96,8 +96,9 @@ class Supervisor:
         entries = [*self.down_until_us.items(), *self._paused_until_us.items()]
         link_us = self._link_fault_ends[0][0] if self._link_fault_ends else NEVER_US
         self._next_us = min([link_us, *(time_us for _, time_us in entries)])
+        routers = self._node_table.routers
         self._next_ground_us = min(
-            [link_us, *(time_us for node, time_us in entries if node >= self._satellite_count)]
+            [link_us, *(time_us for node, time_us in entries if node not in routers)]
         )
 
 

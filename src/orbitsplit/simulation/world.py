@@ -19,7 +19,6 @@ from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.policies import load_policies
 from orbitsplit.protocol.timing import derive_timing
 from orbitsplit.protocol.training.batteries import check_battery_capacity
-from orbitsplit.records.names import NodeNames
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.fault_targets import check_fault_targets
 from orbitsplit.user_code.factories import check_optional_arguments
@@ -28,7 +27,6 @@ from orbitsplit.user_code.factories import check_optional_arguments
 @dataclass(frozen=True, kw_only=True)
 class World(Environment):
     dataset: Dataset
-    names: NodeNames
 
     def get_learner(self, job_id: int, base_version: int) -> Learner:
         """A `LearnerSource` for the processes that serve only this world's job."""
@@ -66,6 +64,7 @@ def build_world(
     world = World(
         scenario=scenario,
         timing=timing,
+        node_table=plan.node_table,
         plan=plan,
         router=Router(plan, timing.slot_us),
         relays=relays,
@@ -75,9 +74,8 @@ def build_world(
         learner=learner,
         policies=policies,
         dataset=dataset,
-        names=NodeNames(plan.satellite_count, relays.count, sensors.count),
     )
-    check_fault_targets(world, world.names)
+    check_fault_targets(world)
     check_buffer_size(world)
     world = replace(world, timing=lengthen_rounds(world))
     world = _add_phases(world) if scenario.before_fork else world
@@ -113,7 +111,7 @@ def _add_phases(world: World) -> World:
                 policies=policies,
             )
         )
-        check_fault_targets(phases[-1], world.names)
+        check_fault_targets(phases[-1])
     for phase in (world, *phases):
         phase.learner.record_streams()
     timing = replace(phases[0].timing, max_training_us=phases[-1].timing.max_training_us)

@@ -26,7 +26,7 @@ _MAX_LOAD = 1000
 
 
 def check_budgets(records: RunRecords, check: Check) -> None:
-    links, names, settings = records.transmissions, records.names, records.scenario.links
+    links, node_table, settings = records.transmissions, records.node_table, records.scenario.links
     is_valid = (links.start_us <= links.end_us) & (links.byte_count >= 0)
     for index in np.flatnonzero(~is_valid).tolist():
         check.add_violation(f"{_describe_transmission(records, index)} is malformed")
@@ -55,7 +55,7 @@ def check_budgets(records: RunRecords, check: Check) -> None:
         ("downlink", links.source, links.destination, settings.satellite_downlink_kbit_s),
     ):
         budget = f"links.satellite_{direction}_kbit_s = {budget_kbit_s:g}"
-        indices = np.flatnonzero(relays >= names.satellite_count)
+        indices = np.flatnonzero(node_table.is_relay(relays))
         peak_load = _sweep_loads(
             check,
             satellites[indices],
@@ -72,7 +72,7 @@ def check_budgets(records: RunRecords, check: Check) -> None:
 
 
 def _check_links(records: RunRecords, check: Check, contacts: Contacts, kbit_s: FloatArray) -> None:
-    links, names = records.transmissions, records.names
+    links, node_table = records.transmissions, records.node_table
     contact_indices = _match_contacts(records, contacts)
     is_open = contact_indices >= 0
     # A job that has not finished writes the contacts only up to its last start of one.
@@ -88,7 +88,7 @@ def _check_links(records: RunRecords, check: Check, contacts: Contacts, kbit_s: 
         def describe_link(contact: int) -> str:
             source, destination = int(contacts.source[contact]), int(contacts.destination[contact])
             return (
-                f"the link from {names.format(source)} to {names.format(destination)} "
+                f"the link from {node_table.format_name(source)} to {node_table.format_name(destination)} "
                 f"exceeded {contacts.kbit_s[contact] * factor:g} kbit/s"
             )
 
@@ -120,7 +120,7 @@ def _match_contacts(records: RunRecords, contacts: Contacts) -> IntArray:
     links = records.transmissions
     if len(contacts.source) == 0:
         return np.full(len(links.source), -1)
-    node_count = records.names.satellite_count + records.names.relay_count
+    node_count = records.node_table.disk_node_limit
     # NumPy orders complex numbers by real part, then imaginary part: here by link, then time.
     contact_keys = contacts.source * node_count + contacts.destination + 1j * contacts.start_us
     keys = links.source * node_count + links.destination + 1j * (links.start_us + ROUNDING_US)
@@ -136,14 +136,14 @@ def _match_contacts(records: RunRecords, contacts: Contacts) -> IntArray:
 
 def _select_affected(records: RunRecords, fault: FaultFired) -> BoolArray:
     """Return which transmissions use a link of `fault` while it lasts."""
-    links, satellite_count = records.transmissions, records.names.satellite_count
+    links = records.transmissions
     is_affected = (links.end_us - ROUNDING_US > fault.time_us) & (
         links.start_us + ROUNDING_US < fault.end_us
     )
     sources, destinations = links.source[is_affected], links.destination[is_affected]
     is_source, is_destination = np.isin(sources, fault.nodes), np.isin(destinations, fault.nodes)
     if fault.kind == "partition":
-        is_crosslink = (sources < satellite_count) & (destinations < satellite_count)
+        is_crosslink = records.node_table.is_crosslink(sources, destinations)
         is_affected[is_affected] = is_crosslink & (is_source != is_destination)
     else:
         is_affected[is_affected] = is_source | is_destination
@@ -229,9 +229,9 @@ def _check_paid_bytes(records: RunRecords, check: Check) -> None:
         ("adopted versions", download_counts, links.destination, download_sizes),
         ("merged contributions", upload_counts, links.source, upload_sizes),
     ):
-        totals = np.bincount(nodes, links.byte_count, facts.satellite_count + facts.relay_count)
+        totals = np.bincount(nodes, links.byte_count, records.node_table.disk_node_limit)
         for relay, count in sorted(counts.items()):
-            if (total := round(totals[facts.satellite_count + relay])) < sizes[relay]:
+            if (total := round(totals[records.node_table.get_relay_node(relay)])) < sizes[relay]:
                 check.add_violation(
                     f"relay-{relay} has {count} {subject} of {sizes[relay] // count} bytes, "
                     f"but its links carried only {total} bytes in that direction"
@@ -240,7 +240,7 @@ def _check_paid_bytes(records: RunRecords, check: Check) -> None:
 
 def _report_inclusion_waits(records: RunRecords, check: Check) -> None:
     """Report the waits up to the final version: no relay starts new work in the drain."""
-    relay_count, last_version = records.names.relay_count, records.final_version
+    relay_count, last_version = records.node_table.relay_count, records.final_version
     inclusions = [
         (relay, version)
         for version, manifest in records.manifests.items()
@@ -260,10 +260,10 @@ def _report_inclusion_waits(records: RunRecords, check: Check) -> None:
 
 
 def _describe_transmission(records: RunRecords, index: int) -> str:
-    links, names = records.transmissions, records.names
+    links, node_table = records.transmissions, records.node_table
     return (
         f"the transmission of {links.byte_count[index]:g} bytes from "
-        f"{names.format(int(links.source[index]))} to "
-        f"{names.format(int(links.destination[index]))} between "
+        f"{node_table.format_name(int(links.source[index]))} to "
+        f"{node_table.format_name(int(links.destination[index]))} between "
         f"{format_time(int(links.start_us[index]))} and {format_time(int(links.end_us[index]))}"
     )

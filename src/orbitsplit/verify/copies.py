@@ -72,7 +72,7 @@ def check_copies(records: RunRecords, check: Check) -> None:
             violated_versions.add(number)
             check.add_violation(
                 f"version {number} is intact on {len(copies)} live satellites' disks "
-                f"{[records.names.format(node) for node in copies]}, "
+                f"{[records.node_table.format_name(node) for node in copies]}, "
                 f"expected at least {REQUIRED_COPY_COUNT}"
             )
     min_copy_count = min(map(len, holders.values()), default=0)
@@ -169,4 +169,6 @@ def _check_frozen_part(records: RunRecords, crashed: Collection[int], check: Che
 
 def _list_directories(records: RunRecords) -> list[Path]:
     directory = records.run.find_record_path(NODE_DIRECTORY)
-    return [directory / records.names.format(node) for node in range(records.names.satellite_count)]
+    return [
+        directory / records.node_table.format_name(node) for node in records.node_table.core_nodes
+    ]

@@ -61,9 +61,8 @@ class Cycle(NamedTuple):
 def measure_cycle_costs(
     records: RunRecords, contacts: Contacts, update_byte_count: int
 ) -> CycleCosts:
-    satellite_count = records.names.satellite_count
-    crosslinks = contacts.select_crosslinks(satellite_count)
-    neighbors = crosslinks.list_neighbors(0, range(satellite_count))
+    crosslinks = contacts.select_crosslinks(records.node_table)
+    neighbors = crosslinks.list_neighbors(0, records.node_table.routers)
     origin = max(neighbors, key=lambda satellite: len(neighbors[satellite]))
     return compute_cycle_costs(
         records.scenario,
@@ -155,7 +154,7 @@ class Deadlines:
                     find_delayed_end_us(relay, loss_count * window_us // 2),
                     recovering_transfers.find_fetch_end_us(relay, start_us),
                 )
-                for relay in range(self._records.names.relay_count)
+                for relay in range(self._records.node_table.relay_count)
             )
             fetched_us = ends_us[(len(ends_us) - 1) // 2]
             if fetched_us >= end_us:
@@ -191,7 +190,7 @@ class Deadlines:
         losses_us = self._list_losses(time_us, end_us)
         continuous_us = find_time_inside(self._continuous_starts, time_us)
         bound_us = losses_us[0] + window_us // 2 if losses_us else NEVER_US
-        for relay in range(self._records.names.relay_count):
+        for relay in range(self._records.node_table.relay_count):
             contact_us = find_time_inside(self._links.list_contact_starts(relay), time_us)
             relay_bound_us = min(contact_us, continuous_us)
             if relay_bound_us == time_us:
@@ -252,9 +251,9 @@ class Deadlines:
         return max(cycle, recovering_cycle, key=attrgetter("committed_us"))
 
     def _plan_steps(self, transfers: Transfers, relay: int, time_us: int, delay_us: int) -> Cycle:
-        facts, faults = self._records.facts, self._records.faults
+        faults = self._records.faults
         training_us = self._trainings_us[relay]
-        relay_faults = faults.list_node_faults(facts.satellite_count + relay)
+        relay_faults = faults.list_node_faults(self._records.node_table.get_relay_node(relay))
         fetched_us = transfers.find_fetch_end_us(relay, time_us)
         for fault in relay_faults:
             if (
@@ -316,7 +315,7 @@ class Deadlines:
         )
 
     def _build_links(self, closed_periods: list[Interval]) -> GroundLinks:
-        satellites = range(self._records.names.satellite_count)
+        satellites = self._records.node_table.satellites
         closures = [RateLimit(*period, satellites, 0.0) for period in closed_periods]
         return GroundLinks(self._records, self._contacts, closures + self._partitions)
 
@@ -338,17 +337,19 @@ class Deadlines:
     @cached_property
     def _relay_outages(self) -> list[Interval]:
         """The periods in which faults leave fewer than half of the relays able to use contacts."""
-        names, faults = self._records.names, self._records.faults
+        node_table, faults = self._records.node_table, self._records.faults
         operable = []  # relay, start_us and end_us
-        for relay in range(names.relay_count):
+        for relay in range(node_table.relay_count):
             outages = merge_intervals(
                 (fault.time_us, fault.end_us)
-                for fault in faults.list_node_faults(names.satellite_count + relay)
+                for fault in faults.list_node_faults(node_table.get_relay_node(relay))
                 if is_disconnecting(fault)
             )
             operable += [(relay, *period) for period in invert_intervals(outages)]
         relays, starts_us, ends_us = np.array(operable, np.int64).reshape(-1, 3).T
-        return invert_intervals(intersect_majority(relays, starts_us, ends_us, names.relay_count))
+        return invert_intervals(
+            intersect_majority(relays, starts_us, ends_us, node_table.relay_count)
+        )
 
     @cached_property
     def _sensor_outages(self) -> list[list[Interval]]:
@@ -391,9 +392,9 @@ class Deadlines:
         One is omitted if the relay could have used its fastest sensor at the planned rate.
         """
         records = self._records
-        periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
+        periods: list[list[Interval]] = [[] for _ in range(records.node_table.relay_count)]
         for relay, (start_us, end_us) in iterate_busy_trainings(records):
-            node = records.names.satellite_count + relay
+            node = records.node_table.get_relay_node(relay)
             if end_us - start_us > self._trainings_us[relay] and not records.faults.has_crashed(
                 node, start_us, end_us
             ):

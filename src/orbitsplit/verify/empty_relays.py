@@ -48,7 +48,7 @@ def list_empty_periods(records: RunRecords) -> list[list[Interval]]:
     So does a sleeping one. Before format 4, `run.json` does not say when sensors sleep: where they
     can, an attempt then stands for W despite a sensor.
     """
-    periods: list[list[Interval]] = [[] for _ in range(records.names.relay_count)]
+    periods: list[list[Interval]] = [[] for _ in range(records.node_table.relay_count)]
     attempts = _omit_depleted_invitees(records)
     empty_attempts = {(row.relay, row.time_us) for row in attempts if row.sensor_count == 0}
     if records.facts.sensor_duty_cycles_us:  # An invited sensor can fall asleep before its step.
@@ -161,17 +161,16 @@ def list_silent_periods(records: RunRecords) -> list[list[Interval]]:
     Its sensors are those that any row places at it, or else all. At least one must be silent.
     A sensor that no relay has used counts too, so a relay gains nothing by ignoring it.
     """
-    names = records.names
-    first_sensor = names.satellite_count + names.relay_count
+    node_table = records.node_table
     outages: defaultdict[int, list[Interval]] = defaultdict(list)
     for fault in filter(is_disconnecting, records.faults.faults):
         for node in fault.nodes:
-            if node >= first_sensor:
-                outages[node - first_sensor].append((fault.time_us, fault.end_us))
+            if node_table.is_sensor(node):
+                outages[node_table.get_sensor_index(node)].append((fault.time_us, fault.end_us))
     if outages:  # Otherwise `list_empty_periods` has every period that depletions cause.
         for sensor, time_us in _find_depletion_times_us(records).items():
             outages[sensor].append((time_us, NEVER_US))
-    relay_sensors: list[set[int]] = [set() for _ in range(names.relay_count)]
+    relay_sensors: list[set[int]] = [set() for _ in range(node_table.relay_count)]
     sensor_stays: defaultdict[int, list[_Stay]] = defaultdict(list)
     for row in records.get_table(GradientsSent) if outages else ():
         relay_sensors[row.relay].update(row.sensors)
@@ -185,7 +184,7 @@ def list_silent_periods(records: RunRecords) -> list[list[Interval]]:
         unused_periods[relay] += invert_intervals(merge_intervals(unusable))
     periods = []
     for relay, known_sensors in enumerate(relay_sensors):
-        sensors = known_sensors or range(names.sensor_count if outages else 0)
+        sensors = known_sensors or range(node_table.sensor_count if outages else 0)
         usable = unused_periods[relay] + invert_intervals(
             merge_intervals(period for sensor in sensors for period in outages.get(sensor, ()))
         )
@@ -202,8 +201,8 @@ def list_mobility_periods(records: RunRecords) -> list[list[Interval]]:
     Those are each arrival and departure, each fault of a sensor that is attached then, and the
     periods in which any sensor's location is unknown. Each lasts until the association times out.
     """
-    names, mobility = records.names, records.scenario.mobility
-    periods: list[list[Interval]] = [[] for _ in range(names.relay_count)]
+    node_table, mobility = records.node_table, records.scenario.mobility
+    periods: list[list[Interval]] = [[] for _ in range(node_table.relay_count)]
     if not can_sensors_move(records):
         return periods
     schedules = records.move_schedules
@@ -211,9 +210,9 @@ def list_mobility_periods(records: RunRecords) -> list[list[Interval]]:
     for stay in _list_stays(records, schedules) + _list_unused_stays(records, schedules):
         stays[stay.sensor].append(stay)
     unknown_periods: list[Interval] = []
-    for sensor in set(range(names.sensor_count)) - set(records.facts.sensors_without_clips):
+    for sensor in set(range(node_table.sensor_count)) - set(records.facts.sensors_without_clips):
         unknown_periods += invert_intervals(merge_intervals(stay.period for stay in stays[sensor]))
-        faults = records.faults.list_node_faults(names.satellite_count + names.relay_count + sensor)
+        faults = records.faults.list_node_faults(node_table.get_sensor_node(sensor))
         for relay, group in itertools.groupby(stays[sensor], attrgetter("relay")):
             for first_us, last_us in merge_intervals(stay.period for stay in group):
                 periods[relay] += [(edge_us, edge_us) for edge_us in (first_us, last_us) if edge_us]
@@ -278,7 +277,7 @@ def _follow_moves(
     for move in records.get_rows(SensorMoved):
         if move.sensor in locations:
             locations[move.sensor].append((move.time_us, False, move.relay))
-    names, can_move = records.names, can_sensors_move(records)
+    node_table, can_move = records.node_table, can_sensors_move(records)
     depletions_us = _find_depletion_times_us(records)
     stays, homes = [], list_home_relays(records)
     for sensor, rows in locations.items():
@@ -295,7 +294,7 @@ def _follow_moves(
             rows.insert(0, (0, True, first_relay if is_step else homes[sensor]))
         if records.is_finished or not can_move or sensor in depletions_us:
             rows.append((NEVER_US, False, first_relay))
-        node = names.satellite_count + names.relay_count + sensor
+        node = node_table.get_sensor_node(sensor)
         for (start_us, _, relay), (end_us, _, _) in itertools.pairwise(rows):
             end_us = min(end_us, depletions_us.get(sensor, NEVER_US))
             if start_us > end_us:

@@ -83,7 +83,7 @@ def estimate_energy(
 
     Of traffic without sensors, each has the share of its steps.
     """
-    model, sensor_count = run.settings["energy"], run.names.sensor_count
+    model, sensor_count = run.settings["energy"], run.node_table.sensor_count
     is_counted = steps.get_column("time_us") <= stop_us
     sensors = steps.get_column("sensor")[is_counted]
 

@@ -69,10 +69,10 @@ def _sample_partitions(
     records: RunRecords, contacts: Contacts, start_us: int, end_us: int
 ) -> Iterator[tuple[int, int, list[int], bool]]:
     """Yield periods, the satellites cut off from the quorum, and whether that is an exemption."""
-    satellite_count, relay_count = records.names.satellite_count, records.names.relay_count
+    relay_count = records.node_table.relay_count
     contacts = contacts.select_overlapping(start_us, end_us)
-    crosslinks = contacts.select_crosslinks(satellite_count)
-    uplinks = contacts.select_rows(contacts.source >= satellite_count)
+    crosslinks = contacts.select_crosslinks(records.node_table)
+    uplinks = contacts.select_uplinks(records.node_table)
     step_us = max(1, records.pass_window_us // _SAMPLES_PER_PASS_WINDOW)
     times_us = {*range(start_us, end_us, step_us), end_us}
     for fault in records.faults.faults:
@@ -99,7 +99,7 @@ def list_components(
     faults = records.faults
     remaining = {
         satellite
-        for satellite in range(records.names.satellite_count)
+        for satellite in records.node_table.routers
         if satellite not in omitted and not faults.is_silent(satellite, time_us, time_us)
     }
     for fault in faults.faults:

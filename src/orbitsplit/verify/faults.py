@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from orbitsplit.records.events import ColdStarted, FaultFired
-from orbitsplit.records.names import NodeNames
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.verify.intervals import Interval, has_time_in_range
 
 
@@ -27,11 +27,14 @@ class FaultTimeline:
     """`faults` and `cold_starts` must be in time order."""
 
     def __init__(
-        self, faults: Sequence[FaultFired], cold_starts: Sequence[ColdStarted], names: NodeNames
+        self,
+        faults: Sequence[FaultFired],
+        cold_starts: Sequence[ColdStarted],
+        node_table: NodeTable,
     ) -> None:
         self.faults = faults
         self.cold_starts_us = [row.time_us for row in cold_starts]
-        self._satellite_count = names.satellite_count
+        self._satellites = node_table.satellites
         self._faults_by_node: defaultdict[int, list[FaultFired]] = defaultdict(list)
         for fault in faults:
             for node in fault.nodes:
@@ -41,7 +44,7 @@ class FaultTimeline:
         return self._faults_by_node.get(node, [])
 
     def list_satellite_victims(self, fault: FaultFired) -> list[int]:
-        return [node for node in fault.nodes if node < self._satellite_count]
+        return [node for node in fault.nodes if node in self._satellites]
 
     def has_crashed(self, node: int, start_us: int, end_us: int) -> bool:
         """Return whether `node` crashed, was down or was cold-started in the closed range."""

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbitsplit.records.events import FaultFired
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import Interval, intersect_majority, merge_intervals
@@ -93,10 +94,10 @@ class _RelayContacts(NamedTuple):
         return self.contacts.select_rows(slice(first, end))
 
 
-def _sort_by_relay(contacts: Contacts, first_relay: int) -> _RelayContacts:
+def _sort_by_relay(contacts: Contacts, node_table: NodeTable) -> _RelayContacts:
     """Omit the crosslinks. Contacts that are already in order are not copied."""
-    relays = np.maximum(contacts.source, contacts.destination) - first_relay
-    is_ground = relays >= 0
+    relays = node_table.get_link_relay_index(contacts.source, contacts.destination)
+    is_ground = ~node_table.is_crosslink(contacts.source, contacts.destination)
     if not is_ground.all() or (relays[1:] < relays[:-1]).any():
         order = np.argsort(relays, kind="stable")
         contacts = contacts.select_rows(order[is_ground[order]])
@@ -113,11 +114,11 @@ class GroundLinks:
         partitions: Sequence[RateLimit],
     ) -> None:
         self._records = records
-        self._first_relay = records.names.satellite_count
+        self._node_table = records.node_table
         limits = [limit for fault in records.faults.faults for limit in self._list_limits(fault)]
-        self._opened = _sort_by_relay(contacts, self._first_relay).contacts
+        self._opened = _sort_by_relay(contacts, self._node_table).contacts
         self._limits = [*limits, *partitions]
-        self._usable = _sort_by_relay(_apply_limits(self._opened, self._limits), self._first_relay)
+        self._usable = _sort_by_relay(_apply_limits(self._opened, self._limits), self._node_table)
         self._links: dict[int, tuple[Link, Link]] = {}
         self._contact_starts: dict[int, list[Interval]] = {}
 
@@ -139,10 +140,12 @@ class GroundLinks:
     def _live(self) -> _RelayContacts:
         """The contacts with live satellites, whatever the faults of the relays."""
         limits = [
-            limit._replace(nodes=[node for node in limit.nodes if node < self._first_relay])
+            limit._replace(
+                nodes=[node for node in limit.nodes if node in self._node_table.satellites]
+            )
             for limit in self._limits
         ]
-        return _sort_by_relay(_apply_limits(self._opened, limits), self._first_relay)
+        return _sort_by_relay(_apply_limits(self._opened, limits), self._node_table)
 
     def get_usable_contacts(self) -> Contacts:
         return self._usable.contacts
@@ -160,7 +163,7 @@ class GroundLinks:
     def get_links(self, relay: int) -> tuple[Link, Link]:
         """Return the downlink and the uplink of `relay`."""
         if relay not in self._links:
-            settings, node = self._records.scenario.links, self._first_relay + relay
+            settings, node = self._records.scenario.links, self._node_table.get_relay_node(relay)
             own = self._usable.select_relay(relay)
             self._links[relay] = (
                 self._build_link(
@@ -190,10 +193,10 @@ class GroundLinks:
 
     def _intersect_contacts(self, contacts: Contacts, lead_us: int) -> list[Interval]:
         return intersect_majority(
-            np.maximum(contacts.source, contacts.destination) - self._first_relay,
+            self._node_table.get_link_relay_index(contacts.source, contacts.destination),
             contacts.start_us - lead_us,
             contacts.end_us,
-            self._records.names.relay_count,
+            self._records.node_table.relay_count,
         )
 
 

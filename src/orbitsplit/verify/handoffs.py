@@ -197,7 +197,7 @@ def _check_pass_end(
     if contacts is None or links.contact_failure_fraction or links.contact_early_end_fraction:
         return
     # A pass consists of uplinks, and a plan file's downlinks may have other times.
-    is_uplink = contacts.source >= records.names.satellite_count
+    is_uplink = records.node_table.is_relay(contacts.source)
     own = contacts.select_rows(is_uplink & (contacts.destination == term.satellite))
     subject = f"satellite-{term.satellite} reported that it sets at {format_time(term.pass_end_us)}"
     window_us, slot_us = records.pass_window_us, records.slot_us
@@ -206,7 +206,8 @@ def _check_pass_end(
             check.add_violation(f"{subject} over no region, but it had contact with a relay then")
         return
     regions = np.array(records.facts.relay_regions)
-    own = own.select_rows(regions[own.source - records.names.satellite_count] == term.anchor_region)
+    relays = records.node_table.get_relay_index(own.source)
+    own = own.select_rows(regions[relays] == term.anchor_region)
     if term.time_us < term.pass_end_us <= records.end_us and not len(
         own.select_overlapping(term.pass_end_us - slot_us, term.pass_end_us).source
     ):
@@ -234,7 +235,7 @@ def _find_setting_us(records: RunRecords, term: events.TermStarted) -> int:
     """Return the end of the aggregator's first pass after the start of `term`, or NEVER_US."""
     if (contacts := records.contacts) is None:
         return NEVER_US
-    is_uplink = contacts.source >= records.names.satellite_count
+    is_uplink = records.node_table.is_relay(contacts.source)
     own = contacts.select_rows(is_uplink & (contacts.destination == term.satellite))
     passes = merge_intervals(zip(own.start_us.tolist(), own.end_us.tolist(), strict=True))
     start_us = term.time_us + records.slot_us

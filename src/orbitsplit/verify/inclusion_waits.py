@@ -69,7 +69,7 @@ class _WaitChecker:
         self._records = records
         self._contacts = contacts
         self._phase = phase
-        self._version_count = count_attempt_versions(phase, records.names.relay_count)
+        self._version_count = count_attempt_versions(phase, records.node_table.relay_count)
         self._commits_us = sorted(records.commit_times_us.values())
         self._commits_s = np.append(np.array(self._commits_us) / SECOND_US, np.inf)
         self._trainings_s = _measure_trainings_s(records, iterate_credited_trainings(records))
@@ -95,7 +95,7 @@ class _WaitChecker:
     def _iterate_waits(self, period: Interval) -> Iterator[_Wait]:
         records, (first_us, last_us) = self._records, period
         starts_us = self._list_wait_starts_us()
-        for relay in range(records.names.relay_count):
+        for relay in range(records.node_table.relay_count):
             times_us = {first_us, last_us, *records.faults.cold_starts_us, *starts_us[relay]}
             edges_us = sorted(time_us for time_us in times_us if first_us <= time_us <= last_us)
             yield from (_Wait(relay, *pair) for pair in itertools.pairwise(edges_us))
@@ -122,13 +122,13 @@ class _WaitChecker:
 
     def _can_lose_sensors(self, row: events.TrainingFinished) -> bool:
         """Return whether a fault, a move or a setting can have kept the sensors from their step."""
-        records, phase, names = self._records, self._phase, self._records.names
+        records, phase, node_table = self._records, self._phase, self._records.node_table
         start_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
         counts = records.facts.relay_sensor_counts
-        first_sensor = names.satellite_count + names.relay_count + sum(counts[: row.relay])
+        first_sensor = node_table.get_sensor_node(sum(counts[: row.relay]))
         # Without `relay_sensor_counts`, any sensor may be one of this relay's.
         sensors = range(
-            first_sensor, first_sensor + (counts[row.relay] if counts else names.sensor_count)
+            first_sensor, first_sensor + (counts[row.relay] if counts else node_table.sensor_count)
         )
         # A sensor that has arrived since this commit can have a later version, and then declines.
         base_us = min(start_us, records.commit_times_us.get(row.base_version, start_us))
@@ -138,7 +138,7 @@ class _WaitChecker:
             or phase.round.step_timeout_s
             or any(item.tier == "sensor" and item.late_fraction for item in phase.links.impairments)
             or any(
-                node == names.satellite_count + row.relay or node in sensors
+                node == node_table.get_relay_node(row.relay) or node in sensors
                 for fault in records.faults.faults
                 if is_disconnecting(fault)
                 and fault.time_us <= row.time_us
@@ -173,7 +173,7 @@ class _WaitChecker:
             region_name = (
                 facts.region_names[facts.relay_regions[relay]] if facts.region_names else ""
             )
-            faults = records.faults.list_node_faults(records.names.satellite_count + relay)
+            faults = records.faults.list_node_faults(records.node_table.get_relay_node(relay))
             downtimes = [
                 (fault.time_us, fault.end_us + 1)
                 for fault in faults
@@ -201,7 +201,7 @@ class _WaitChecker:
         self, waits: list[_Wait], has_exemptions: bool
     ) -> tuple[InclusionBound, list[Interval]]:
         """Return the bound on the usable contacts, and the periods in which no attempt counts."""
-        records, names, facts = self._records, self._records.names, self._records.facts
+        records, node_table, facts = self._records, self._records.node_table, self._records.facts
         end_us = max(wait.end_us for wait in waits)
         excluded, partitions = Exemptions([], [])
         if has_exemptions:
@@ -217,7 +217,7 @@ class _WaitChecker:
         bound = InclusionBound(
             self._phase,
             create_rows(CONTACT_DTYPE, *columns, 0),
-            range(names.satellite_count, names.satellite_count + names.relay_count),
+            node_table.relays,
             measure_cycle_costs(records, self._contacts, facts.update_byte_count),
             records.pass_window_us,
             end_us,
@@ -233,7 +233,7 @@ def _measure_trainings_s(
     records: RunRecords, trainings: Iterable[tuple[int, Interval]]
 ) -> list[float]:
     """Return by relay the planned training's duration, or that of the longest of its `trainings`."""
-    durations_s = [records.facts.training_duration_s] * records.names.relay_count
+    durations_s = [records.facts.training_duration_s] * records.node_table.relay_count
     for relay, (start_us, end_us) in trainings:
         durations_s[relay] = max(durations_s[relay], to_seconds(end_us - start_us))
     return durations_s

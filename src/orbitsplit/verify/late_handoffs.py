@@ -94,9 +94,7 @@ def _is_obstructed(records: RunRecords, contacts: Contacts, term: events.TermSta
         if fault.kind == "link_outage" and (set_us - fault.time_us) * fault.rate_factor < write_us
         for node in fault.nodes
     }
-    crosslinks = contacts.select_overlapping(start_us, set_us).select_crosslinks(
-        records.names.satellite_count
-    )
+    crosslinks = contacts.select_overlapping(start_us, set_us).select_crosslinks(records.node_table)
     edges_us = {set_us, *(fault.time_us for fault in recent), *crosslinks.end_us.tolist()}
     for time_us in {start_us, *(edge_us for edge_us in edges_us if start_us < edge_us <= set_us)}:
         components = list_components(records, crosslinks, time_us, slowed)
@@ -125,7 +123,7 @@ def _find_successor_uptime(
     records: RunRecords, contacts: Contacts, aggregator: int, start_us: int, end_us: int
 ) -> list[Interval]:
     """Return when any other satellite is live that is also live in a ground contact in the range."""
-    rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
+    rows = contacts.select_uplinks(records.node_table)
     rows = rows.select_rows((rows.end_us > start_us) & (rows.start_us < end_us))
     uptime: list[Interval] = []
     for satellite in set(rows.destination.tolist()) - {aggregator}:
@@ -147,7 +145,7 @@ def is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int
         return False
     exemptions = find_exemptions(records, contacts, term.pass_end_us, held_until_us)
     # The round cannot move while the satellite with the next pass is cut off.
-    rows = contacts.select_rows(contacts.source >= records.names.satellite_count)
+    rows = contacts.select_uplinks(records.node_table)
     rows = rows.select_rows((rows.destination != term.satellite) & (rows.end_us > term.pass_end_us))
     if term.anchor_region < 0 and term.cause != "takeover":  # The round has just left that pass.
         predecessor = records.roles.find_aggregator(term.time_us - 1)
@@ -194,7 +192,7 @@ def has_fault_intervened(
         first_us = max(fault.time_us, since_us)
         sides = [victims]
         if fault.kind == "partition":  # It matters only with involved satellites on both sides.
-            sides.append(set(range(records.names.satellite_count)) - victims)
+            sides.append(set(records.node_table.routers) - victims)
         if all(
             side & parties
             or any(records.roles.is_involved(node, first_us, end_us) for node in side)
@@ -221,9 +219,7 @@ def is_disconnected(records: RunRecords, start_us: int, end_us: int) -> bool:
         first <= end_us and start_us < last for first, last in records.exempt_periods
     ):
         return True
-    crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(
-        records.names.satellite_count
-    )
+    crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(records.node_table)
     # Only the end of a contact can disconnect satellites.
     for time_us in sorted({start_us, *crosslinks.end_us[crosslinks.end_us < end_us].tolist()}):
         sides = list_components(records, crosslinks, time_us)

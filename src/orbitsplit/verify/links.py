@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.events import Transmission
-from orbitsplit.records.names import NodeNames
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.records.row_tables import RowTable
 from orbitsplit.tables.parser import Converter
 from orbitsplit.tables.reader import read_table
@@ -59,8 +59,11 @@ class Contacts:
         first, end = np.searchsorted(self.source, [node, node + 1]).tolist()
         return self.select_rows(slice(first, end))
 
-    def select_crosslinks(self, satellite_count: int) -> "Contacts":
-        return self.select_rows(np.maximum(self.source, self.destination) < satellite_count)
+    def select_crosslinks(self, node_table: NodeTable) -> "Contacts":
+        return self.select_rows(node_table.is_crosslink(self.source, self.destination))
+
+    def select_uplinks(self, node_table: NodeTable) -> "Contacts":
+        return self.select_rows(node_table.is_relay(self.source))
 
     def select_overlapping(self, start_us: int, end_us: int) -> "Contacts":
         """Return the contacts that are open at any time in the closed range."""
@@ -108,9 +111,9 @@ def collect_transmissions(table: RowTable[Transmission]) -> Transmissions:
     )
 
 
-def load_contacts(path: Path, names: NodeNames) -> Contacts:
+def load_contacts(path: Path, node_table: NodeTable) -> Contacts:
     """Read `contacts.csv`, joining consecutive rows that continue one link at one rate."""
-    parse_name = functools.cache(names.parse)
+    parse_name = functools.cache(node_table.parse_name)
 
     def parse_nodes(column: str, cells: NDArray[np.str_]) -> IntArray:
         try:

@@ -11,7 +11,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
-from orbitsplit.records.names import NodeNames
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.faults import FaultTimeline
@@ -23,14 +23,17 @@ MoveSchedules = dict[int, MoveSchedule]  # by sensor
 
 
 def compute_move_schedules(
-    scenario: Scenario, run_directory: Path, names: NodeNames, faults: FaultTimeline, end_us: int
+    scenario: Scenario,
+    run_directory: Path,
+    node_table: NodeTable,
+    faults: FaultTimeline,
+    end_us: int,
 ) -> MoveSchedules:
     """Return the schedules up to `end_us`, or none if the input files do not give the job's fleet."""
-    first_sensor = names.satellite_count + names.relay_count
     schedules: MoveSchedules = {
         sensor: []
-        for sensor in range(names.sensor_count)
-        if faults.has_crashed(first_sensor + sensor, 0, NEVER_US)
+        for sensor in range(node_table.sensor_count)
+        if faults.has_crashed(node_table.get_sensor_node(sensor), 0, NEVER_US)
     }
     if not schedules:
         return {}
@@ -42,14 +45,15 @@ def compute_move_schedules(
             mobility = Mobility(located, relays, sensors)
     except InputError:
         return {}
-    if (relays.count, sensors.count) != (names.relay_count, names.sensor_count):
+    if (relays.count, sensors.count) != (node_table.relay_count, node_table.sensor_count):
         return {}
     for fault in faults.faults:
         for node in fault.nodes if fault.kind == "move" else ():
-            mobility.force_move(node - first_sensor, fault.time_us)
+            sensor = node_table.get_sensor_index(node)
+            mobility.force_move(sensor, fault.time_us)
             # A cold start in a new process can undo a forced move.
             if has_time_in_range(faults.cold_starts_us, fault.time_us, NEVER_US):
-                schedules.pop(node - first_sensor, None)
+                schedules.pop(sensor, None)
     # The queries are in time order, because `mobility` caches only a few blocks of time.
     queue = [(0, sensor) for sensor in schedules]
     while queue and queue[0][0] <= end_us:

@@ -70,7 +70,7 @@ def _check_unsent_work(records: RunRecords, check: Check) -> None:
     rows = [*records.sent_contributions.values(), *crashed]
     recorded_ids = {(row.relay, row.base_version) for row in rows}
     for row in records.get_rows(events.TrainingFinished):
-        key, node = (row.relay, row.base_version), records.names.satellite_count + row.relay
+        key, node = (row.relay, row.base_version), records.node_table.get_relay_node(row.relay)
         if (
             row.clip_count
             and key not in recorded_ids
@@ -105,7 +105,7 @@ def _check_sequence(
 ) -> None:
     row_types = {type(row) for row in rows}
     sent = records.sent_contributions.get(key)
-    node = records.names.satellite_count + rows[0].relay
+    node = records.node_table.get_relay_node(rows[0].relay)
     for row in rows:
         is_sent = sent is not None and sent.time_us <= row.time_us
         if not is_sent and not isinstance(row, events.ContributionLost):
@@ -170,7 +170,7 @@ class _ReasonChecker:
             if sent is None and row.reason == "job_ended":
                 return self._find_end_objection(row)
             start_us = sent.time_us if sent and sent.time_us <= row.time_us else 0
-            node = self._records.names.satellite_count + row.relay
+            node = self._records.node_table.get_relay_node(row.relay)
             if not self._records.faults.has_crashed(node, start_us, row.time_us):
                 cause = "the job ended first, and " if row.reason == "job_ended" else ""
                 return f"{cause}its relay had not crashed"
@@ -190,7 +190,7 @@ class _ReasonChecker:
             (item.relay, item.base_version) == (row.relay, row.base_version) and item.clip_count
             for item in records.get_rows(events.TrainingFinished)
         )
-        node = records.names.satellite_count + row.relay
+        node = records.node_table.get_relay_node(row.relay)
         if is_finished or records.faults.is_silent(node, row.time_us, row.time_us):
             return None
         return "its relay was running, and had not finished that training"

@@ -56,8 +56,8 @@ def _compute_planned_window_us(records: RunRecords) -> int:
 
 def _list_pass_durations(records: RunRecords, contacts: Contacts) -> tuple[IntArray, int]:
     """Return the durations of the relays' whole passes, and the number of the regions' passes."""
-    satellite_count = records.names.satellite_count
-    rows = contacts.select_rows(contacts.source >= satellite_count)
+    node_table = records.node_table
+    rows = contacts.select_uplinks(node_table)
     is_last = np.ones(len(rows.source), bool)  # of a pass, which may have several adjacent rows
     is_last[:-1] = (np.diff(rows.source) != 0) | (np.diff(rows.destination) != 0)
     is_last[:-1] |= rows.start_us[1:] != rows.end_us[:-1]
@@ -65,5 +65,5 @@ def _list_pass_durations(records: RunRecords, contacts: Contacts) -> tuple[IntAr
     durations_us = (rows.end_us[is_last] - uplinks.start_us)[uplinks.start_us > 0]
     uplinks = uplinks.select_rows(uplinks.start_us > 0)
     # The relays of a region see the same pass, so they are not independent samples.
-    regions = np.array(records.facts.relay_regions)[uplinks.source - satellite_count]
-    return durations_us, len(np.unique(regions * satellite_count + uplinks.destination))
+    regions = np.array(records.facts.relay_regions)[node_table.get_relay_index(uplinks.source)]
+    return durations_us, len(np.unique(regions * node_table.disk_node_limit + uplinks.destination))

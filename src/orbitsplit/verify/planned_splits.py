@@ -16,7 +16,7 @@ def is_split_avoidable(
     It must receive the round during one quorum write within `term`, and from then on keep a quorum
     and not set. The plan does not foresee a fault, so the result is False after a recent one.
     """
-    faults, satellite_count = records.faults, records.names.satellite_count
+    faults, node_table = records.faults, records.node_table
     since_us = term.time_us - records.pass_window_us
     if has_time_in_range(faults.cold_starts_us, since_us, held_until_us) or any(
         first_us <= held_until_us and since_us <= last_us
@@ -30,12 +30,12 @@ def is_split_avoidable(
         return False
     costs = measure_cycle_costs(records, contacts, records.max_payload_byte_count)
     contacts = contacts.select_overlapping(term.time_us, held_until_us)
-    crosslinks = contacts.select_crosslinks(satellite_count)
+    crosslinks = contacts.select_crosslinks(node_table)
     # The write's duration assumes the median rate.
     crosslinks = crosslinks.select_rows(crosslinks.kbit_s >= records.crosslink_kbit_s)
-    uplinks = contacts.select_rows(contacts.source >= satellite_count)
+    uplinks = contacts.select_uplinks(node_table)
     edges_us = {term.time_us, *crosslinks.start_us.tolist(), *crosslinks.end_us.tolist()}
-    holders, arrival_us = set(range(satellite_count)) - {term.satellite}, term.pass_end_us
+    holders, arrival_us = set(node_table.core_nodes) - {term.satellite}, term.pass_end_us
     for time_us in sorted(
         (edge for edge in edges_us if term.time_us <= edge < held_until_us), reverse=True
     ):

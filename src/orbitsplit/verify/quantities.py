@@ -38,9 +38,9 @@ def _find_stop_us(records: RunRecords) -> int:
 def _count_bytes(
     records: RunRecords, traffic: dict[str, list[Traffic]], stop_us: int
 ) -> dict[str, int]:
-    links, first_relay = records.transmissions, records.names.satellite_count
+    links, is_relay = records.transmissions, records.node_table.is_relay
     byte_counts = np.where(links.end_us <= stop_us, links.byte_count, 0)
-    is_uplink, is_downlink = links.source >= first_relay, links.destination >= first_relay
+    is_uplink, is_downlink = is_relay(links.source), is_relay(links.destination)
     return {
         tier: sum(part.count_bytes(stop_us) for part in parts) for tier, parts in traffic.items()
     } | {
@@ -51,7 +51,7 @@ def _count_bytes(
 
 
 def _measure_inclusions(records: RunRecords, stop_us: int) -> dict[str, Any]:
-    relay_count, final_version = records.names.relay_count, records.final_version
+    relay_count, final_version = records.node_table.relay_count, records.final_version
     entries = [
         (relay, version, version - 1 - entry.base_version)
         for version, manifest in records.manifests.items()

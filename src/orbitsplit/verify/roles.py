@@ -7,6 +7,7 @@ from operator import attrgetter
 import numpy as np
 
 from orbitsplit.records.events import ReplicasChanged, TermStarted
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.verify.links import Contacts, Transmissions
 
 _get_time_us = attrgetter("time_us")
@@ -21,13 +22,13 @@ class Roles:
         replica_sets: Sequence[ReplicasChanged],
         transmissions: Transmissions,
         contacts: Contacts | None,
-        satellite_count: int,
+        node_table: NodeTable,
         pass_window_us: int,
     ) -> None:
         self._terms = terms
         self._replica_sets = replica_sets
         self._transmissions = transmissions
-        self._contacts, self._satellite_count = contacts, satellite_count
+        self._contacts, self._node_table = contacts, node_table
         self._window_us = pass_window_us
 
     def find_aggregator(self, time_us: int) -> int | None:
@@ -57,7 +58,7 @@ class Roles:
         ):
             return True
         own = self._contacts.select_source(satellite).select_overlapping(start_us, end_us)
-        if (own.destination >= self._satellite_count).any():
+        if self._node_table.is_relay(own.destination).any():
             return True
         links = self._transmissions
         return bool(

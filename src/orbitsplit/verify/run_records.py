@@ -91,7 +91,7 @@ class Manifest(msgspec.Struct):
 class RunRecords:
     def __init__(self, run: Run) -> None:
         self.run = run
-        self.names = run.names
+        self.node_table = run.node_table
         self.facts = _convert_file(run, RUN_FILE, run.info, RunFacts)
         # Not `load_scenario`: the job's input files need not exist where it is verified.
         settings = resolve_files((), run.settings, run.path.absolute())
@@ -124,7 +124,7 @@ class RunRecords:
         self.exempt_periods: list[Interval] = []
         self.latest_version = max(self.manifests, default=0)
         self.faults = FaultTimeline(
-            self.get_rows(events.FaultFired), self.get_rows(events.ColdStarted), self.names
+            self.get_rows(events.FaultFired), self.get_rows(events.ColdStarted), self.node_table
         )
         self._close_times_us = [to_microseconds(item.time_s) for item in self.manifests.values()]
         self._version_numbers = list(self.manifests)
@@ -150,13 +150,13 @@ class RunRecords:
         path = self.run.path / CONTACTS_FILE
         # A job that was interrupted while it wrote the file has left only a part of it.
         is_partial = self.interruptions.has_gap(NEVER_US - 1, NEVER_US)
-        return load_contacts(path, self.names) if path.exists() and not is_partial else None
+        return load_contacts(path, self.node_table) if path.exists() and not is_partial else None
 
     @cached_property
     def crosslink_kbit_s(self) -> float:
         """The median rate of the real crosslinks. A contact plan can override the scenario's."""
-        contacts, satellite_count = self.contacts, self.names.satellite_count
-        rates = contacts.select_crosslinks(satellite_count).kbit_s if contacts else np.empty(0)
+        contacts, node_table = self.contacts, self.node_table
+        rates = contacts.select_crosslinks(node_table).kbit_s if contacts else np.empty(0)
         rates = rates[rates > 0]
         return float(np.median(rates)) if len(rates) else self.scenario.links.crosslink_kbit_s
 
@@ -167,14 +167,14 @@ class RunRecords:
             self.get_rows(events.ReplicasChanged),
             self.transmissions,
             self.contacts,
-            self.names.satellite_count,
+            self.node_table,
             self.pass_window_us,
         )
 
     @cached_property
     def move_schedules(self) -> MoveSchedules:
         return compute_move_schedules(
-            self.scenario, self.run.path, self.names, self.faults, self.end_us
+            self.scenario, self.run.path, self.node_table, self.faults, self.end_us
         )
 
     @cached_property

@@ -20,10 +20,10 @@ _RECEIVER_COUNT = 3  # A close is planned so that this many relays get its versi
 
 def check_short_versions(records: RunRecords, check: Check) -> None:
     scenario, contacts, window_us = records.scenario, records.contacts, records.pass_window_us
-    required_count = scenario.round.get_contribution_count(records.names.relay_count)
+    required_count = scenario.round.get_contribution_count(records.node_table.relay_count)
     if required_count is None or contacts is None:
         return
-    uplinks = contacts.select_rows(contacts.source >= records.names.satellite_count)
+    uplinks = contacts.select_uplinks(records.node_table)
     covered = merge_intervals(zip(uplinks.start_us.tolist(), uplinks.end_us.tolist(), strict=True))
     horizon_us = _PLANNED_WINDOW_COUNT * window_us
     horizon_us += to_microseconds(records.facts.training_duration_s)
@@ -69,11 +69,11 @@ def _has_only_brief_gaps(
     records: RunRecords, contacts: Contacts, start_us: int, end_us: int
 ) -> bool:
     """Return whether enough relays' cycles take at most W/2, with all their gaps in the range."""
-    names, links = records.names, records.scenario.links
+    node_table, links = records.node_table, records.scenario.links
     costs = measure_cycle_costs(records, contacts, records.facts.update_byte_count)
     contacts = contacts.select_overlapping(start_us, end_us)
     served_count = 0
-    for node in range(names.satellite_count, names.satellite_count + names.relay_count):
+    for node in node_table.relays:
         cycle_us = to_microseconds(records.facts.training_duration_s) + costs.quorum_write_us
         for nodes, byte_count, budget_kbit_s in (
             (contacts.destination, costs.fetch_byte_count, links.satellite_downlink_kbit_s),
@@ -85,4 +85,6 @@ def _has_only_brief_gaps(
             kbit_s = own.kbit_s.min(initial=budget_kbit_s)
             cycle_us += costs.round_trip_us + compute_transmission_us(byte_count, kbit_s)
         served_count += cycle_us <= records.pass_window_us // 2
-    return served_count >= max(names.relay_count / 2, min(names.relay_count, _RECEIVER_COUNT))
+    return served_count >= max(
+        node_table.relay_count / 2, min(node_table.relay_count, _RECEIVER_COUNT)
+    )

@@ -130,7 +130,7 @@ class StepChecker:
         check.notes.append(f"{applied_count:,} gradients applied, {refused_count:,} refused")
         if len(moving_sensors):
             check.notes.append(
-                f"{len(moving_sensors):,} of {records.names.sensor_count:,} sensors moved, "
+                f"{len(moving_sensors):,} of {records.node_table.sensor_count:,} sensors moved, "
                 f"and applied {moving_step_count:,} of them"
             )
         if unlogged_count := int(is_unlogged.sum()):
@@ -178,7 +178,7 @@ class StepChecker:
         move_us, relay, attachment = self._find_last_moves(sent.sensor[rows], sent.time_us[rows])
         has_moved = (sent.relay[rows] == relay) & (sent.attachment[rows] == attachment)
         has_moved &= is_first | (move_us >= sent.time_us[previous])
-        first_sensor = records.names.satellite_count + records.names.relay_count
+        node_table = records.node_table
         for index in _list_indices(~has_moved):
             row, last = int(rows[index]), int(previous[index])
             work = int(sent.relay[last]), int(sent.base_version[last])
@@ -187,7 +187,7 @@ class StepChecker:
             start_us = min(records.training_starts_us.get(work, last_us), last_us)
             start_us = 0 if is_first[index] else start_us - records.slot_us
             if not records.faults.has_crashed(
-                first_sensor + int(sent.sensor[row]), start_us, time_us
+                node_table.get_sensor_node(int(sent.sensor[row])), start_us, time_us
             ):
                 check.add_violation(
                     f"{sent.describe_row(row)} was sent at {format_time(time_us)}, but no move, "
@@ -197,8 +197,7 @@ class StepChecker:
     def _check_inferred_gradients(self, check: Check) -> None:
         """A schedule replaces a relay's own rows only after a fault of the relay or the sensor."""
         records, faults = self._records, self._records.faults
-        first_relay, window_us = records.names.satellite_count, records.pass_window_us
-        first_sensor = first_relay + records.names.relay_count
+        node_table, window_us = records.node_table, records.pass_window_us
         finishes_us = {
             (row.relay, row.base_version): row.time_us for row in records.get_rows(TrainingFinished)
         }
@@ -206,7 +205,8 @@ class StepChecker:
             # A cell runs ahead of the global clock or lags it, and a fault has that clock's time.
             started_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
             period = min(started_us, row.time_us) - records.slot_us, row.time_us + window_us
-            nodes = [first_relay + row.relay, *(first_sensor + sensor for sensor in row.sensors)]
+            nodes = [node_table.get_relay_node(row.relay)]
+            nodes += [node_table.get_sensor_node(sensor) for sensor in row.sensors]
             # A planned fault has its exact time, so it cannot have ended a finished training.
             finish_us = finishes_us.get((row.relay, row.base_version), NEVER_US)
             planned_end_us = min(period[1], finish_us if finish_us >= row.time_us else NEVER_US)
@@ -252,14 +252,14 @@ class StepChecker:
                 halt_us = records.find_halt_us(start.time_us)
                 is_at_end |= (halt_us <= steps.time_us) & (steps.time_us <= start.time_us)
         is_true |= (reasons == "job_ended") & is_at_end
-        first_sensor = records.names.satellite_count + records.names.relay_count
+        node_table = records.node_table
         for index in _list_indices(~is_true):
             work = int(steps.relay[index]), int(steps.base_version[index])
             start_us, time_us = int(sent_us[index]), int(steps.time_us[index])
             is_crash = reasons[index] == "crash"
             # A cell runs ahead, so an unplanned crash can be dated before a step that it ended.
             if is_crash and records.faults.has_crashed(
-                first_sensor + int(steps.sensor[index]),
+                node_table.get_sensor_node(int(steps.sensor[index])),
                 min(records.training_starts_us.get(work, start_us), start_us) - records.slot_us,
                 time_us,
             ):

@@ -38,7 +38,7 @@ def check_computed_payloads(records: RunRecords, check: Check) -> None:
         times_us = [
             row.time_us for row in rows if row.payload_digest and row.time_us <= sent.time_us
         ]
-        node = records.names.satellite_count + sent.relay
+        node = records.node_table.get_relay_node(sent.relay)
         if (
             times_us
             and all(row.payload_digest != sent.payload_digest for row in rows)
@@ -72,8 +72,8 @@ def iterate_credited_attempts(records: RunRecords) -> Iterator[tuple[int, Interv
     faults, ends_us = records.faults, defaultdict[int, list[int]](list)
     for finished in records.get_rows(TrainingFinished):
         bisect.insort(ends_us[finished.relay], finished.time_us)
-    for relay in range(records.names.relay_count):
-        node_faults = faults.list_node_faults(records.names.satellite_count + relay)
+    for relay in range(records.node_table.relay_count):
+        node_faults = faults.list_node_faults(records.node_table.get_relay_node(relay))
         crashes_us = [fault.time_us for fault in node_faults if fault.kind == "crash"]
         halts_us = map(records.find_halt_us, faults.cold_starts_us)
         ends_us[relay] = sorted([*ends_us[relay], *crashes_us, *halts_us, records.end_us])
@@ -90,7 +90,7 @@ def iterate_credited_attempts(records: RunRecords) -> Iterator[tuple[int, Interv
 
 def list_hindered_periods(records: RunRecords) -> list[list[Interval]]:
     """By relay, the merged periods in which its fastest initial sensor may be slowed or absent."""
-    facts, names = records.facts, records.names
+    facts, node_table = records.facts, records.node_table
     if (
         not facts.relay_min_training_durations_s
         or facts.sensor_duty_cycles_us
@@ -102,14 +102,13 @@ def list_hindered_periods(records: RunRecords) -> list[list[Interval]]:
             for phase in records.scenario.list_phases()
         )
     ):
-        return [[(0, NEVER_US)]] * names.relay_count
+        return [[(0, NEVER_US)]] * node_table.relay_count
     periods = [
         [(start_us, NEVER_US) for start_us, _ in moves[:1]]
         for moves in list_mobility_periods(records)
     ]
-    node_relays = dict(
-        enumerate([*range(names.relay_count), *list_home_relays(records)], names.satellite_count)
-    )
+    node_relays = {node: relay for relay, node in enumerate(node_table.relays)}
+    node_relays |= zip(node_table.sensors, list_home_relays(records), strict=False)
     for fault in records.faults.faults:
         for relay in {node_relays[node] for node in fault.nodes if node in node_relays}:
             periods[relay].append((fault.time_us, fault.end_us + 1))
@@ -153,7 +152,7 @@ def _find_explained_duration_us(
 
 
 def _measure_pauses_us(records: RunRecords, relay: int, period: Interval) -> int:
-    faults = records.faults.list_node_faults(records.names.satellite_count + relay)
+    faults = records.faults.list_node_faults(records.node_table.get_relay_node(relay))
     pauses = merge_intervals(
         (fault.time_us, fault.end_us) for fault in faults if fault.kind == "pause"
     )
@@ -183,7 +182,7 @@ def list_training_durations_us(records: RunRecords) -> list[int]:
             if not scenario.before_fork:  # A fork's floor is that of its slowest phase.
                 floors_us[relay] = min(floors_us.get(relay, 0), end_us - start_us)
     durations_us = []
-    for relay in range(records.names.relay_count):
+    for relay in range(records.node_table.relay_count):
         planned_us = max(
             to_microseconds(records.facts.training_duration_s), floors_us.get(relay, 0)
         )

@@ -28,7 +28,7 @@ class Transfers:
         self._has_allowances = has_allowances
         self._lost_rows: defaultdict[int, list[TransmissionLost]] = defaultdict(list)
         for row in records.lost_rows if has_allowances else ():
-            relay = max(row.source_node, row.destination_node) - records.names.satellite_count
+            relay = records.node_table.get_link_relay_index(row.source_node, row.destination_node)
             self._lost_rows[relay].append(row)
         self._gateway_faults = [
             (fault.time_us, satellites)

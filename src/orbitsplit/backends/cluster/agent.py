@@ -148,7 +148,7 @@ class Agent:
     def _start_pool(self, host_count: int) -> Path:
         """Return the directory of the pool's socket, by a path that the hosts inherit."""
         directory = self._resources.enter_context(contextlib.closing(SocketDirectory())).path
-        size = choose_pool_size(count_cores(), host_count, self._world.names.relay_count)
+        size = choose_pool_size(count_cores(), host_count, self._world.node_table.relay_count)
         pool = WorkerPool(PoolSettings(directory, size, self._world.get_learner), self._pool_poller)
         self._resources.callback(pool.close)
         return self._resources.enter_context(open_short_path(directory))

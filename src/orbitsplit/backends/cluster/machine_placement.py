@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from orbitsplit.protocol.consensus.record import DOMAIN_COUNT, get_domain
 from orbitsplit.simulation.placement import (
     Placement,
-    assign_satellites,
+    assign_routers,
     count_sensor_groups,
     create_placement,
     place_nodes,
@@ -24,16 +24,16 @@ def place_on_machines(world: World, process_limit: int, core_counts: Sequence[in
     placement = place_nodes(world, process_limit)
     if placement.host_count <= MAX_HOST_COUNT:
         return placement
-    names, core_count = world.names, sum(core_counts)
-    group_count = count_sensor_groups(names.relay_count)
+    node_table, core_count = world.node_table, sum(core_counts)
+    group_count = count_sensor_groups(node_table.relay_count)
     ground_count = -(-group_count // -(-group_count // core_count))  # the fewest groups in each
     hosts_per_domain = max(round(core_count / CORES_PER_SATELLITE_HOST / DOMAIN_COUNT), 1)
-    satellite_host_count = min(
-        DOMAIN_COUNT * hosts_per_domain, names.satellite_count, MAX_HOST_COUNT - ground_count
+    router_host_count = min(
+        DOMAIN_COUNT * hosts_per_domain, len(node_table.routers), MAX_HOST_COUNT - ground_count
     )
-    node_hosts = assign_satellites(names.satellite_count, satellite_host_count)
+    node_hosts = assign_routers(node_table, router_host_count)
     group_hosts = [max(node_hosts) + 1 + group % ground_count for group in range(group_count)]
-    node_hosts += [group_hosts[relay % group_count] for relay in range(names.relay_count)]
+    node_hosts += [group_hosts[relay % group_count] for relay in range(node_table.relay_count)]
     return create_placement(world, node_hosts, group_hosts)
 
 
@@ -42,15 +42,15 @@ class MachinePlacement:
 
     def __init__(self, world: World, placement: Placement, core_counts: dict[int, int]) -> None:
         """`core_counts` is keyed by machine."""
-        satellite_count = world.names.satellite_count
+        get_relay_index = world.node_table.get_relay_index
         self._core_counts = core_counts
         self._group_count = len(placement.group_hosts)
         self._domains: list[set[int]] = []
         self._groups: list[int] = []  # of each host without satellites
         for host in range(placement.host_count):
             nodes = placement.list_nodes(host)
-            self._domains.append({get_domain(node) for node in nodes if node < satellite_count})
-            first = nodes[0] - satellite_count if nodes else placement.list_groups(host)[0]
+            self._domains.append({get_domain(node) for node in placement.list_routers(host)})
+            first = get_relay_index(nodes[0]) if nodes else placement.list_groups(host)[0]
             self._groups.append(first % self._group_count)
         self._group_ranks = {
             group: rank

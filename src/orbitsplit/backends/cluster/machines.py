@@ -132,8 +132,8 @@ class ClusterSpawner:
 
     def _map_nodes(self) -> dict[str, int]:
         return {
-            self._world.names.format(node): self._machines[host]
-            for node, host in enumerate(self.placement.node_hosts)
+            self._world.node_table.format_name(node): self._machines[host]
+            for node, host in self.placement.node_hosts.items()
         }
 
     def _group_hosts(self, hosts: list[int]) -> dict[int, list[int]]:
@@ -154,7 +154,7 @@ class ClusterSpawner:
         placement, hosts_by_machine = self.placement, self._group_hosts(hosts)
         requests = {
             machine: frames.StartHosts(
-                placement.node_hosts, placement.group_hosts, group, command_log
+                list(placement.node_hosts.values()), placement.group_hosts, group, command_log
             )
             for machine, group in hosts_by_machine.items()
         }

@@ -53,7 +53,7 @@ class RemotePools:
         self.hang_timeout_s = world.scenario.runtime.hang_timeout_s
         self.can_speculate = can_speculate(world)
         cached_version_count = CACHED_VERSION_COUNT if self.can_speculate else 0
-        self.cached_round_count = cached_version_count * world.names.relay_count
+        self.cached_round_count = cached_version_count * world.node_table.relay_count
         self.list_path = directory / POOL_LIST_NAME
         self.report_path = directory / REPORT_NAME
         self.report_path.unlink(missing_ok=True)

@@ -40,11 +40,11 @@ _decode_published = msgspec.msgpack.Decoder(VersionPublished).decode
 
 def can_speculate(world: World) -> bool:
     """A policy's or a strategy's factory is the user's code, which must see each event once."""
-    names = world.names
-    model_count = CACHED_VERSION_COUNT * names.relay_count + world.scenario.stop.max_versions
+    node_table = world.node_table
+    model_count = CACHED_VERSION_COUNT * node_table.relay_count + world.scenario.stop.max_versions
     byte_count = model_count * len(world.learner.initial_version)
     return (
-        names.satellite_count + names.relay_count <= MAX_NODE_COUNT
+        len(node_table.disk_nodes) <= MAX_NODE_COUNT
         and byte_count <= MAX_MEMORY_FRACTION * read_memory_allowance().amount
         and list_factories(world.scenario).keys() <= {"model.factory"}
     )

@@ -469,7 +469,9 @@ class JobCoordinator:
         status = {
             "state": self._state,
             "wall_time_s": round(self._status_s - self._started_s, 3),
-            **describe_status(self._world.names, self._results, self._simulation, self._backend),
+            **describe_status(
+                self._world.node_table, self._results, self._simulation, self._backend
+            ),
         }
         if self._replay:
             status["version"] = version = max(self._replay.version_count - 1, 0)
@@ -478,11 +480,8 @@ class JobCoordinator:
 
 
 def _create_directories(world: World, run_directory: Path) -> None:
-    names = world.names
-    nodes = [
-        f"{NODE_DIRECTORY}/{names.format(node)}"
-        for node in range(names.satellite_count + names.relay_count)
-    ]
+    node_table = world.node_table
+    nodes = [f"{NODE_DIRECTORY}/{node_table.format_name(node)}" for node in node_table.disk_nodes]
     payloads = [PAYLOAD_DIGEST_DIRECTORY] if world.scenario.record.payloads else []
     for name in (
         VERSION_DIRECTORY,

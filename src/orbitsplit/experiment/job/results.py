@@ -151,7 +151,7 @@ class Results:
     def repair_frozen_part(self, down_nodes: Iterable[int]) -> None:
         """Replace the copies that are lost or corrupt, or whose satellites are in `down_nodes`."""
         if self._frozen_part:
-            down_names = set(map(self._world.names.format, down_nodes))
+            down_names = set(map(self._world.node_table.format_name, down_nodes))
             install_frozen_part(self._directory, self._frozen_part, down_names)
 
     def count_uploaded_bytes(self) -> list[int]:

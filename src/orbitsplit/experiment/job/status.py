@@ -4,14 +4,14 @@ import os
 from typing import Any
 
 from orbitsplit.experiment.job.results import Results
-from orbitsplit.records.names import NodeNames
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.units import to_seconds
 
 
 def describe_status(
-    names: NodeNames, results: Results, simulation: Simulation | None, backend: Backend | None
+    node_table: NodeTable, results: Results, simulation: Simulation | None, backend: Backend | None
 ) -> dict[str, Any]:
     """`simulation` is None before the start and in central training; `backend` also at the end."""
     evaluations, final_version = results.evaluations, results.final_version
@@ -23,8 +23,8 @@ def describe_status(
         "version": max(len(results.versions) - 1, 0),
         "macro_recall": None if final_version is None else evaluations[final_version].macro_recall,
         "evaluated_version": final_version,
-        "aggregator": None if aggregator is None else names.format(aggregator),
-        "replicas": [names.format(node) for node in replicas],
+        "aggregator": None if aggregator is None else node_table.format_name(aggregator),
+        "replicas": [node_table.format_name(node) for node in replicas],
         "waiting_for": simulation.describe_wait() if simulation and backend else None,
         "coordinator_pid": os.getpid(),
         "evaluator_pid": results.evaluator.pid,

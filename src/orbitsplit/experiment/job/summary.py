@@ -64,9 +64,9 @@ def describe_run(world: World) -> dict[str, Any]:
     relays, learner = world.relays, world.learner
     return {
         "format_version": FORMAT_VERSION,
-        "satellite_count": world.names.satellite_count,
-        "relay_count": world.names.relay_count,
-        "sensor_count": world.names.sensor_count,
+        "satellite_count": world.node_table.satellite_count,
+        "relay_count": world.node_table.relay_count,
+        "sensor_count": world.node_table.sensor_count,
         "region_names": list(relays.region_names),
         "relay_regions": relays.region_index.tolist(),
         "relay_sensor_counts": relays.sensor_count.tolist(),

@@ -17,6 +17,7 @@ from orbitsplit.contacts.rows import (
     concatenate_contacts,
     join_adjacent,
     order_contacts,
+    select_crosslinks,
     select_rows,
     select_uplinks,
 )
@@ -68,7 +69,7 @@ def load_contacts(plan: ContactPlan, horizon_us: int) -> Rows:
 
 
 def summarize_passes(contacts: Rows, plan: ContactPlan) -> dict[str, Any]:
-    uplinks = select_uplinks(contacts, plan.satellite_count)
+    uplinks = select_uplinks(contacts, plan.node_table)
     uplinks = join_adjacent(select_rows(uplinks, order_contacts(uplinks)))
     durations_s = (uplinks["end_us"] - uplinks["start_us"]) / SECOND_US
     is_whole = uplinks["start_us"] > 0
@@ -83,10 +84,8 @@ def summarize_passes(contacts: Rows, plan: ContactPlan) -> dict[str, Any]:
 
 def summarize_crosslinks(contacts: Rows, plan: ContactPlan, horizon_us: int) -> dict[str, Any]:
     """Return the connectivity at sampled instants, and over the horizon with store-and-forward."""
-    count = plan.satellite_count
-    crosslinks = select_rows(
-        contacts, np.maximum(contacts["source"], contacts["destination"]) < count
-    )
+    count = len(plan.node_table.routers)
+    crosslinks = select_crosslinks(contacts, plan.node_table)
     times_us = (np.arange(CROSSLINK_SAMPLE_COUNT) + 0.5) * horizon_us / CROSSLINK_SAMPLE_COUNT
     starts_us, ends_us = crosslinks["start_us"].copy(), crosslinks["end_us"].copy()  # contiguous
     sizes = []
@@ -139,11 +138,11 @@ def forecast_wait_bounds_s(
 
     It is infinite if no wait's bound ends within the horizon.
     """
-    relay_count, first_relay = world.relays.count, world.plan.satellite_count
+    relay_count = world.relays.count
     bound = InclusionBound(
         world.scenario,
         contacts,
-        range(first_relay, first_relay + relay_count),
+        world.node_table.relays,
         _compute_costs(world),
         world.timing.pass_window_us,
         horizon_us,
@@ -165,7 +164,7 @@ def forecast_wait_bounds_s(
 
 def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycles:
     links, learner, relay_count = world.scenario.links, world.learner, world.relays.count
-    nodes = range(world.plan.satellite_count, world.plan.satellite_count + relay_count)
+    nodes = world.node_table.relays
     uplinks = GroundLinks(contacts, "source", nodes, links.satellite_uplink_kbit_s, horizon_us)
     downlinks = GroundLinks(
         contacts, "destination", nodes, links.satellite_downlink_kbit_s, horizon_us

@@ -81,12 +81,12 @@ def estimate_traffic(world: World) -> dict[str, int]:
 
 
 def measure_job_size(world: World) -> JobSize:
-    names, model = world.names, world.learner.describe_model()
+    node_table, model = world.node_table, world.learner.describe_model()
     return JobSize(
-        satellite_count=names.satellite_count,
-        relay_count=names.relay_count,
+        satellite_count=node_table.satellite_count,
+        relay_count=node_table.relay_count,
         version_byte_count=world.learner.version_byte_count,
-        default_process_count=count_default_processes(names.satellite_count, names.relay_count),
+        default_process_count=count_default_processes(node_table),
         activation_byte_count=4 * math.prod(model["activation_shape"]),
         step_clip_count=count_step_clips(world.scenario),
         uses_pytorch=world.scenario.model.factory is not None or not kernels.is_available(),
@@ -209,7 +209,7 @@ def _measure_clip_cpu_s(world: World) -> float:
 
 def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
     """Return the size of the run directory at the job's end, and its peak before that."""
-    model_bytes, node_count = size.version_byte_count, size.satellite_count + size.relay_count
+    model_bytes, node_count = size.version_byte_count, size.disk_node_count
     frozen_bytes = (version_count + 1 + REPLICA_COUNT) * len(
         world.learner.version_format.frozen_part
     )
@@ -243,7 +243,7 @@ def estimate_node_disk_bytes(size: JobSize, version_count: int) -> int:
 def _estimate_working_bytes(size: JobSize, version_count: int) -> int:
     replica_count = min(size.satellite_count, version_count * REPLICAS_PER_VERSION)
     copy_count = replica_count * WORKING_COPIES_PER_REPLICA + size.relay_count
-    node_count = size.satellite_count + size.relay_count
+    node_count = size.disk_node_count
     return copy_count * size.version_byte_count + node_count * WORKING_BYTES_PER_NODE
 
 
@@ -254,7 +254,7 @@ def _estimate_time_bytes(world: World, version_count: int) -> tuple[int, int]:
     duration_us = version_count * min(round_us, timing.max_round_us)
     if world.scenario.stop.max_time_s is not None:
         duration_us = min(duration_us, to_microseconds(world.scenario.stop.max_time_s))
-    tick_count = world.names.satellite_count * (duration_us // timing.tick_us)
+    tick_count = len(world.node_table.routers) * (duration_us // timing.tick_us)
     row_count = len(block.contacts) * duration_us // BLOCK_US
     cached_us = duration_us + 3 * timing.pass_window_us  # Routes and the drain reach that far.
     block_bytes = block.contacts.nbytes + block.crosslinks.nbytes + block.region_pass_rows.nbytes

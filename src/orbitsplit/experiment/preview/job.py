@@ -50,9 +50,9 @@ def preview_scenario(
     cycles = estimate_cycles(contacts, world, horizon_us)
     crosslinks = summarize_crosslinks(contacts, world.plan, horizon_us)
     preview = {
-        "satellite_count": world.names.satellite_count,
-        "relay_count": world.names.relay_count,
-        "sensor_count": world.names.sensor_count,
+        "satellite_count": world.node_table.satellite_count,
+        "relay_count": world.node_table.relay_count,
+        "sensor_count": world.node_table.sensor_count,
         "horizon_s": to_seconds(horizon_us),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "round_s": to_seconds(world.timing.round_us),
@@ -168,7 +168,7 @@ def _assess_promise(
 
 
 def _explain_crosslinks(world: World, crosslinks: dict[str, Any]) -> str | None:
-    settings, count = world.scenario, world.names.satellite_count
+    settings, count = world.scenario, world.node_table.satellite_count
     remedy = (
         f"add contacts between satellites to {settings.constellation.path}"
         if settings.constellation.kind == "contact_plan"

@@ -74,8 +74,8 @@ def _format_fault(
     details += [f"{fault.disk} disk"] * (fault.kind == "crash")
     details += [f"rate x {fault.rate_factor:g}"] * (fault.rate_factor > 0)
     details += ["unplanned"] * (fault.fault_index < 0)
-    names = [run.names.format(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]
-    successor_name = run.names.format(successor.satellite) if successor else MISSING_TEXT
+    names = [run.node_table.format_name(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]
+    successor_name = run.node_table.format_name(successor.satellite) if successor else MISSING_TEXT
     has_end = fault.end_us != NEVER_US
     return {
         "Time (s)": _format_seconds(time_s),
@@ -96,7 +96,7 @@ def _format_term(run: Run, term: events.TermStarted, is_cold: bool) -> dict[str,
     has_region = term.anchor_region >= 0
     return {
         "Time (s)": _format_seconds(to_seconds(term.time_us)),
-        "Satellite": Cell(run.names.format(term.satellite)),
+        "Satellite": Cell(run.node_table.format_name(term.satellite)),
         "Cause": Cell("cold start" if is_cold else term.cause),
         "Over": Cell(run.info["region_names"][term.anchor_region] if has_region else MISSING_TEXT),
     }

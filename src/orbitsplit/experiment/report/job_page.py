@@ -46,7 +46,7 @@ from orbitsplit.units import to_seconds
 def build_job_page(run: Run, verdict: Verdict) -> Page:
     """Save the job's figures and `measures.json`, and return its page."""
     state, summary = read_state(run)
-    metrics, names = run.training_metrics, run.names
+    metrics, node_table = run.training_metrics, run.node_table
     measures = compute_measures(run, verdict)
     write_json(run.path / MEASURES_FILE, measures)
     last_metrics = metrics[-1] if metrics else {}
@@ -58,8 +58,8 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     tables = []
     if "relays" in measures:
         description = (
-            f"{names.sensor_count:,} sensors, {names.relay_count:,} relays and "
-            f"{names.satellite_count:,} satellites. Server optimiser: "
+            f"{node_table.sensor_count:,} sensors, {node_table.relay_count:,} relays and "
+            f"{node_table.satellite_count:,} satellites. Server optimiser: "
             f"{_describe_optimizer(run)}."
         )
         facts |= {
@@ -237,7 +237,9 @@ def _build_energy_table(run: Run, energy: dict[str, Any]) -> Table:
     if energy["model"].get("deplete_batteries"):
         rows = list_depletions(run.read_events())
         count = summarize_depletions(rows)["depleted_sensor_count"]
-        values["Sensors with a depleted battery"] = Cell(f"{count:,} of {run.names.sensor_count:,}")
+        values["Sensors with a depleted battery"] = Cell(
+            f"{count:,} of {run.node_table.sensor_count:,}"
+        )
         for label, selected in (("First depletion", rows[:1]), ("Last depletion", rows[-1:])):
             time_s = to_seconds(selected[0].time_us) if selected else None
             values[label] = format_number(time_s, "{:,.2f} h", HOUR_S)

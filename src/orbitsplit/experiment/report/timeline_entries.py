@@ -48,24 +48,24 @@ def _iterate_passes(run: Run) -> Iterator[TimelineEntry]:
     path = run.path / CONTACTS_FILE
     if not path.exists():
         return
-    contacts = load_contacts(path, run.names)
-    if not (contacts.source >= run.names.satellite_count).any():
+    contacts = load_contacts(path, run.node_table)
+    if not (run.node_table.is_relay(contacts.source)).any():
         return
     columns = (contacts.source, contacts.destination, contacts.start_us, contacts.end_us)
     rows = create_rows(CONTACT_DTYPE, *columns, contacts.kbit_s, 0)
     region_index = np.array(run.info["relay_regions"], dtype=np.int64)
-    passes = compute_region_passes(rows, run.names.satellite_count, region_index)
+    passes = compute_region_passes(rows, run.node_table, region_index)
     for satellite, region, start_us, end_us, _ in passes.tolist():
         times_s = to_seconds(start_us), to_seconds(end_us)
         name = run.info["region_names"][region]
-        yield TimelineEntry("pass", *times_s, run.names.format(satellite), name)
+        yield TimelineEntry("pass", *times_s, run.node_table.format_name(satellite), name)
 
 
 def _iterate_events(run: Run, end_s: float) -> Iterator[TimelineEntry]:
     rows = sorted(run.read_events(), key=attrgetter("time_us"))
     faults = [row for row in rows if isinstance(row, events.FaultFired)]
     for term, next_term, ending_faults in list_terms(rows, run.info["pass_window_s"]):
-        time_s, name = to_seconds(term.time_us), run.names.format(term.satellite)
+        time_s, name = to_seconds(term.time_us), run.node_table.format_name(term.satellite)
         term_end_s = to_seconds(next_term.time_us) if next_term else end_s
         losses_s = [
             to_seconds(fault.time_us) for fault in ending_faults if fault.kind in ("crash", "pause")
@@ -75,7 +75,7 @@ def _iterate_events(run: Run, end_s: float) -> Iterator[TimelineEntry]:
         if term.cause in ("handoff", "rotation", "takeover"):
             yield TimelineEntry(term.cause, time_s, time_s, name, region)
     for fault in faults:
-        names = [run.names.format(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]
+        names = [run.node_table.format_name(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]
         if len(fault.nodes) > len(names):
             names.append(f"and {len(fault.nodes) - len(names)} more")
         times_s = to_seconds(fault.time_us), to_seconds(max(fault.time_us, fault.end_us))

@@ -92,7 +92,8 @@ class Gateway:
     def handle_replies(self, replies: m.Replies) -> None:
         context, plan = self._context, self._environment.plan
         for reply in replies.replies:
-            node, message = plan.satellite_count + reply.relay, self._submitter.handle_reply(reply)
+            node = self._environment.node_table.get_relay_node(reply.relay)
+            message = self._submitter.handle_reply(reply)
             contact = plan.get_contact(context.node, node, context.now_us)
             if message and contact and not self._is_reply_crossing(node, message, contact.kbit_s):
                 context.send(node, message)
@@ -188,7 +189,7 @@ class Gateway:
         return self._environment.get_phase(self._known_version).policies
 
     def _update_rank(self, relay: WaitingRelay[Any]) -> None:
-        request, index = relay.request, relay.node - self._environment.plan.satellite_count
+        request, index = relay.request, self._environment.node_table.get_relay_index(relay.node)
         is_upload = isinstance(request, m.UploadRequest)
         byte_count = (
             request.header.byte_count

@@ -97,7 +97,7 @@ class Aggregator:
             context, network, self._ledger, self._schedule, self._archive, versions
         )
         self._uploads = UploadAssembler(context)
-        self._uninformed_satellites = set(range(environment.plan.satellite_count))
+        self._uninformed_satellites = set(environment.node_table.routers)
         self._is_writing = self._has_near_quorum = False
         self._is_dirty = False  # the ledger, or a nonce, needs a write
         self._write_started_us = self._next_write_us = 0

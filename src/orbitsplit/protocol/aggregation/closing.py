@@ -335,8 +335,7 @@ def _list_fault_free_conditions(
 
 
 def _build_links(environment: Environment, contacts: Rows, horizon_us: int) -> list[GroundLinks]:
-    links, first_relay = environment.scenario.links, environment.plan.satellite_count
-    nodes = range(first_relay, first_relay + environment.relays.count)
+    links, nodes = environment.scenario.links, environment.node_table.relays
     return [
         GroundLinks(contacts, "source", nodes, links.satellite_uplink_kbit_s, horizon_us),
         GroundLinks(contacts, "destination", nodes, links.satellite_downlink_kbit_s, horizon_us),

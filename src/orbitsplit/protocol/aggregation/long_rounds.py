@@ -51,8 +51,7 @@ def find_eligible_start_us(environment: Environment, start_us: int, end_us: int)
     times_s = np.arange(start_us, end_us + 1, step_us) / SECOND_US
     next_times_s = times_s + to_seconds(step_us)
     contacts = environment.plan.list_ground_contacts(start_us, horizon_us)
-    relay_count, first_relay = environment.relays.count, environment.plan.satellite_count
-    nodes = range(first_relay, first_relay + relay_count)
+    relay_count, nodes = environment.relays.count, environment.node_table.relays
     uplinks = GroundLinks(contacts, "source", nodes, links.satellite_uplink_kbit_s, horizon_us)
     downlinks = GroundLinks(
         contacts, "destination", nodes, links.satellite_downlink_kbit_s, horizon_us

@@ -206,7 +206,7 @@ class ArchiveIndex:
         transmission to the time of a repair, so the cost is their sum.
         """
         context, environment = self._context, self._context.environment
-        satellites = range(environment.plan.satellite_count)
+        satellites = environment.node_table.core_nodes
         origin = partners[0] if partners else context.node
         routes = environment.router.find_routes(
             origin, satellites, context.now_us, 0, horizon_us=context.timing.pass_window_us

@@ -29,7 +29,7 @@ def compute_backlog_limit(environment: Environment) -> int:
 def create_archive(environment: Environment) -> Archive:
     """Return an archive without shards, whose stripes cross a crosslink within half a window."""
     length = environment.timing.pass_window_us // (2 * compute_hop_us(environment))
-    shard_count = min(environment.plan.satellite_count // ARCHIVE_COPY_COUNT, MAX_SHARD_COUNT)
+    shard_count = min(len(environment.node_table.core_nodes) // ARCHIVE_COPY_COUNT, MAX_SHARD_COUNT)
     return Archive(min(max(length, 1), MAX_STRIPE_LENGTH), max(shard_count, 1), ())
 
 

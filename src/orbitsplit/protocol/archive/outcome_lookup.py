@@ -49,7 +49,7 @@ class OutcomeLookup:
             self._searches[header.relay] = search
         context, is_broadcast = self._context, search.expires_us != NEVER_US
         if search.missing and not (search.unsearched or search.merged or is_broadcast):
-            satellites = range(context.environment.plan.satellite_count)
+            satellites = context.environment.node_table.core_nodes
             search.unsearched = {number: set(satellites) for number in sorted(search.missing)}
             search.missing = set()
             search.expires_us = context.now_us + context.timing.outcome_timeout_us

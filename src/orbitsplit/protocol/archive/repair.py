@@ -128,12 +128,12 @@ class Repair:
             if holder.version_count > number and holder.satellite not in excluded
         ]:
             return known
-        satellite_count = self._context.environment.plan.satellite_count
+        nodes = self._context.environment.node_table.core_nodes
         first = self._attempt_count * SEARCHED_SATELLITE_COUNT
         others = [
             *([self.aggregator] if number >= poll.first_recorded_version else []),
             *list_sources(poll.archive, number),
-            *((first + offset) % satellite_count for offset in range(SEARCHED_SATELLITE_COUNT)),
+            *(nodes[(first + offset) % len(nodes)] for offset in range(SEARCHED_SATELLITE_COUNT)),
         ]
         if number >= poll.first_recorded_version and self.aggregator == self._context.node:
             excluded = unavailable

@@ -65,8 +65,8 @@ class PeerMonitor:
         """Tell every satellite of those that have been found slow since the last call."""
         if until_us := self._unannounced_slow_us:
             self._unannounced_slow_us = {}
-            satellites = range(self._context.environment.plan.satellite_count)
-            self._network.multicast(satellites, SlowSatellites(until_us))
+            routers = self._context.environment.node_table.routers
+            self._network.multicast(routers, SlowSatellites(until_us))
 
     def is_slow(self, satellite: int) -> bool:
         return self._context.now_us < self._slow_until_us.get(satellite, 0)

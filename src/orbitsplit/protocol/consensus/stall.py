@@ -119,7 +119,7 @@ class StallDetector:
         self._network.multicast(satellites, create_link_test(context, self._repeat_count), "record")
 
     def _suspect_tested_holders(self) -> None:
-        monitor, satellites = self._monitor, range(self._context.environment.plan.satellite_count)
+        monitor, satellites = self._monitor, self._context.environment.node_table.core_nodes
         for member in sorted(self._tested_holders):
             # A handoff needs a successor that is neither slow nor lost.
             if len(satellites) - sum(map(monitor.is_unusable, satellites)) <= QUORUM_SIZE:

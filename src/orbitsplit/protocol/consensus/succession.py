@@ -179,7 +179,7 @@ class Succession:
         context, timing, header = self._context, self._context.timing, part.header
         plan, links = context.environment.plan, context.environment.scenario.links
         rest_count = header.byte_count - part.offset - len(part.data)
-        node = plan.satellite_count + header.relay
+        node = context.environment.node_table.get_relay_node(header.relay)
         if rest_count and (contact := plan.get_pass(node, gateway, context.now_us, rest_count)):
             kbit_s = min(contact.kbit_s, links.satellite_uplink_kbit_s)
             end_us = context.now_us + compute_transmission_us(rest_count, kbit_s)
