@@ -64,7 +64,7 @@ def test_run_is_resumed_or_extended_and_keeps_its_versions(directory, version_co
 
 def test_continued_run_gets_the_current_format_version(directory, format_version):
     run = resume_run(directory, {"stop.max_versions": 6})
-    assert (run.info["format_version"], run.initial_format_version) == (4, format_version)
+    assert (run.info["format_version"], run.initial_format_version) == (5, format_version)
 
 
 def test_extended_run_of_format_1_keeps_the_time_of_its_first_stop(tmp_path):
