@@ -8,7 +8,8 @@ from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
 import orbitsplit
 from orbitsplit.backends import watchdog
 from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.scheduler import ScheduledJob, Scheduler
+from orbitsplit.experiment.scheduled_job import ScheduledJob
+from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records.run import Run
 
 MODELS = """

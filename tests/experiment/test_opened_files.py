@@ -23,7 +23,7 @@ from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import initialize_run_directory
-from orbitsplit.experiment.scheduler import run_tasks
+from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.verify import verify_run
 
 EXTENSION = {"resume": True, "overrides": {"stop.max_versions": 3}}

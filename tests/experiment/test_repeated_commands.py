@@ -8,7 +8,8 @@ from tests.experiment.test_scheduler import ScriptedExecutor
 
 from orbitsplit import InputError, JobError, load_run, load_scenario
 from orbitsplit.experiment.output_directory import initialize_run_directory
-from orbitsplit.experiment.scheduler import ScheduledJob, Scheduler
+from orbitsplit.experiment.scheduled_job import ScheduledJob
+from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records.layout import INPUTS_FILE, LOCK_FILE, SCENARIO_FILE
 
 

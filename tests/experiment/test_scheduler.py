@@ -9,12 +9,10 @@ from orbitsplit import InputError, load_scenario
 from orbitsplit.experiment.executor import TaskResult
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
 from orbitsplit.experiment.result_table import format_row
-from orbitsplit.experiment.scheduler import (
-    MAX_ATTEMPT_COUNT,
-    MAX_MACHINE_ATTEMPT_COUNT,
-    ScheduledJob,
-    Scheduler,
-)
+from orbitsplit.experiment.retries import MAX_MACHINE_ATTEMPT_COUNT
+from orbitsplit.experiment.scheduled_job import ScheduledJob
+from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT
 
 
 class ScriptedExecutor:

@@ -14,7 +14,7 @@ from orbitsplit.experiment.inputs import (
     list_raised_limits,
     read_limit,
 )
-from orbitsplit.experiment.scheduler import ScheduledJob
+from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
 from orbitsplit.records.layout import JOB_DIRECTORY
 from orbitsplit.records.opened_files import KEY_PREFIX

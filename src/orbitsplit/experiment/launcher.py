@@ -31,13 +31,9 @@ from orbitsplit.experiment.output_directory import (
     require_unlocked_sweep,
     write_scenario,
 )
-from orbitsplit.experiment.scheduler import (
-    ProgressCallback,
-    ScheduledJob,
-    Scheduler,
-    require_completion,
-    run_tasks,
-)
+from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
+from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.task_runner import require_completion, run_tasks
 from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.layout import (
     PLAN_FILE,

@@ -10,7 +10,7 @@ from orbitsplit.experiment.central_reference import (
     add_class_recalls,
     compare_species,
 )
-from orbitsplit.experiment.scheduler import ProgressCallback, ScheduledJob
+from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.training_period import correct_summary
 from orbitsplit.tables.writer import write_table
 

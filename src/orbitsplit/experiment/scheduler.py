@@ -2,45 +2,30 @@
 
 import contextlib
 import hashlib
-import json
-import tempfile
-from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import check_memory, measure_machine
-from orbitsplit.experiment.continuation.attempt_undo import AttemptUndo
 from orbitsplit.experiment.continuation.decision import (
-    Continuation,
     Refusal,
     Request,
     decide_continuation,
-    is_rerun_required,
 )
 from orbitsplit.experiment.continuation.installation import finish_installation
-from orbitsplit.experiment.continuation.rewind import (
-    read_rewind,
-)
 from orbitsplit.experiment.continuation.stored_job import (
-    COMPLETE_STATUSES,
-    StoredJob,
-    find_last_checkpoint,
     read_stored_job,
 )
 from orbitsplit.experiment.continuation.transaction import apply_continuation
-from orbitsplit.experiment.executor import Executor, Inspection, JobSize, Task, TaskKind, TaskResult
+from orbitsplit.experiment.executor import Executor, Inspection, Task, TaskKind, TaskResult
+from orbitsplit.experiment.input_monitor import InputMonitor
 from orbitsplit.experiment.inputs import (
     add_opened_files,
-    describe_inputs,
-    format_differences,
-    list_factory_data,
-    read_input_stamps,
 )
 from orbitsplit.experiment.job_order import JobOrder
 from orbitsplit.experiment.output_directory import (
@@ -48,110 +33,40 @@ from orbitsplit.experiment.output_directory import (
     lock_directory,
     read_json,
     write_json,
-    write_scenario,
+)
+from orbitsplit.experiment.retries import (
+    count_attempt,
+    create_failure_summary,
+    has_started,
+    measure_progress,
+    read_attempt_outcome,
 )
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
-from orbitsplit.records.file_digests import FileStamp
+from orbitsplit.experiment.scheduled_job import (
+    ProgressCallback,
+    ScheduledJob,
+    create_task_directory,
+)
+from orbitsplit.experiment.task_runner import (
+    MAX_ATTEMPT_COUNT,
+    POLL_INTERVAL_S,
+    require_completion,
+    run_task,
+    run_tasks,
+)
 from orbitsplit.records.layout import (
-    CHECKPOINT_COPY_DIRECTORY,
-    INPUTS_FILE,
     RUN_FILE,
     SUMMARY_FILE,
     VERDICT_FILE,
 )
-from orbitsplit.records.opened_files import read_opened_log
 from orbitsplit.records.run import Run
-from orbitsplit.scenario import Scenario, list_factories
-from orbitsplit.user_code.input_guard import CHANGE_MESSAGE
-from orbitsplit.user_code.written_paths import find_overwritten_inputs
+from orbitsplit.scenario import list_factories
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
 
-POLL_INTERVAL_S = 0.1
-MAX_ATTEMPT_COUNT = 5
-# For a single job whose machine was lost. In a sweep, a job that destroys its machines would take
-# the other jobs with it, so MAX_ATTEMPT_COUNT applies.
-MAX_MACHINE_ATTEMPT_COUNT = 50
 MAX_SHARED_ATTEMPT_COUNT = 2
 MIN_STANDING_HOST_COUNT = 16
-
-
-@dataclass
-class ScheduledJob:
-    """A job, and how far the scheduler has taken it."""
-
-    name: str
-    scenario: Scenario
-    directory: Path
-    settings: dict[str, object] = field(default_factory=dict)
-    size: JobSize | None = None
-    state: Literal["pending", "running", "verifying", "ended"] = "pending"
-    summary: dict[str, Any] | None = None
-    verdict: "Verdict | None" = None
-    stored: StoredJob = field(default_factory=StoredJob)  # Before the current attempt.
-    continuation: Continuation = field(default_factory=lambda: Continuation("start"))
-    attempt_undo: AttemptUndo | None = None  # In a sweep: it discards the current attempt.
-    restart_reasons: list[str] = field(default_factory=list)
-    attempt_count: int = 0  # Since the last attempt that made progress.
-    was_preempted: bool = False  # It then runs after the other jobs.
-    is_refused: bool = False  # Its process found the input invalid before anything was trained.
-    start_progress: tuple[int, str] = (0, "")
-    inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
-    # The factories that list or look for files, so that their directories can change a result
-    searched_sources: frozenset[str] = frozenset()
-    input_stamps: dict[Path, FileStamp] = field(default_factory=dict)  # At the attempt's start.
-
-    def __post_init__(self) -> None:
-        self.inputs = describe_inputs(self.scenario)
-
-    def get_status(self) -> str:
-        """Return the summary's status, or `pending` or `running` before there is one."""
-        return str(self.summary["status"]) if self.summary else self.state
-
-
-ProgressCallback = Callable[[Sequence[ScheduledJob]], None]
-
-
-def create_task_directory(cache_directory: Path, kind: TaskKind, job: ScheduledJob) -> Path:
-    """Return a new directory with the job's scenario and the record of its inputs."""
-    directory = Path(tempfile.mkdtemp(prefix=f"{kind}-", dir=cache_directory))
-    write_scenario(directory, job.scenario, sync=False)
-    (directory / INPUTS_FILE).write_text(json.dumps(job.inputs))
-    return directory
-
-
-def run_tasks(executor: Executor, tasks: Iterable[Task]) -> dict[Task, TaskResult]:
-    """Run `tasks` to their end on an idle executor. A lost task restarts, unless preempted."""
-    waiting = deque(tasks)
-    attempt_counts = dict.fromkeys(waiting, 0)
-    results: dict[Task, TaskResult] = {}
-    while len(results) < len(attempt_counts):
-        while waiting and executor.has_capacity(waiting[0]):
-            attempt_counts[waiting[0]] += 1
-            executor.start_task(waiting.popleft())
-        for result in executor.wait_for_results(POLL_INTERVAL_S):
-            is_lost = result.outcome == "lost" and not result.is_preempted
-            if is_lost and attempt_counts[result.task] < MAX_ATTEMPT_COUNT:
-                waiting.append(result.task)
-            else:
-                results[result.task] = result
-    return results
-
-
-def run_task(executor: Executor, task: Task) -> TaskResult:
-    """Run one task. Raise InputError or JobError unless it completes."""
-    result = run_tasks(executor, [task])[task]
-    require_completion(result)
-    return result
-
-
-def require_completion(result: TaskResult, message_prefix: str = "") -> None:
-    """Raise InputError or JobError unless the task has completed."""
-    if result.outcome == "invalid_input":
-        raise InputError(f"{message_prefix}{result.reason}")
-    if result.outcome != "completed":
-        raise JobError(f"{message_prefix}the {result.task.kind} task failed: {result.reason}")
 
 
 @dataclass
@@ -173,6 +88,7 @@ class Scheduler:
     has_cluster: bool = False
     _active: dict[Task, ScheduledJob] = field(default_factory=dict)
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
+    _input_monitors: dict[str, InputMonitor] = field(default_factory=dict)
     _verification_counts: dict[str, int] = field(default_factory=dict)
     _has_current_figures: bool = False
     _verification_error: str = ""  # of the machine, so it is no violation
@@ -187,6 +103,7 @@ class Scheduler:
                 raise InputError(f"{job.directory} is in use by another launcher")
             finish_installation(job.directory)
             job.stored = read_stored_job(job.directory)
+            self._input_monitors[job.name] = InputMonitor(job, self.cache_directory, self.is_sweep)
             job.inputs = add_opened_files(job.inputs, job.stored.inputs or {}, job.directory)
             self._decide_continuation(job)
             if job.stored.summary and job.continuation.action in ("keep", "relabel"):
@@ -366,7 +283,7 @@ class Scheduler:
                 if kind == "job":
                     if not self._lock_job(job):
                         continue
-                    reason = _check_inputs(job, self.cache_directory)
+                    reason = self._input_monitors[job.name].find_change()
                     if reason and job.stored.summary and job.continuation.action == "extend":
                         if not self.is_sweep:
                             raise InputError(f"{job.directory}: {reason}")
@@ -374,7 +291,7 @@ class Scheduler:
                         continue
                     self._prepare_attempt(job)
                     if reason:
-                        self._end_job(job, _create_failure_summary(reason))
+                        self._end_job(job, create_failure_summary(reason))
                         continue
                 self._active[task] = job
                 self.executor.start_task(task)
@@ -419,67 +336,28 @@ class Scheduler:
     def _skip_job(self, job: ScheduledJob, reason: str) -> None:
         """Report the job as failed, without writing to its directory."""
         self._unlock_job(job)
-        job.state, job.summary, job.verdict = "ended", _create_failure_summary(reason), None
+        job.state, job.summary, job.verdict = "ended", create_failure_summary(reason), None
 
     def _prepare_attempt(self, job: ScheduledJob) -> None:
         apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
-        if self.is_sweep:
-            has_factory_data = bool(list_factory_data(job.scenario, job.inputs))
-            job.attempt_undo = AttemptUndo(job.directory, self.cache_directory, has_factory_data)
+        self._input_monitors[job.name].begin_attempt()
         job.state = "running"
         job.attempt_count += 1
-        job.start_progress = _measure_progress(job)
+        job.start_progress = measure_progress(job)
 
     def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
-        run = Run(job.directory)
         job.was_preempted |= result.is_preempted
-        if result.outcome == "invalid_input" and not self.is_sweep and not _has_started(run):
+        if result.outcome == "invalid_input" and not self.is_sweep and not has_started(job):
             job.is_refused = True
             raise InputError(result.reason)
-        if result.outcome == "lost":
-            finish_installation(job.directory)
-        summary = run.summary
-        # A task can fail after its summary has appeared, when it syncs the directory.
-        if summary is None or (
-            result.outcome == "failed" and summary.get("status") in COMPLETE_STATUSES
-        ):
-            restart_reason = result.reason if result.outcome == "lost" else None
-            summary = _create_failure_summary(result.reason)
-        elif self.is_sweep and is_rerun_required(summary):
-            restart_reason = f"unplanned faults: {summary['unplanned_faults']}"
+        outcome = read_attempt_outcome(job, result, self.is_sweep)
+        outcome = self._input_monitors[job.name].end_attempt(outcome)
+        summary = count_attempt(job, outcome, result.is_machine_lost and not self.is_sweep)
+        if summary is None:
+            job.state, job.stored = "pending", read_stored_job(job.directory)
+            self._decide_continuation(job)
         else:
-            restart_reason = None
-        has_progressed = _measure_progress(job) > job.start_progress
-        job.inputs |= read_opened_log(job.directory)
-        if job.attempt_undo:
-            start_stamps = job.input_stamps
-            if reason := _check_inputs(job, self.cache_directory):
-                summary, restart_reason = _create_failure_summary(reason), None
-            rewritten_paths = {
-                path
-                for path, stamp in start_stamps.items()
-                if job.input_stamps.get(path, stamp) != stamp
-            }
-            if not reason and (rewritten_paths or CHANGE_MESSAGE in str(summary.get("reason"))):
-                restart_reason = "an input file was rewritten while the job ran"
-                (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
-            if rewritten_paths & list_factory_data(job.scenario, job.inputs):
-                job.attempt_undo.discard_attempt()
-                has_progressed = False
-            job.attempt_undo.delete_copy()
-        if restart_reason is not None:
-            if has_progressed:
-                job.attempt_count = 0
-            is_machine_lost = result.is_machine_lost and not self.is_sweep
-            max_count = MAX_MACHINE_ATTEMPT_COUNT if is_machine_lost else MAX_ATTEMPT_COUNT
-            if job.attempt_count < max_count:
-                job.restart_reasons.append(restart_reason)
-                job.state, job.stored = "pending", read_stored_job(job.directory)
-                self._decide_continuation(job)
-                return
-            reason = f"{job.attempt_count} attempts were interrupted; the last: {restart_reason}"
-            summary = _create_failure_summary(reason)
-        self._end_job(job, summary, result.has_current_verdict)
+            self._end_job(job, summary, result.has_current_verdict)
 
     def _end_job(
         self, job: ScheduledJob, summary: dict[str, Any], has_current_verdict: bool = False
@@ -516,37 +394,6 @@ class Scheduler:
         else:
             job.verdict = _create_error_verdict(job.directory, result.reason)
         job.state = "ended"
-
-
-def _has_started(run: Run) -> bool:
-    """Return whether the job has run, here or on a worker. A fork's copied versions do not count."""
-    if run.status or (run.path / CHECKPOINT_COPY_DIRECTORY).exists():
-        return True
-    rewind = read_rewind(run.path)
-    return bool(run.list_manifest_paths()) and not (rewind and rewind.fork_source)
-
-
-def _measure_progress(job: ScheduledJob) -> tuple[int, str]:
-    """Return what grows only if an attempt has added something that the next one keeps."""
-    return len(Run(job.directory).list_manifest_paths()), find_last_checkpoint(job.directory)
-
-
-def _check_inputs(job: ScheduledJob, cache_directory: Path) -> str | None:
-    """Update `job.input_stamps`. Return a reason if the inputs are no longer `job.inputs`."""
-    job.inputs |= find_overwritten_inputs(job.inputs, cache_directory)
-    try:
-        job.input_stamps = read_input_stamps(job.scenario, job.inputs)
-        current = add_opened_files(describe_inputs(job.scenario), job.inputs, job.directory)
-        differences = format_differences(job.inputs, current)
-    except InputError as error:
-        differences = str(error)
-    if not differences:
-        return None
-    return f"the inputs changed after the launch: {differences}. Restore them to continue."
-
-
-def _create_failure_summary(reason: str) -> dict[str, Any]:
-    return {"status": "failed", "reason": reason, "reached_target": False}
 
 
 # The checker imports NumPy, which must not delay the start of the fork server.

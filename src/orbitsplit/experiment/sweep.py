@@ -33,13 +33,9 @@ from orbitsplit.experiment.output_directory import (
     write_json,
 )
 from orbitsplit.experiment.result_table import ResultTable, format_rows
-from orbitsplit.experiment.scheduler import (
-    MIN_STANDING_HOST_COUNT,
-    ProgressCallback,
-    ScheduledJob,
-    Scheduler,
-    run_tasks,
-)
+from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
+from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, Scheduler
+from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
 from orbitsplit.experiment.executor import Executor, Task, TaskKind
-from orbitsplit.experiment.scheduler import ScheduledJob, create_task_directory, run_tasks
+from orbitsplit.experiment.scheduled_job import ScheduledJob, create_task_directory
+from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.records.layout import SUMMARY_FILE
 from orbitsplit.records.opened_files import (
     FORMAT_VERSION,

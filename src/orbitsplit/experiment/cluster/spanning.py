@@ -28,7 +28,7 @@ from orbitsplit.experiment.continuation.rewind import read_rewind
 from orbitsplit.experiment.continuation.stored_job import COMPLETE_STATUSES
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.output_directory import write_json
-from orbitsplit.experiment.scheduler import run_tasks
+from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.records import layout
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.run import Run

@@ -34,7 +34,7 @@ from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.output_directory import write_json
-from orbitsplit.experiment.scheduler import POLL_INTERVAL_S
+from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
 from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import (

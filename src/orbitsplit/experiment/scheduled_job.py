@@ -1,0 +1,71 @@
+"""A job's state in the scheduler."""
+
+import json
+import tempfile
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal
+
+from orbitsplit.experiment.continuation.decision import (
+    Continuation,
+)
+from orbitsplit.experiment.continuation.stored_job import (
+    StoredJob,
+)
+from orbitsplit.experiment.executor import JobSize, TaskKind
+from orbitsplit.experiment.inputs import (
+    describe_inputs,
+)
+from orbitsplit.experiment.output_directory import (
+    write_scenario,
+)
+from orbitsplit.records.layout import (
+    INPUTS_FILE,
+)
+from orbitsplit.scenario import Scenario
+
+if TYPE_CHECKING:
+    from orbitsplit.verify import Verdict
+
+
+@dataclass
+class ScheduledJob:
+    """A job, and how far the scheduler has taken it."""
+
+    name: str
+    scenario: Scenario
+    directory: Path
+    settings: dict[str, object] = field(default_factory=dict)
+    size: JobSize | None = None
+    state: Literal["pending", "running", "verifying", "ended"] = "pending"
+    summary: dict[str, Any] | None = None
+    verdict: "Verdict | None" = None
+    stored: StoredJob = field(default_factory=StoredJob)  # Before the current attempt.
+    continuation: Continuation = field(default_factory=lambda: Continuation("start"))
+    restart_reasons: list[str] = field(default_factory=list)
+    attempt_count: int = 0  # Since the last attempt that made progress.
+    was_preempted: bool = False  # It then runs after the other jobs.
+    is_refused: bool = False  # Its process found the input invalid before anything was trained.
+    start_progress: tuple[int, str] = (0, "")
+    inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
+    # The factories that list or look for files, so that their directories can change a result
+    searched_sources: frozenset[str] = frozenset()
+
+    def __post_init__(self) -> None:
+        self.inputs = describe_inputs(self.scenario)
+
+    def get_status(self) -> str:
+        """Return the summary's status, or `pending` or `running` before there is one."""
+        return str(self.summary["status"]) if self.summary else self.state
+
+
+ProgressCallback = Callable[[Sequence[ScheduledJob]], None]
+
+
+def create_task_directory(cache_directory: Path, kind: TaskKind, job: ScheduledJob) -> Path:
+    """Return a new directory with the job's scenario and the record of its inputs."""
+    directory = Path(tempfile.mkdtemp(prefix=f"{kind}-", dir=cache_directory))
+    write_scenario(directory, job.scenario, sync=False)
+    (directory / INPUTS_FILE).write_text(json.dumps(job.inputs))
+    return directory
