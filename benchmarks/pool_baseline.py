@@ -41,9 +41,7 @@ def create_module(scenario: Scenario, input_shape: tuple[int, ...], class_count:
     """Return the scenario's whole model."""
     settings = scenario.model
     if settings.factory is not None:
-        return create_user_module(
-            settings, input_shape, class_count, scenario.seed, keeps_float64=True
-        )
+        return create_user_module(settings, input_shape, class_count, scenario.seed)
     children = list_children(settings, input_shape, class_count)
     return create_builtin_module(children, draw_initial_tensors(children, settings, scenario.seed))
 

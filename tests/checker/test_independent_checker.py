@@ -14,6 +14,7 @@ import safetensors.numpy
 import orbitsplit
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
 from orbitsplit.scenario.sections.learning import Strategy
+from orbitsplit.verify.earlier_steps import build_earlier_strategy
 
 
 @pytest.fixture(scope="module")
@@ -304,12 +305,14 @@ def test_checker_imports_nothing_from_the_product(repository_directory):
 
 @pytest.mark.usefixtures("checker")
 @pytest.mark.parametrize("optimizer", ["adaptive", "fedmuon"])
-@pytest.mark.parametrize("revision", [1, 2])
+@pytest.mark.parametrize("revision", [1, 2, None])
 def test_server_step_is_recomputed_with_unchanged_elements_and_a_restart(optimizer, revision):
-    settings = {"optimizer": optimizer, "revision": revision}
+    settings = {"optimizer": optimizer, "revision": revision or 2}
     independent = importlib.import_module("server_steps").ServerOptimizer(20)
     independent.apply_settings(settings)
-    generator, strategy = np.random.default_rng(0), build_strategy(Strategy(**settings))
+    generator, strategy = np.random.default_rng(0), build_strategy(Strategy(optimizer=optimizer))
+    if revision:
+        strategy = build_earlier_strategy(Strategy(optimizer=optimizer), revision)
     parent = {"bias": np.ones(6), "weight": np.ones((6, 8))}
     state = strategy.create_state(parent)
     for version, (scale, count) in enumerate([(1, 20)] * 12 + [(9, 7), (1, 20), (300, 20)], 1):

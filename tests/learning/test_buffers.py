@@ -8,16 +8,17 @@ import pytest
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.scenario import load_scenario
+from orbitsplit.verify.earlier_merge import MERGER_TYPES_BY_REVISION
 
 
 class BufferChain:
     """Commits versions of a model with one weight and the buffer `name`."""
 
-    def __init__(self, initial_value, overrides=None, name="buffer"):
+    def __init__(self, initial_value, overrides=None, name="buffer", merger_type=Merger):
         scenario = load_scenario(None, {"strategy.optimizer": "fedavg"} | (overrides or {}))
         self.name, self.values = name, [initial_value]
         self.file = format_tensors({name: initial_value, "weight": np.ones(1, np.float32)})
-        self.merger = Merger(scenario, self.file, [name], 4)
+        self.merger = merger_type(scenario, self.file, [name], 4)
         self.state = self.merger.initial_state
 
     def commit_changes(self, contributions):
@@ -53,11 +54,18 @@ def test_buffer_is_the_weighted_mean_of_the_relays_values(optimizer, shape):
     assert 0 < sum(name.startswith("buffer_history/") for name in parse_tensors(chain.state)) <= 4
 
 
-@pytest.mark.parametrize(("revision", "expected"), [(1, 2), (2, 1)])
-def test_stale_contribution_sets_an_integer_flag_once(revision, expected):
-    chain = BufferChain(np.array(0), {"strategy.revision": revision})
+@pytest.mark.parametrize(
+    ("merger_type", "expected"), [(MERGER_TYPES_BY_REVISION[1], 2), (Merger, 1)]
+)
+def test_stale_contribution_sets_an_integer_flag_once(merger_type, expected):
+    chain = BufferChain(np.array(0), merger_type=merger_type)
     chain.commit_changes([(0, 1, 1)])
     assert chain.commit_changes([(0, 1, 1)]) == expected
+
+
+def test_variance_that_would_be_negative_kept_its_value_in_revision_1():
+    chain = BufferChain(np.ones(2, np.float32), None, "running_var", MERGER_TYPES_BY_REVISION[1])
+    assert chain.commit_changes([(0, 1, [-2, -0.5])]).tolist() == [1, 0.5]
 
 
 def test_constant_elements_stay_exact():

@@ -4,7 +4,6 @@ import math
 
 import pytest
 import torch
-from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional
 from torch.utils.flop_counter import FlopCounterMode
@@ -78,12 +77,11 @@ def count_flops(function):
 def describe_model(repository_directory, tmp_path):
     (tmp_path / "models.py").write_text(MODELS)
 
-    def build_description(factory, overrides, former_format_version=None):
+    def build_description(factory, overrides):
         settings = {"data.synthetic.image_shape": [13, 10]} | overrides
         if factory:
             settings["model.factory"] = f"{tmp_path / 'models.py'}:{factory}"
         scenario = load_scenario(repository_directory / "tests/scenarios/tiny.toml", settings)
-        scenario = replace(scenario, former_format_version=former_format_version)
         return build_world(scenario).learner.describe_model()
 
     return build_description
@@ -151,7 +149,7 @@ def test_builtin_model_costs_as_much_as_its_layers_in_pytorch(describe_model, cu
     settings = Model(conv_channels=(4, 6), hidden_units=(7,))
     expected = count_builtin_flops(list_children(settings, (1, 13, 10), 4), cut)
     actual = [written["front_flops_per_clip"], written["back_flops_per_clip"]]
-    assert actual == [count.get_total(False) for count in expected]
+    assert actual == [count.get_total() for count in expected]
 
 
 @pytest.mark.parametrize(
@@ -165,16 +163,3 @@ def test_builtin_model_costs_as_much_as_its_layers_in_pytorch(describe_model, cu
 )
 def test_front_costs_what_a_training_step_executes(describe_model, factory, expected):
     assert describe_model(factory, {})["front_flops_per_clip"] == expected
-
-
-@pytest.mark.parametrize(
-    ("factory", "expected"),
-    [
-        (None, [2 * 9360, 3 * (17280 + 384)]),
-        ("create_functional", [0, 3 * 2080]),
-        ("create_frozen", [9360, 2 * 12960 + 3 * (504 + 56)]),
-    ],
-)
-def test_job_of_a_former_format_keeps_the_count_of_its_release(describe_model, factory, expected):
-    description = describe_model(factory, {}, former_format_version=3)
-    assert [description["front_flops_per_clip"], description["back_flops_per_clip"]] == expected

@@ -243,17 +243,6 @@ def test_central_training_applies_the_server_optimizer(create_learner):
     assert compute_first_change(3) == pytest.approx(3 * change, abs=1e-6)
 
 
-def test_central_training_of_revision_1_takes_no_server_step(create_learner):
-    overrides = {"training.scheme": "central", "strategy.revision": 1}
-    first, second = (
-        next(
-            iterate_central_versions(create_learner(overrides | {"strategy.optimizer": name}), 2, 1)
-        )
-        for name in ("adaptive", "fedmuon")
-    )
-    assert first == second
-
-
 def test_central_training_draws_a_shared_clip_as_often_as_any_other(create_learner, monkeypatch):
     learner = create_learner({"training.scheme": "central"})
 

@@ -165,21 +165,6 @@ def test_batch_norm_statistics_are_averaged_on_both_sides_of_the_cut(create_lear
     assert not any(name.startswith("first.") and "running" in name for name in parse_tensors(state))
 
 
-@pytest.mark.parametrize("staleness", [0, 2])
-def test_shrinking_variance_never_becomes_negative_in_revision_1(staleness):
-    overrides = {"strategy.optimizer": "fedavgm", "strategy.revision": 1}
-    merger = create_merger(overrides, NORM_VERSION_0, NORM_BUFFERS)
-    versions, state = [NORM_VERSION_0], None
-    for index in range(20):
-        variance = parse_tensors(versions[max(index - staleness, 0)])["0.running_var"].item()
-        version, state = commit_changes(
-            merger, [([1, -0.6 * variance, -1], 1)], versions[-1], state
-        )
-        versions.append(version)
-        assert 0 <= parse_tensors(version)["0.running_var"] < 1
-    assert parse_tensors(versions[-1])["0.num_batches_tracked"] == 2**40 + 21
-
-
 STRATEGY_SOURCE = """
     import numpy as np
     class create:

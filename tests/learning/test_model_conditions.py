@@ -319,19 +319,6 @@ def test_float64_tensors_that_need_no_precision_train(create_layer_learner, trai
     assert_same_state(train_version(learner, [0])[0], expected)
 
 
-def test_infinite_buffer_that_becomes_finite_is_named_in_revision_1(
-    create_layer_learner, train_version
-):
-    overrides = {"strategy.revision": 1}
-    with pytest.raises(InputError, match=r"1\.0\.activation_post_process\.m.._val"):
-        create_layer_learner("FakeQuantize()", overrides=overrides)
-    create_layer_learner("FakeQuantize()", overrides=overrides | {"training.scheme": "central"})
-    layer = "gate(record_peak, peak=torch.tensor(-torch.inf))"
-    learner = create_layer_learner(layer, overrides=overrides | {"training.steps_per_round": 23})
-    with pytest.raises(JobError, match=r"1\.0\.peak"):
-        train_version(learner)
-
-
 def test_new_observer_trains(create_layer_learner, train_version):
     tensors = parse_tensors(train_version(create_layer_learner("FakeQuantize()"))[0])
     assert np.isfinite(tensors["1.0.activation_post_process.min_val"])

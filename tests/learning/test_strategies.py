@@ -180,7 +180,6 @@ def test_unchanged_element_has_no_momentum_and_no_weight_decay(optimizer, shape)
         ({}, 2.5, 100, False),
         ({}, 5, 4, False),  # the noise of a mean of 25 times fewer contributions
         ({"decay_versions": 1}, 30, 100, False),
-        ({"revision": 1}, 30, 100, False),
     ],
 )
 def test_adaptive_step_restarts_when_the_change_grows_abruptly(

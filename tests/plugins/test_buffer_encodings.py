@@ -1,8 +1,5 @@
 """Whole jobs with each encoding of buffers: the checkers, and the continuation of an earlier one."""
 
-import json
-import shutil
-
 import numpy as np
 import pytest
 from tests.plugins.test_jobs import run_checker
@@ -64,26 +61,6 @@ def test_checkers_recompute_extreme_values(run_model, repository_directory):
     assert 0 < tensors["0.1.powers"].min() < 1e-7
     process = run_checker(repository_directory, run.path)
     assert process.returncode == 0, process.stdout + process.stderr
-
-
-@pytest.mark.parametrize("encoding", ["narrow", "coarse"])
-def test_job_keeps_the_encoding_of_its_run_file(run_model, tmp_path, encoding):
-    """The job begins with `encoding`, and then loses what an earlier program did not write."""
-    source, directory = run_model("new", 1).path, tmp_path / "former"
-    directory.mkdir()
-    for name in ("inputs.json", ".orbitsplit-lock"):
-        shutil.copy(source / name, directory)
-    line, scenario_path = f'former_buffer_encoding = "{encoding}"\n', directory / "scenario.toml"
-    scenario_path.write_text(line + (source / "scenario.toml").read_text())
-    info = run_model("former", 2, resume=True).info
-    scenario_path.write_text(scenario_path.read_text().replace(line, ""))
-    assert not info.pop("fine_buffer_names")
-    if encoding == "narrow":
-        assert not info.pop("wide_buffer_names")
-    (directory / "run.json").write_text(json.dumps(info))
-    run_model("former", 5, resume=True)
-    run_model("fork", 3, fork=tmp_path / "former", at_version=2)
-    assert not run_model("fork", 6, resume=True).load_version(6)["0.1.powers"].any()
 
 
 def test_audit_of_a_large_matrix_keeps_its_mask():

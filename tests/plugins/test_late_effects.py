@@ -163,11 +163,6 @@ def test_history_of_tensors_takes_bounded_memory(load_tiny, write_plugin):
         tracemalloc.stop()
 
 
-def test_job_of_a_former_format_is_not_refused(load_tiny, write_plugin):
-    scenario = load_tiny({"training.update_codec_factory": write_plugin(SCALED_CODEC)})
-    assert build_world(replace(scenario, former_format_version=3)).learner.update_byte_count > 0
-
-
 def test_relay_in_another_process_finds_a_sensors_late_attribute(load_tiny, write_plugin):
     """The weight is 1 in the trial rounds."""
     source = write_plugin(MIXUP.replace("FIRST_VERSION", "2"))

@@ -2,7 +2,6 @@
 
 import numpy as np
 import safetensors.numpy
-from msgspec.structs import replace
 
 from orbitsplit import load_scenario
 from orbitsplit.learning.merge.merger import Merger
@@ -21,10 +20,10 @@ class ReceiverNoise:
 """
 
 
-def decode_changes(directory, changes, former_format_version=None):
+def decode_changes(directory, changes):
     (directory / "codec.py").write_text(CODEC)
     overrides = {"training.update_codec_factory": f"{directory / 'codec.py'}:ReceiverNoise"}
-    scenario = replace(load_scenario(None, overrides), former_format_version=former_format_version)
+    scenario = load_scenario(None, overrides)
     version_file = safetensors.numpy.save({"weight": np.zeros(8, np.float32)})
     codec = Merger(scenario, version_file, [], 4)._codec
     payloads = [codec.encode_values(np.full(8, change, np.int32)) for change in changes]
@@ -34,8 +33,3 @@ def decode_changes(directory, changes, former_format_version=None):
 def test_noise_depends_on_the_payload(tmp_path):
     first, second, repeated = decode_changes(tmp_path, [1, 2, 1])
     assert first == repeated != second
-
-
-def test_stored_job_of_a_former_format_decodes_as_it_did(tmp_path):
-    first, second = decode_changes(tmp_path, [1, 2], former_format_version=3)
-    assert first == second

@@ -185,9 +185,8 @@ def _bind_factory(run: Run, settings: Model) -> Callable[[], nn.Sequential]:
     from orbitsplit.learning.models.torch_model import create_user_module
 
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
-    keeps_float64 = "former_format_version" not in run.settings
     return functools.partial(
-        create_user_module, settings, input_shape, class_count, run.settings["seed"], keeps_float64
+        create_user_module, settings, input_shape, class_count, run.settings["seed"]
     )
 
 

@@ -13,15 +13,10 @@ def select_buffer_words(
     scenario: Scenario, model: SplitModel, tensors: Tensors
 ) -> tuple[list[str], list[str]]:
     """Return `wide_buffer_names` and `fine_buffer_names` of `run.json`, for version 0's `tensors`."""
-    is_former = scenario.former_format_version is not None or scenario.strategy.revision == 1
-    if is_former or scenario.former_buffer_encoding == "narrow":
-        return [], []
     # With that setting they stand for constants, whose size on the links must not double.
     narrow_names = () if scenario.model.omit_frozen_parameters else model.untrained_parameter_names
     names = [name for name in model.buffer_names if name not in narrow_names]
     float_names = [name for name in names if tensors[name].dtype.kind == "f"]
-    if scenario.former_buffer_encoding == "coarse":
-        return float_names, []
     wide_names = [
         name
         for name in names

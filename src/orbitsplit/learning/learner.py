@@ -80,17 +80,15 @@ class Learner:
             dataset.class_count,
             scenario.seed,
             training,
-            keeps_float64=scenario.former_format_version is None,
             initial_tensors=initial_tensors,
         )
         frozen_names = model.division.frozen_names if model.division else ()
         tensors, untrained_names = model.initial_tensors, {*model.buffer_names, *frozen_names}
-        # A job of a former format has merged each name of a tied parameter separately.
         self.aliases = {
             alias: name
             for name, *aliases in model.tied_names
             for alias in aliases
-            if name not in untrained_names and scenario.former_format_version is None
+            if name not in untrained_names
         }
         untrained_names |= self.aliases.keys()
         if algorithm := load_algorithm(scenario.list_phases()[0], tensors, untrained_names):
@@ -132,10 +130,7 @@ class Learner:
         self.back_plan = plan_back(
             model, training, self.setup.fused_loss, self.merger, self.initial_version
         )
-        self._front_flops, self._back_flops = (
-            count.get_total(scenario.former_format_version is not None)
-            for count in model.flop_counts
-        )
+        self._front_flops, self._back_flops = (count.get_total() for count in model.flop_counts)
         self.sensor_step_s, self.relay_step_s = compute_step_times(
             training, self._front_flops, self._back_flops
         )
@@ -242,7 +237,7 @@ class Learner:
             training,
             strategy.get_logit_adjustment(),
             strategy.logit_smoothing,
-            strategy.has_lag_correction(),
+            strategy.is_step_normalized(),
             dataset.class_count,
             self._model,
             self.merger,

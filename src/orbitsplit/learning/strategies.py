@@ -137,7 +137,6 @@ class FedMuon:
     learning_rate: float
     momentum: float
     decay_versions: float
-    revision: int
     orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
@@ -157,7 +156,7 @@ class FedMuon:
         for name, change in mean_change.items():
             first = state[f"first.{name}"].astype(np.float64)
             first = first + blend * (change - first)
-            mask = _find_changed(change, self.revision)
+            mask = self._find_changed(change)
             direction = _compute_direction(
                 (first + blend * (change - first)) * mask,
                 self.orthogonalize or orthogonalize_matrix,
@@ -167,6 +166,10 @@ class FedMuon:
         state["progress"] = np.array(progress + participation)
         state["peak_count"] = np.array(float(peak_count))
         return parameters, state
+
+    def _find_changed(self, change: Array) -> Array:
+        """Return the mask of the elements that take a step: not those with a masked gradient."""
+        return np.asarray(change != 0)
 
 
 @dataclass(frozen=True)
@@ -183,13 +186,17 @@ class AdaptiveMuon:
     learning_rate: float
     momentum: float
     decay_versions: float | None
-    revision: int
     orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
-        scalar_names = ["progress", "peak_count", "step_size", "weight_decay"]
-        if self.revision > 1:
-            scalar_names += ["last_norm", "peak_norm"]
+        scalar_names = [
+            "progress",
+            "peak_count",
+            "step_size",
+            "weight_decay",
+            "last_norm",
+            "peak_norm",
+        ]
         return (
             _create_zeros(parameters, "first")
             | create_grams(infer_channel_shapes(parameters))
@@ -212,7 +219,7 @@ class AdaptiveMuon:
             change = mean_change[name]
             if (squared_norm := float(np.sum(change * change))) == 0:
                 return squared_norm
-            masks[name] = _find_changed(change, self.revision)
+            masks[name] = np.asarray(change != 0)  # An element with a masked gradient stays.
             first = state[f"first.{name}"].astype(np.float64)
             orthogonalize = functools.partial(
                 self.orthogonalize or orthogonalize_matrix, refinement_count=REFINEMENT_COUNT
@@ -233,11 +240,10 @@ class AdaptiveMuon:
 
         squared_norms = _map_tensors(compute_direction, mean_change)
         progress = float(state["progress"])
-        if self.revision > 1:
-            # The mean of fewer contributions has more noise, which is no sign of new data.
-            factor = _update_norms(state, math.sqrt(math.fsum(squared_norms) * count / peak_count))
-            if self.decay_versions is None and factor < 1:
-                progress = max(0.0, (1 + progress) * factor * factor - 1)
+        # The mean of fewer contributions has more noise, which is no sign of new data.
+        factor = _update_norms(state, math.sqrt(math.fsum(squared_norms) * count / peak_count))
+        if self.decay_versions is None and factor < 1:
+            progress = max(0.0, (1 + progress) * factor * factor - 1)
         if self.decay_versions is not None:
             divisor, progress = 1 + progress / self.decay_versions, progress + participation
         else:
@@ -295,26 +301,14 @@ def build_strategy(settings: Strategy) -> MergeStrategy:
     default_momentum = {"adaptive": 0.6, "fedmuon": 0.5}.get(settings.optimizer, 0.9)
     momentum = default_momentum if settings.momentum is None else settings.momentum
     if settings.optimizer == "adaptive":
-        return AdaptiveMuon(
-            settings.learning_rate or 0.03, momentum, settings.decay_versions, settings.revision
-        )
+        return AdaptiveMuon(settings.learning_rate or 0.03, momentum, settings.decay_versions)
     if settings.optimizer == "fedmuon":
-        return FedMuon(
-            settings.learning_rate or 0.015,
-            momentum,
-            settings.decay_versions or 2.0,
-            settings.revision,
-        )
+        return FedMuon(settings.learning_rate or 0.015, momentum, settings.decay_versions or 2.0)
     if settings.optimizer == "fedadam":
         return FedAdam(settings.learning_rate or 0.005, momentum)
     if settings.optimizer == "fedavgm":
         return FedAvgM(settings.learning_rate or 1.0, momentum)
     return FedAvg(settings.learning_rate or 1.0)
-
-
-def _find_changed(change: Array, revision: int) -> Array:
-    """Return the mask of the elements that take a step: not those with a masked gradient."""
-    return np.asarray(change != 0 if revision > 1 else True)
 
 
 def _compute_direction(momentum: Array, orthogonalize: Callable[[Array], Array]) -> Array:

@@ -23,9 +23,8 @@ from orbitsplit.learning.strategies import (
     AdaptiveMuon,
     FedMuon,
     MergeStrategy,
-    build_strategy,
 )
-from orbitsplit.scenario.sections.learning import Strategy
+from orbitsplit.verify.earlier_steps import EarlierAdaptiveMuon
 
 MAX_RECOMPUTED_RANK = MAX_ROOT_SIZE  # No larger matrix is whitened.
 RELATIVE_TOLERANCE = 0.01  # of the step's Frobenius norm
@@ -38,10 +37,9 @@ def is_large_matrix(tensor: Array) -> bool:
     return tensor.ndim >= 2 and min(len(tensor), math.prod(tensor.shape[1:])) > MAX_RECOMPUTED_RANK
 
 
-def build_audit_strategy(settings: Strategy) -> MergeStrategy | None:
-    """Return the job's strategy with an estimated orthogonalisation, if it has one."""
-    strategy = None if settings.factory else build_strategy(settings)
-    if not isinstance(strategy, FedMuon | AdaptiveMuon):
+def build_audit_strategy(strategy: MergeStrategy) -> MergeStrategy | None:
+    """Return the built-in `strategy` with an estimated orthogonalisation, if it has one."""
+    if not isinstance(strategy, FedMuon | AdaptiveMuon | EarlierAdaptiveMuon):
         return None
     return dataclasses.replace(strategy, orthogonalize=estimate_orthogonalization)
 

@@ -17,16 +17,17 @@ from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.merge.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
 from orbitsplit.learning.merge.merger import Merger, Origin
 from orbitsplit.learning.process_settings import isolate_caller
-from orbitsplit.learning.strategies import MergeStrategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
+from orbitsplit.records.format_history import read_format_history
 from orbitsplit.records.layout import AUDIT_DIRECTORY
 from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.units import to_microseconds
 from orbitsplit.user_code.run_inputs import RunGuard
+from orbitsplit.verify.earlier_merge import MERGER_TYPES_BY_REVISION
 from orbitsplit.verify.large_matrices import (
     MAX_RECOMPUTED_RANK,
     build_audit_strategy,
@@ -65,9 +66,9 @@ def check_merges(records: RunRecords, check: Check, is_exact: bool, runs_code: b
     check_short_versions(records, check)
     is_exact |= bool(records.scenario.before_fork)  # An audit strategy replaces only the last.
     is_exact |= bool(records.scenario.training.algorithm_factory)  # It audits no broadcast.
-    strategy = None if is_exact else build_audit_strategy(records.scenario.strategy)
+    is_exact |= bool(records.scenario.strategy.factory)
     audited_count, recomputed_count = _audit_with_recorded_code(
-        records, check, manifests, strategy, runs_code
+        records, check, manifests, is_exact, runs_code
     )
     check.notes.append(
         f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
@@ -88,12 +89,12 @@ def _audit_with_recorded_code(
     records: RunRecords,
     check: Check,
     manifests: list[Manifest],
-    strategy: MergeStrategy | None,
+    is_exact: bool,
     runs_code: bool,
 ) -> tuple[int, int]:
     """What other code or files than the job's would compute is no evidence against the job."""
     if not manifests or not any(map(_MERGE_KEY.match, list_factories(records.scenario))):
-        return _audit_merges(records, check, manifests, records.scenario, strategy)
+        return _audit_merges(records, check, manifests, records.scenario, is_exact)
     if not runs_code:
         check.omissions.append(f"{_UNMERGED_OMISSION} only `verify` executes the job's plug-ins")
         return _audit_versions(records, check, None, manifests, is_approximate=False)
@@ -103,7 +104,7 @@ def _audit_with_recorded_code(
             inputs = read_input_digests(records.run.path)
             guard = RunGuard(records.scenario, records.run.path, inputs, _MERGE_KEY.match)
             with guard.guard_factories():
-                counts = _audit_merges(records, check, manifests, guard.scenario, strategy)
+                counts = _audit_merges(records, check, manifests, guard.scenario, is_exact)
         guard.raise_failure()
         return counts
     except InputError as error:
@@ -117,10 +118,15 @@ def _audit_merges(
     check: Check,
     manifests: list[Manifest],
     scenario: Scenario,
-    strategy: MergeStrategy | None,
+    is_exact: bool,
 ) -> tuple[int, int]:
-    merger = _load_merger(records, check, scenario, strategy) if manifests else None
-    is_approximate = bool(strategy and merger) and _has_large_matrix(records)
+    merger = _load_merger(records, check, scenario, is_exact) if manifests else None
+    is_approximate = (
+        merger is not None
+        and not is_exact
+        and scenario.strategy.is_step_normalized()
+        and _has_large_matrix(records)
+    )
     if is_approximate:
         check.omissions.append(
             f"the exact bytes of matrices with over {MAX_RECOMPUTED_RANK} rows and columns: "
@@ -271,7 +277,7 @@ def _has_large_matrix(records: RunRecords) -> bool:
 
 
 def _load_merger(
-    records: RunRecords, check: Check, scenario: Scenario, strategy: MergeStrategy | None
+    records: RunRecords, check: Check, scenario: Scenario, is_exact: bool
 ) -> Merger | None:
     initial_file = records.read_intact_version(0)
     if initial_file is None:
@@ -280,13 +286,17 @@ def _load_merger(
         facts = records.facts
         tensors = parse_tensors(initial_file)
         version_format = VersionFormat(tensors, tensors.keys() & facts.frozen_names)
+        merger_type = MERGER_TYPES_BY_REVISION[scenario.strategy.revision]
+        if read_format_history(records.run.info).first_current_version == 0:
+            merger_type = Merger
+        strategy = merger_type.build_strategy(scenario.strategy)
         try:
-            return Merger(
+            return merger_type(
                 scenario,
                 initial_file,
                 facts.buffer_names,
                 facts.relay_count,
-                strategy,
+                None if is_exact else build_audit_strategy(strategy),
                 version_format,
                 facts.parameter_aliases,
                 facts.wide_buffer_names,

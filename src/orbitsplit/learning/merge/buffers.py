@@ -56,15 +56,14 @@ class BufferHistory:
         }
 
 
-def update_buffer(name: str, parent: Array, change: Array, revision: int) -> Array:
+def update_buffer(name: str, parent: Array, change: Array) -> Array:
     """Return `parent` + `change` in the type of `parent`. A variance stays non-negative."""
     if parent.dtype.kind != "f":
         return np.asarray(parent + np.rint(change).astype(np.int64)).astype(parent.dtype)
     updated = np.asarray(parent + change).astype(parent.dtype)
     if name.endswith("running_var"):
-        # In revision 2 only rounding makes it negative, so the true value is near 0.
-        fallback = parent if revision == 1 else parent / NEGATIVE_VARIANCE_DIVISOR
-        return np.where(updated < 0, fallback, updated)
+        # Only rounding makes it negative, so the true value is near 0.
+        return np.where(updated < 0, parent / NEGATIVE_VARIANCE_DIVISOR, updated)
     return updated
 
 

@@ -95,6 +95,8 @@ class Update:
 class Merger:
     """Encodes, weights and sums contributions, and computes versions. Holds no round state."""
 
+    build_strategy = staticmethod(build_strategy)
+
     def __init__(
         self,
         scenario: Scenario,
@@ -149,15 +151,9 @@ class Merger:
         for name in self._buffer_names:
             scales[name] = BUFFER_SCALE if tensors[name].dtype.kind == "f" else 1
         scales |= dict.fromkeys(extras, BUFFER_SCALE) | dict.fromkeys(flags, 1)
-        # A variance is in the squared unit of its layer's input, so one word's range is too small.
-        wide_names = sorted(
-            tensors.keys()
-            & {*list_channel_buffers(tensors, self._buffer_names), *wide_buffer_names}
-        )
+        self.wide_names = self._list_wide_names(tensors, wide_buffer_names)
         self.fine_names = sorted(tensors.keys() & fine_buffer_names)
-        self._format = FixedPointFormat(
-            self.layout, scales, wide_names if self._settings.revision > 1 else [], self.fine_names
-        )
+        self._format = FixedPointFormat(self.layout, scales, self.wide_names, self.fine_names)
         self.word_count = sum(self._format.segment_sizes)
         self._codec = self._create_codec(scenario, slice(len(tensors), len(tensors) + len(extras)))
         self.payload_byte_count = self._codec.byte_count  # with the user's codec, an upper bound
@@ -178,7 +174,7 @@ class Merger:
         if self._strategy_factory:
             self._has_custom_weights = "get_weight" in list_strategy_methods(self._strategy_factory)
         else:
-            self._builtin_strategy = strategy or build_strategy(scenario.strategy)
+            self._builtin_strategy = strategy or self.build_strategy(scenario.strategy)
             self._has_custom_weights = False
         # The built-in strategies give equal tensors equal steps.
         self._strategy_names = (
@@ -195,7 +191,7 @@ class Merger:
         self.initial_state = self._create_initial_state(tensors)
         self._scenario = scenario
         self._earlier_mergers = [
-            Merger(
+            type(self)(
                 phase,
                 initial_version_file,
                 buffer_names,
@@ -215,19 +211,22 @@ class Merger:
                     "broadcast, the extras and the relay state"
                 )
 
+    def _list_wide_names(self, tensors: Tensors, wide_buffer_names: Collection[str]) -> list[str]:
+        """A variance is in the squared unit of its layer's input, so one word's range is too small."""
+        channel_names = list_channel_buffers(tensors, self._buffer_names)
+        return sorted(tensors.keys() & {*channel_names, *wide_buffer_names})
+
     def _create_codec(self, scenario: Scenario, extras: slice) -> PayloadCodec:
         """`extras` is the range of their segments."""
         training, sizes = scenario.training, self._format.segment_sizes
         if factory := find_plugin(scenario, "training.update_codec_"):
             names, scale = self.parameter_names, 2.0 ** training.get_fixed_point_bits()
-            is_former = scenario.former_format_version is not None
             return PluginPayloadCodec(
-                factory, self.layout, names, self.word_count, scale, self.aliases, is_former
+                factory, self.layout, names, self.word_count, scale, self.aliases
             )
         if training.update_bits == 32:
             return Int32PayloadCodec(sizes)
-        # The disks of a former format may hold payloads whose extras have 8 bits.
-        if sizes[extras] and scenario.former_format_version is None:
+        if sizes[extras]:
             return MixedPayloadCodec(sizes, extras)
         return Int8PayloadCodec(sizes)
 
@@ -386,7 +385,7 @@ class Merger:
 
     def _compute_buffer_fraction(self, state: Tensors, contribution_count: int) -> float:
         """Return how far the buffers move to the round's mean: less if the step was reduced too."""
-        if not self._settings.has_lag_correction():
+        if not self._settings.is_step_normalized():
             return 1.0
         return min(1.0, 2 * contribution_count / float(state["peak_count"]))
 
@@ -400,22 +399,20 @@ class Merger:
         fraction: float,
     ) -> None:
         """Replace the parent's buffers in `tensors`, and add them to `history`."""
-        revision, base_weights = self._settings.revision, Counter[int]()
+        base_weights = Counter[int]()
         for entry in entries:
             base_weights[entry.base_version] += entry.weight
         for name in self._buffer_names:
             parent, change = tensors[name], changes[name]
             large_buffer = self.large_buffers.get(name)
-            if revision > 1:
-                clear = large_buffer.clear_sentinels if large_buffer else np.asarray
-                change = change + history.compute_base_offset(name, parent, base_weights, clear)
+            clear = large_buffer.clear_sentinels if large_buffer else np.asarray
+            change = change + history.compute_base_offset(name, parent, base_weights, clear)
             step_fraction = fraction if parent.dtype.kind == "f" else 1
-            tensors[name] = update_buffer(name, parent, step_fraction * change, revision)
+            tensors[name] = update_buffer(name, parent, step_fraction * change)
             if large_buffer and (flags := changes.get(FLAG_PREFIX + name)) is not None:
                 values = large_buffer.merge_change(parent, change, flags, step_fraction)
                 tensors[name][large_buffer.has_sentinel] = values
-            if revision > 1:
-                history.record_change(name, version - 1, parent, tensors[name])
+            history.record_change(name, version - 1, parent, tensors[name])
 
     def _select_state(self, tensors: Tensors, version: int) -> Tensors:
         """After a fork, another strategy starts afresh, unless its state has the same tensors."""

@@ -13,7 +13,7 @@ import numpy as np
 from orbitsplit.errors import InputError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import Tensors
-from orbitsplit.learning.models.flops import FlopCount, count_former_flops
+from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.stages import (
     Chain,
     ConvStage,
@@ -154,7 +154,6 @@ def _build_chain(children: list[Child], indices: range, tensors: Tensors) -> Cha
 def count_builtin_flops(children: list[Child], cut: int) -> tuple[FlopCount, FlopCount]:
     """Return what `torch_flops.FlopCounter` counts for each half of the same layers in PyTorch."""
     product_counts, other_counts, needs_input_gradient = [0, 0], [0, 0], False
-    layers: list[list[tuple[int, bool]]] = [[], []]
     for child in children:
         half, output_count = int(child.index >= cut), math.prod(child.output_shape)
         if child.kind == "relu":
@@ -162,12 +161,11 @@ def count_builtin_flops(children: list[Child], cut: int) -> tuple[FlopCount, Flo
         elif child.has_parameters():
             position_count = math.prod(child.input_shape[1:])
             forward_count = 2 * math.prod(child.get_weight_shape()) * position_count
-            layers[half].append((forward_count, True))
             product_counts[half] += forward_count * (2 + needs_input_gradient)
             value_count = child.output_shape[0] * position_count
             other_counts[half] += 2 * value_count  # the bias and its gradient
             if child.kind == "block":  # ReLU and its gradient, the pooling's gradient, and pooling
                 other_counts[half] += 3 * value_count + 4 * output_count
             needs_input_gradient = True
-    front, back = map(FlopCount, product_counts, other_counts, count_former_flops(layers, False))
+    front, back = map(FlopCount, product_counts, other_counts)
     return front, back

@@ -29,7 +29,6 @@ def build_split_model(
     class_count: int,
     seed: int,
     training: Training = _DEFAULT_TRAINING,
-    keeps_float64: bool = True,
     initial_tensors: Tensors | None = None,
 ) -> SplitModel:
     """Return both halves and version 0. PyTorch is imported only if a stage needs it.
@@ -45,9 +44,7 @@ def build_split_model(
 
         if initial_tensors:
             load_tensors = functools.partial(_select_other_tensors, initial_tensors)
-        return split_user_model(
-            settings, training, images, class_count, seed, load_tensors, keeps_float64
-        )
+        return split_user_model(settings, training, images, class_count, seed, load_tensors)
     model = _build_builtin_model(settings, images.shape[1:], class_count, seed)
     return (
         dataclasses.replace(model, initial_tensors=load_tensors(model)) if load_tensors else model

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch._ops import HigherOrderOperator
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.utils._pytree import tree_leaves
@@ -102,23 +102,6 @@ def _is_composite(operator: Any) -> bool:
     """Return whether `operator` only calls other operators."""
     has_kernel = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, operator.name())
     return has_kernel(_COMPOSITE_KEY) and not has_kernel(torch.DispatchKey.CPU)
-
-
-@contextlib.contextmanager
-def record_matrix_layers(
-    module: nn.Module, clip_count: int, layers: list[tuple[int, bool]]
-) -> Iterator[None]:
-    """Append to `layers` what `count_former_flops` needs of the layers that run meanwhile."""
-
-    def record_layer(layer: Any, _: object, output: Tensor) -> None:
-        count = 2 * output.numel() * layer.weight.shape[1:].numel() // clip_count
-        layers.append((count, any(value.requires_grad for value in layer.parameters())))
-
-    with contextlib.ExitStack() as stack:
-        for layer in module.modules():
-            if isinstance(layer, nn.Conv1d | nn.Conv2d | nn.Conv3d | nn.Linear):
-                stack.enter_context(layer.register_forward_hook(record_layer))
-        yield
 
 
 def _count_product(name: str, arguments: Sequence[Any], output: Any) -> FlopCount | None:

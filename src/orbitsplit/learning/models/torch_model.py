@@ -16,12 +16,10 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
 from orbitsplit.learning.models.architecture import Child, check_cut
-from orbitsplit.learning.models.flops import count_former_flops
 from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import Chain, Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_fingerprint import PROBE_CLIP_COUNT, compute_fingerprint
-from orbitsplit.learning.models.torch_flops import record_matrix_layers
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_matching import (
@@ -77,7 +75,6 @@ def split_user_model(
     class_count: int,
     seed: int,
     load_tensors: Callable[[SplitModel], Tensors] | None,
-    keeps_float64: bool,
 ) -> SplitModel:
     """Return the fastest division into stages that trains as the model does in PyTorch.
 
@@ -87,7 +84,7 @@ def split_user_model(
     plain_division = Division(uses_kernels=False, uses_kernel_mode=False)
 
     def create_module(tensors: Tensors | None) -> nn.Sequential:
-        module = create_user_module(settings, input_shape, class_count, seed, keeps_float64)
+        module = create_user_module(settings, input_shape, class_count, seed)
         if tensors:
             _load_state(module, tensors)
         return module
@@ -111,19 +108,12 @@ def split_user_model(
     candidates = traced.untrained_parameter_names if settings.omit_frozen_parameters else []
     frozen_names = tuple(filter(reference.is_constant, candidates))
     division = _select_division(traced, reference, frozen_names)
-    if keeps_float64:
-        division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
+    division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
     # The factory may change its module, so its last call precedes the guard's snapshot.
     fingerprint = compute_fingerprint(create_module(None), input_shape, plain_model.initial_tensors)
     model = traced.split(division, is_guarded=True)
     step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
-    former_counts = count_former_flops(traced.matrix_layers, bool(traced.untrained_parameter_names))
-    front, back = (
-        count._replace(former_count=former_count)
-        for count, former_count in zip(
-            reference.count_flops(step_count), former_counts, strict=True
-        )
-    )
+    front, back = reference.count_flops(step_count)
     constant_names = list(filter(reference.is_constant, model.buffer_names))
     return dataclasses.replace(
         model,
@@ -180,15 +170,10 @@ def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
 
 
 def create_user_module(
-    settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int, keeps_float64: bool
+    settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
 ) -> nn.Sequential:
-    """Return the model of `settings.factory`, initialised from `seed`.
-
-    `keeps_float64` is false for a job that began in a former format, whose tensors are all float32.
-    """
+    """Return the model of `settings.factory`, initialised from `seed`."""
     create_module = functools.partial(_call_factory, settings, input_shape, class_count, seed)
-    if not keeps_float64:
-        return create_module().float()
     return create_converted_module(create_module, settings.cut, input_shape)
 
 
@@ -263,10 +248,9 @@ class TracedModel:
             if not nn.parameter.is_lazy(value)
         }
         irregular_modules = _enter_evaluation_mode(model)
-        self._front_layers, front_matrices = _trace_layers(children[:cut], input_shape)
+        self._front_layers = _trace_layers(children[:cut], input_shape)
         self._activation_shape = self._front_layers[-1].output_shape
-        self._back_layers, back_matrices = _trace_layers(children[cut:], self._activation_shape)
-        self.matrix_layers = front_matrices, back_matrices
+        self._back_layers = _trace_layers(children[cut:], self._activation_shape)
         if (output_shape := self._back_layers[-1].output_shape) != (class_count,):
             raise InputError(
                 f"model.factory: the output for one clip has shape {output_shape}, "
@@ -498,15 +482,13 @@ def _iterate_modules(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.M
 
 def _trace_layers(
     children: Sequence[tuple[str, nn.Module]], input_shape: tuple[int, ...]
-) -> tuple[list[Layer], list[tuple[int, bool]]]:
-    """Return the layers, and the result of `record_matrix_layers`."""
+) -> list[Layer]:
     layers: list[Layer] = []
-    matrices: list[tuple[int, bool]] = []
     values = torch.zeros(PROBE_CLIP_COUNT, *input_shape)
     for prefix, module in itertools.chain(*(_iterate_modules(*child) for child in children)):
         description = f"model.factory: layer {prefix} ({type(module).__name__})"
         try:
-            with torch.no_grad(), record_matrix_layers(module, PROBE_CLIP_COUNT, matrices):
+            with torch.no_grad():
                 values = module(values)
         except (Exception, SystemExit) as error:
             raise InputError(
@@ -521,7 +503,7 @@ def _trace_layers(
             f"{description} ends a half of the model, so it must return one float32 tensor "
             "with the clips along the first of at least two axes"
         )
-    return layers, matrices
+    return layers
 
 
 def _is_batch(values: object) -> bool:

@@ -64,7 +64,6 @@ class Algorithm:
     def __init__(self, factory: Factory, scenario: Scenario, parameters: Tensors) -> None:
         """`parameters` are the trained tensors of version 0. Raise InputError if a method fails."""
         self.factory, self._seed = factory, scenario.seed
-        self.is_former = scenario.former_format_version is not None
         self._max_byte_count = get_size_limit(sum(value.size for value in parameters.values()))
         self._instance = PluginInstance(factory, scenario.seed)
         self.methods = self._instance.list_methods(METHOD_NAMES)

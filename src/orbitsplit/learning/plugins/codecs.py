@@ -123,14 +123,12 @@ class PluginPayloadCodec:
         word_count: int,
         scale: float,
         aliases: Mapping[str, str],
-        is_former: bool,
     ) -> None:
         """`names` are the parameters in `layout`, whose words are `scale` times their change.
 
-        Each of `aliases` repeats the bytes and the words of the name that it maps to. The stored
-        payloads of a job that `is_former` have the checksums of a decoder with a constant seed.
+        Each of `aliases` repeats the bytes and the words of the name that it maps to.
         """
-        self._aliases, self._is_former = aliases, is_former
+        self._aliases = aliases
         self._factory, self._layout, self._names, self._scale = factory, layout, names, scale
         self._limits = count_encoded_bytes(factory, [layout.shapes[name] for name in names])
         self._is_plain = np.ones(word_count, bool)
@@ -177,14 +175,16 @@ class PluginPayloadCodec:
             )
         return words
 
+    def _compute_decoder_seed(self, body: bytes) -> int:
+        return zlib.crc32(body)
+
     def _decode_body(self, body: bytes) -> Array:
         words = np.zeros(len(self._is_plain), np.int32)
         if not body:
             return words
         lengths = np.frombuffer(body, "<u4", len(self._names)).tolist()
         offsets = list(itertools.accumulate(lengths, initial=4 * len(lengths)))
-        seed = 0 if self._is_former else zlib.crc32(body)
-        instance = PluginInstance(self._factory, seed, role="decoder")
+        instance = PluginInstance(self._factory, self._compute_decoder_seed(body), role="decoder")
         for name, (start, end) in zip(self._names, itertools.pairwise(offsets), strict=True):
             if name in self._aliases:
                 continue

@@ -58,9 +58,9 @@ class HiddenStateError(PluginError):
 
 
 def find_plugin(scenario: Scenario, key_prefix: str) -> Factory | None:
-    """Like `find_factory`. Witnesses repeat its objects' calls, unless the job predates them."""
+    """Like `find_factory`. Witnesses repeat its objects' calls."""
     factory = find_factory(getattr(scenario, key_prefix.partition(".")[0]), key_prefix)
-    if factory and scenario.former_format_version is None:
+    if factory:
         _idle_witnesses[factory], _recordings[factory] = {}, {}
     return factory
 

@@ -10,7 +10,7 @@ from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.learner import Learner
 from orbitsplit.learning.remainders import add_remainders, get_exact_value, restore_precision
-from orbitsplit.learning.strategies import FedAvg, RoundSummary, build_strategy
+from orbitsplit.learning.strategies import RoundSummary, build_strategy
 from orbitsplit.learning.training.losses import (
     compute_logit_gradient,
     compute_logit_offsets,
@@ -40,8 +40,7 @@ def iterate_central_versions(
     clip_indices = np.concatenate(
         [partition.get_clip_indices(sensor) for sensor in range(len(partition.clip_counts))]
     )
-    if learner.strategy_settings.revision > 1:
-        clip_indices = np.unique(clip_indices)  # Several sensors can hold one clip.
+    clip_indices = np.unique(clip_indices)  # Several sensors can hold one clip.
     sampler_seed, front_seed, back_seed = (
         np.random.default_rng([seed % 2**64, *b"central"]).integers(2**63, size=3).tolist()
     )
@@ -109,8 +108,7 @@ class _ServerOptimizer:
         self._merger = learner.merger
         self._views = {name: views[name] for name in learner.merger.parameter_names}
         self.base = self._copy_parameters()
-        settings = learner.strategy_settings
-        self._strategy = build_strategy(settings) if settings.revision > 1 else FedAvg(1.0)
+        self._strategy = build_strategy(learner.strategy_settings)
         self._state = self._strategy.create_state(self._copy_parameters())
         self._learning_rate = learner.setup.settings.learning_rate
         self._relay_count, self._step_count = relay_count, 0

@@ -149,7 +149,7 @@ def start_algorithm(
     parameters = {name: value for name, value in parameters.items() if name not in aliases}
     step_counts = dict.fromkeys(parameters, step_count)
     context_class = RoundContext
-    if back_step_count is not None and not algorithm.is_former:
+    if back_step_count is not None:
         step_count = back_step_count
         back_names = parameters.keys() & setup.model.back.parameter_layout.shapes.keys()
         step_counts |= dict.fromkeys(back_names, step_count)

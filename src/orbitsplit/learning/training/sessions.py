@@ -312,7 +312,7 @@ def _check_buffers(
         ):
             raise JobError(
                 f"the buffer {name} changes from a non-finite to a finite value. That needs "
-                "register_buffer, and a job of this release with strategy.revision = 2"
+                "register_buffer"
             )
 
 
