@@ -1,4 +1,5 @@
 import json
+import re
 
 import numpy as np
 import pytest
@@ -219,3 +220,25 @@ def test_version_after_the_time_limit_is_refused(source, tmp_path):
     overrides = {"stop.max_time_s": source.read_commit_times_s()[FORK_VERSION] - 5}
     with pytest.raises(InputError, match=r"after stop\.max_time_s"):
         fork_run(source, tmp_path / "fork", overrides | {"training.learning_rate": 0.01})
+
+
+PLUGIN_SOURCE = """
+from orbitsplit.learning.strategies import FedAvg
+
+def create_strategy():
+    return FedAvg(1.0)
+"""
+
+
+@pytest.mark.parametrize(
+    "change", [{"training.learning_rate": 0.001}, {"training.steps_per_round": 1}], ids=str
+)
+def test_results_list_only_the_settings_that_the_user_changed(change, tmp_path):
+    (tmp_path / "plugin.py").write_text(PLUGIN_SOURCE)
+    settings = {"strategy.factory": f"{tmp_path}/plugin.py:create_strategy", "stop.max_versions": 2}
+    original = run_scenario(tmp_path / "source", settings)
+    run = fork_run(original, tmp_path / "fork", settings | change, version=1)
+    assert "fixed_point_bits" in run.settings["training"]
+    assert run.summary["forks"][0]["changes"].keys() == change.keys()
+    page = write_report(run.path).read_text(encoding="utf-8")
+    assert re.findall(r">((?:training|strategy)\.\w+)</td>", page) == list(change)

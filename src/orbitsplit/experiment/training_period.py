@@ -14,11 +14,17 @@ from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 FIRST_CORRECT_FORMAT_VERSION = 4
 
 
-def compute_max_commit_gap_s(version_times_s: Sequence[float], stop_time_s: float) -> float:
-    """The first gap begins with the job, since version 0 is not a commit."""
+def list_commit_gaps_us(
+    version_times_s: Sequence[float], stop_time_s: float
+) -> list[tuple[int, int]]:
+    """Return each gap's start and end. The first begins with the job: version 0 is not a commit."""
     times_s = [0, *(time_s for time_s in version_times_s[1:] if time_s < stop_time_s), stop_time_s]
-    times_us = map(to_microseconds, times_s)
-    return to_seconds(max(later - earlier for earlier, later in itertools.pairwise(times_us)))
+    return list(itertools.pairwise(map(to_microseconds, times_s)))
+
+
+def compute_max_commit_gap_s(version_times_s: Sequence[float], stop_time_s: float) -> float:
+    gaps_us = list_commit_gaps_us(version_times_s, stop_time_s)
+    return to_seconds(max(end_us - start_us for start_us, end_us in gaps_us))
 
 
 def list_depletions(event_rows: Iterable[Row]) -> list[SensorsDepleted]:

@@ -7,6 +7,8 @@ from typing import Any
 from orbitsplit.scenario.keys import format_key, walk_values
 
 FORKED_TABLES = ("training", "strategy", "faults", "round", "admission")
+# A fork keeps this value, and records it where its default would follow a changed learning rate.
+_INHERITED_KEY = ("training", "fixed_point_bits")
 
 
 def list_forks(settings: Mapping[str, Any]) -> list[dict[str, Any]]:
@@ -28,7 +30,7 @@ def list_forks(settings: Mapping[str, Any]) -> list[dict[str, Any]]:
         changes = {
             format_key(key): {"before": before.get(key), "after": after.get(key)}
             for key in before | after
-            if before.get(key) != after.get(key)
+            if before.get(key) != after.get(key) and key != _INHERITED_KEY
         }
         forks.append({"version": earlier["version"], "changes": changes})
     return forks

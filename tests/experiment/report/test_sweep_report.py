@@ -1,5 +1,6 @@
 import html
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -8,7 +9,13 @@ import pytest
 from orbitsplit import run_sweep
 from orbitsplit.experiment.output_directory import lock_directory
 from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.sweep_charts import choose_styles, compute_band
+from orbitsplit.experiment.report.charts import use_report_style
+from orbitsplit.experiment.report.sweep_charts import (
+    choose_styles,
+    compute_band,
+    plot_bands_by_time,
+    plot_time_to_target,
+)
 from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult, group_jobs
 
 
@@ -104,3 +111,31 @@ def test_labels_omit_seeds_and_keep_ambiguous_keys_whole():
 def test_page_with_figures_drawn_earlier_equals_one_written_at_once(finished_sweep, tmp_path):
     directory = shutil.copytree(finished_sweep.path, tmp_path / finished_sweep.path.name)
     assert write_report(directory).read_bytes() == finished_sweep.report_path.read_bytes()
+
+
+def test_every_drawn_point_of_a_sweep_is_in_its_figures_table():
+    jobs = [
+        create_job(target_time_s=7200, curve=[(0, 0.0), (7200, 0.5)]),
+        create_job("failed", curve=[(0, 0.1), (3600, 0.2)]),
+        create_job("running", curve=[(0, 0.05), (1800, 0.3)]),
+    ]
+    with use_report_style():
+        chart = plot_bands_by_time(group_jobs(jobs))
+        target_rows = plot_time_to_target(group_jobs(jobs)).rows
+    points = {tuple(point) for line in chart.figure.axes[0].lines for point in line.get_xydata()}
+    assert points == {
+        (row["time_s"] / 3600, row["macro_recall" if "job" in row else "mean"])
+        for row in chart.rows
+    }
+    assert [row.get("state") for row in chart.rows[::2]] == [None, "failed", "running"]
+    assert {row["median_target_time_s"] for row in target_rows} == {7200}
+
+
+def test_a_short_job_page_has_the_longest_commit_gap(finished_sweep):
+    for job in finished_sweep.jobs:
+        page = (job.directory / "report.html").read_text(encoding="utf-8")
+        match = re.search(r"Longest commit gap(?:\s|<[^>]*>)*([\d,]+) s", page)
+        if job.settings["variant"] == "central":
+            assert "Longest commit gap" not in page
+        else:
+            assert match[1] == f"{job.summary['max_commit_gap_s']:,.0f}"

@@ -1,12 +1,13 @@
 """A job's faults and aggregators, by name."""
 
-import bisect
 import itertools
 from collections.abc import Sequence
 from operator import attrgetter
 
+from orbitsplit.experiment.measures import get_end_time_s
 from orbitsplit.experiment.report.page import MISSING_TEXT, Cell, Table, format_number, join_names
 from orbitsplit.experiment.takeovers import Term, list_terms
+from orbitsplit.experiment.training_period import list_commit_gaps_us
 from orbitsplit.records import events
 from orbitsplit.records.run import Run
 from orbitsplit.units import NEVER_US, to_seconds
@@ -21,9 +22,15 @@ def build_event_tables(run: Run, commit_times_s: Sequence[float]) -> list[Table]
     terms = list_terms(rows, run.info["pass_window_s"])
     faults = [row for row in rows if isinstance(row, events.FaultFired)]
     cold_terms = _list_cold_terms(rows)
+    gaps_us = list_commit_gaps_us(commit_times_s, run.read_stop_time_s() or get_end_time_s(run))
     fault_caption = (
         "The successor replaced an aggregator that the fault removed, and the stall is the time "
-        "until it had. The commit gap is between the versions before and after the fault."
+        "until it had. The commit gap is the longest that overlaps the fault, until training "
+        "stopped."
+    )
+    term_caption = (
+        "A term begins with its first quorum write. Its anchor is the region whose pass limits it. "
+        "A successor often begins its term before that pass."
     )
     tables = [
         Table(
@@ -31,14 +38,14 @@ def build_event_tables(run: Run, commit_times_s: Sequence[float]) -> list[Table]
             "Faults",
             fault_caption + _describe_limit(len(faults)),
             [
-                _format_fault(run, fault, terms, cold_terms, commit_times_s)
+                _format_fault(run, fault, terms, cold_terms, gaps_us)
                 for fault in faults[:MAX_ROW_COUNT]
             ],
         ),
         Table(
             "aggregators",
             "Aggregators",
-            "A term begins with its first quorum write." + _describe_limit(len(terms)),
+            term_caption + _describe_limit(len(terms)),
             [
                 _format_term(run, term.start, term.start in cold_terms)
                 for term in terms[:MAX_ROW_COUNT]
@@ -63,13 +70,15 @@ def _format_fault(
     fault: events.FaultFired,
     terms: Sequence[Term],
     cold_terms: Sequence[events.TermStarted],
-    commit_times_s: Sequence[float],
+    gaps_us: Sequence[tuple[int, int]],
 ) -> dict[str, Cell]:
     time_s = to_seconds(fault.time_us)
     successor = next((term.successor for term in terms if fault in term.ending_faults), None)
-    commit_times_s = [0, *commit_times_s[1:]]  # Version 0 is not a commit.
-    index = bisect.bisect_right(commit_times_s, time_s)
-    has_gap = index < len(commit_times_s)
+    gaps_s = [
+        to_seconds(end_us - start_us)
+        for start_us, end_us in gaps_us
+        if start_us <= max(fault.time_us, fault.end_us - 1) and fault.time_us < end_us
+    ]
     details = [fault.kind.replace("_", " ")]
     details += [f"{fault.disk} disk"] * (fault.kind == "crash")
     details += [f"rate x {fault.rate_factor:g}"] * (fault.rate_factor > 0)
@@ -86,19 +95,21 @@ def _format_fault(
         else Cell("no end"),
         "Successor": Cell(successor_name + ", by a cold start" * (successor in cold_terms)),
         "Stall (s)": _format_seconds(to_seconds(successor.time_us) - time_s if successor else None),
-        "Commit gap (s)": _format_seconds(
-            commit_times_s[index] - commit_times_s[index - 1] if has_gap else None
-        ),
+        "Commit gap (s)": _format_seconds(max(gaps_s, default=None)),
     }
 
 
 def _format_term(run: Run, term: events.TermStarted, is_cold: bool) -> dict[str, Cell]:
     has_region = term.anchor_region >= 0
+    has_pass_end = has_region and term.pass_end_us != NEVER_US
     return {
         "Time (s)": _format_seconds(to_seconds(term.time_us)),
         "Satellite": Cell(run.node_table.format_name(term.satellite)),
         "Cause": Cell("cold start" if is_cold else term.cause),
-        "Over": Cell(run.info["region_names"][term.anchor_region] if has_region else MISSING_TEXT),
+        "Anchor region": Cell(
+            run.info["region_names"][term.anchor_region] if has_region else MISSING_TEXT
+        ),
+        "Pass ends (s)": _format_seconds(to_seconds(term.pass_end_us) if has_pass_end else None),
     }
 
 

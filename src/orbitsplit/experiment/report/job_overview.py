@@ -68,6 +68,18 @@ def list_result_facts(
     }
 
 
+def list_aggregation_facts(summary: Mapping[str, Any]) -> dict[str, Cell]:
+    """Return the facts that a fleet's summary has, and that of central training lacks."""
+    facts = {
+        "Longest commit gap": format_number(summary.get("max_commit_gap_s"), "{:,.0f} s"),
+        "Handoffs": format_number(summary.get("handoff_count")),
+    }
+    for label, key in (("Rotations", "rotation_count"), ("Cold starts", "cold_start_count")):
+        if count := summary.get(key):
+            facts[label] = format_number(count)
+    return facts
+
+
 def format_quantities(quantities: Mapping[str, float | None]) -> dict[str, Cell]:
     return {
         header: format_value(quantities.get(column))
@@ -103,6 +115,8 @@ def build_overview_page(
 ) -> Page:
     metric_row = job.metrics[-1] if job.metrics else {}
     facts = list_result_facts(run, job.state, job.summary, metric_row, verdict)
+    if not is_central(job.inputs):
+        facts |= list_aggregation_facts(job.summary)
     if verdict and verdict.get("quantities"):
         facts |= format_quantities(verdict["quantities"])
     settings = ", ".join(f"{key} = {format_setting(value)}" for key, value in job.settings.items())

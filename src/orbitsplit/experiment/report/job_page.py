@@ -18,6 +18,7 @@ from orbitsplit.experiment.report.event_tables import build_event_tables
 from orbitsplit.experiment.report.job_overview import (
     find_central_recalls,
     find_sweep_link,
+    list_aggregation_facts,
     list_result_facts,
 )
 from orbitsplit.experiment.report.learning_charts import (
@@ -65,19 +66,8 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
         facts |= {
             "With the drain": format_number(end_s if has_stopped else None, "{:,.2f} h", HOUR_S),
             "Pass window": format_number(run.info["pass_window_s"], "{:,.0f} s"),
-            "Longest commit gap": format_number(summary.get("max_commit_gap_s"), "{:,.0f} s"),
-            "Handoffs": format_number(summary.get("handoff_count")),
-            **(
-                {"Rotations": format_number(count)}
-                if (count := summary.get("rotation_count"))
-                else {}
-            ),
+            **list_aggregation_facts(summary),
             "Takeovers": format_number(len(measures["takeovers"])),
-            **(
-                {"Cold starts": format_number(count)}
-                if (count := summary.get("cold_start_count"))
-                else {}
-            ),
             "Mean staleness": format_number(measures["staleness"]["mean"], "{:.2f} versions"),
         }
         tables = [
@@ -101,7 +91,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             build_job_verdict_table(verdict),
             build_species_table(run.info, last_metrics, verdict, find_central_recalls(run)),
             *build_event_tables(run, sorted(run.read_commit_times_s().values())),
-            *tables,
+            *(table for table in tables if table.rows),
         ],
         listings={
             "Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8"),

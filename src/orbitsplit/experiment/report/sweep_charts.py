@@ -106,6 +106,13 @@ def _plot_bands(
         band = compute_band(complete_jobs, column, shown.column) if complete_jobs else {}
         for values in zip(*(array.tolist() for array in band.values()), strict=True):
             rows.append({"setting": group.label} | dict(zip(band, values, strict=True)))
+        partial_jobs = [job for job in jobs if not job.is_complete]
+        rows += [
+            {"setting": group.label, column: row[column], "job_count": 1}
+            | {"job": job.name, "state": job.state, shown.column: row[shown.column]}
+            for job in partial_jobs
+            for row in job.metrics
+        ]
         if index >= MAX_CURVE_COUNT:
             continue
         text = f"{group.number}. {group.label} (n = {len(complete_jobs)})"
@@ -116,12 +123,11 @@ def _plot_bands(
             axes.plot(positions, band["mean"], color=color, linestyle=style, linewidth=1.2)
         elif band:  # Central training uses no links, so its result is a horizontal reference.
             axes.axhline(band["mean"][-1], color=color, linestyle=style, linewidth=1.2)
-        for job in jobs:
-            if not job.is_complete:
-                positions, recalls = job.get_curve(column, shown.column)
-                axes.plot(positions / scale, recalls, color=color, linewidth=0.5)
-                _draw_marker(axes, job.state, [positions[-1] / scale], [recalls[-1]])
-                partial_states.add(job.state)
+        for job in partial_jobs:
+            positions, recalls = job.get_curve(column, shown.column)
+            axes.plot(positions / scale, recalls, color=color, linewidth=0.5)
+            _draw_marker(axes, job.state, [positions[-1] / scale], [recalls[-1]])
+            partial_states.add(job.state)
     targets = {job.target.value for job in all_jobs if job.target.column == shown.column} - {0}
     entries += [draw_target(axes, target) for target in sorted(targets)]
     entries += [_create_marker_entry(state) for state in STATE_MARKERS if state in partial_states]
@@ -142,14 +148,14 @@ def plot_time_to_target(groups: list[JobGroup]) -> Chart:
     figure = create_figure(1.0)
     axes = figure.subplots()
     points: dict[str, list[tuple[float, float]]] = {state: [] for state in STATE_MARKERS}
-    medians = []
+    medians, medians_s = [], [group.compute_median_target_time_s() for group in groups]
     for row, group in enumerate(shown_groups):
         for index, job in enumerate(group.jobs):
             time_s = job.stop_time_s if job.target_time_s is None else job.target_time_s
             offset = 0.5 * ((index + 0.5) / len(group.jobs) - 0.5)  # separates equal times
             if job.state in points:
                 points[job.state].append(((time_s or 0) / HOUR_S, row + offset))
-        if (median_s := group.compute_median_target_time_s()) is not None:
+        if (median_s := medians_s[row]) is not None:
             medians.append((median_s / HOUR_S, row))
     entries = []
     for state, state_points in points.items():
@@ -181,8 +187,9 @@ def plot_time_to_target(groups: list[JobGroup]) -> Chart:
             "state": job.state,
             "target_time_s": job.target_time_s,
             "stop_time_s": job.stop_time_s,
+            "median_target_time_s": median_s,
         }
-        for group in groups
+        for group, median_s in zip(groups, medians_s, strict=True)
         for job in group.jobs
     ]
     caption = (
