@@ -11,6 +11,7 @@ import av
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.data.opus import get_opus_rate_hz
 from orbitsplit.data.timeline import MAX_SHIFT_S, Timeline
 from orbitsplit.data.wav_header import read_wav_header
 from orbitsplit.errors import InputError
@@ -18,6 +19,7 @@ from orbitsplit.errors import InputError
 _BLOCK_SAMPLE_COUNT = 2**16
 _MAX_PARSE_ERROR_COUNT = 100  # in succession
 _MAX_UNREAD_FRACTION = 0.1
+_MIN_PART_DURATION_S = 0.5  # of a joined file. A damaged frame can state any rate.
 # These demuxers read timestamps from the file. The others count the packets that they find.
 _TIMESTAMPED_FORMATS = {"flac", "ogg", "mov", "matroska", "asf", "wv", "mpegts"}
 
@@ -33,7 +35,7 @@ def decode_blocks(path: Path, timeline: Timeline) -> Iterator[tuple[int, NDArray
     for (_, _, rate_hz), frames in itertools.groupby(
         _decode_frames(path, timeline), _get_frame_format
     ):
-        sample_rate_hz = sample_rate_hz or rate_hz
+        sample_rate_hz, sample_count = sample_rate_hz or rate_hz, 0
         resampler = av.AudioResampler(
             "dbl", rate=sample_rate_hz, frame_size=_BLOCK_SAMPLE_COUNT, threads=1
         )
@@ -41,9 +43,12 @@ def decode_blocks(path: Path, timeline: Timeline) -> Iterator[tuple[int, NDArray
             for frame in itertools.chain(frames, [None]):
                 for block in resampler.resample(frame):
                     samples = np.asarray(block.to_ndarray(), np.float64)
+                    sample_count += block.samples
                     yield sample_rate_hz, samples.reshape(block.samples, -1).T
         except av.FFmpegError as error:
             raise InputError(f"cannot be decoded: {error.strerror}") from error
+        if sample_count > _MIN_PART_DURATION_S * sample_rate_hz:
+            timeline.sample_rates_hz.add(rate_hz)
 
 
 def has_audio(path: Path) -> bool:
@@ -114,7 +119,7 @@ def _decode_stream(
     start_s = float((stream.start_time or 0) * (time_base or 0))
     if format_name in ("flac", "ogg") and start_s > MAX_SHIFT_S:
         timeline.mark_times_unknown()  # The first frames are either lost or cut off.
-    lost_byte_count, decoded_byte_count, end_offset = 0.0, 0, 0
+    lost_byte_count, decoded_byte_count, end_offset, opus_rate_hz = 0.0, 0, 0, 0
     for packet in _read_packets(container, stream, timeline):
         try:
             frames, is_decoded = decoder.decode(packet), True
@@ -126,6 +131,9 @@ def _decode_stream(
             lost_byte_count += _count_lost_bytes(format_name, packet, is_decoded)
             decoded_byte_count += packet.size if frames else 0
             end_offset = (packet.pos or end_offset) + packet.size
+            if frames and "opus" in decoder.name:
+                rate_hz = get_opus_rate_hz(decoder.extradata or b"", bytes(packet)[0])
+                opus_rate_hz = max(opus_rate_hz, rate_hz)  # An encoder narrows quiet packets.
         for frame in frames:
             duration_s, timestamp_s = frame.samples / frame.sample_rate, None
             lost_s = lost_byte_count * (timeline.position_s + duration_s) / (decoded_byte_count + 1)
@@ -138,6 +146,8 @@ def _decode_stream(
             timeline.rounding_error = _get_rounding_error(frame.format, timeline.is_lossy)
             frame.pts = None
             yield frame
+    if opus_rate_hz:
+        timeline.sample_rates_hz.add(opus_rate_hz)
     file_byte_count = container.size or 0
     unread_byte_count = file_byte_count - end_offset
     is_plain_pcm = decoder.name.startswith("pcm_") and len(container.streams) == 1

@@ -88,6 +88,11 @@ class FrameReader:
         self.filters = _create_mel_filters(self.frequencies_hz, settings)
         self.duration_s = 0.0  # of what has been read
 
+    @property
+    def recorded_rate_hz(self) -> int:
+        """The rate that limits the file's frequencies. It can fall until the file has been read."""
+        return min({self.sample_rate_hz, *self.timeline.sample_rates_hz})
+
     def read_spectra(self) -> Iterator[tuple[Floats, Floats, Floats]]:
         """Yield each block's power by frame and bin, that by frame and band, and its levels.
 
@@ -180,7 +185,7 @@ def compute_spectrogram(path: Path, settings: ClipSettings) -> Spectrogram:
         density,
         reader.hop_s,
         reader.duration_s,
-        reader.sample_rate_hz,
+        reader.recorded_rate_hz,
         reader.timeline,
     )
 

@@ -13,12 +13,14 @@ class Timeline:
 
     `length_warning` describes a header whose length disagrees with the file's size.
     `rounding_error` is the largest error of a sample, at a full scale of 1; `is_lossy` adds more.
+    `sample_rates_hz` are those at which the decoded parts were recorded.
     """
 
     def __init__(self) -> None:
         self.lost_intervals_s: list[tuple[float, float]] = []
         self.length_warning: str | None = None
         self.is_lossy, self.rounding_error = False, 0.0
+        self.sample_rates_hz: set[int] = set()
         self.position_s = 0.0
         self.origin_s: float | None = None  # The timestamp of position 0.
         self._confirmed_s = 0.0  # The end of the last frame that had a timestamp.
