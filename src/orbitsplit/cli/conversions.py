@@ -60,7 +60,7 @@ def import_recordings(
     test_fraction: Annotated[
         float | None,
         typer.Option(
-            help="Of each species' files, without a split column.",
+            help="Of each species' files, without a split column. Overrides split directories.",
             show_default=str(DEFAULT_TEST_FRACTION),
         ),
     ] = None,
@@ -124,6 +124,8 @@ def import_recordings(
         f"{report.train_clip_count} training clips, {report.test_clip_count} test clips"
         + (f", {validation_count} validation clips" if validation_count else "")
     )
+    for name, count in zip(report.class_names, report.class_train_clip_counts, strict=True):
+        print(f"  {name}: {count} training clips")
     if report.multilabel_clip_count:
         print(
             f"{report.multilabel_clip_count} clips hold several species, so the data set is multi-label"

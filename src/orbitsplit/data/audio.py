@@ -31,7 +31,8 @@ from orbitsplit.data.clip_settings import (
 )
 from orbitsplit.data.labelling import decode_file
 from orbitsplit.data.npz_reader import ORIGIN_ARRAY
-from orbitsplit.data.recordings import Recording, find_recordings
+from orbitsplit.data.recording import Recording
+from orbitsplit.data.recordings import find_recordings
 from orbitsplit.data.splits import Decoded, Skip, assign_splits
 from orbitsplit.errors import InputError
 from orbitsplit.system_limits import count_workers
@@ -58,6 +59,7 @@ class ImportReport:
     has_segments: bool
     multilabel_clip_count: int
     suggested_clip_duration_s: float | None
+    class_train_clip_counts: list[int]
 
 
 def import_audio(
@@ -76,7 +78,7 @@ def import_audio(
 ) -> ImportReport:
     """Write the clips of `source`, a directory, a Raven table or a CSV index, to a new `output`.
 
-    Unless the index has a `split` column, about `test_fraction` (0.2) and `validation_fraction`
+    Unless `source` has its own splits, about `test_fraction` (0.2) and `validation_fraction`
     (0.1) of each species' files, selected by `seed` (0), supply those splits. `no_call_class`
     declares the annotations complete, and names the class of all other time. If the index names
     sensors, `NAME.partition.csv` is written beside `NAME.npz`. `progress_callback` receives the
@@ -95,8 +97,14 @@ def import_audio(
         label_column=label_column,
         no_call_class=no_call_class,
         ignore_annotations=ignore_annotations,
+        ignore_split_directories=test_fraction is not None,
     )
-    if recordings[0].split is not None:
+    if any(recording.split for recording in recordings):
+        if source.is_dir() and (validation_fraction, seed) != (None, None):
+            raise InputError(
+                f"{source}: validation_fraction and seed have no effect with split directories; "
+                "add test_fraction to split all recordings again"
+            )
         if (test_fraction, validation_fraction, seed) != (None, None, None):
             raise InputError(
                 f"{source}: test_fraction, validation_fraction and seed have no effect with a "
@@ -111,7 +119,7 @@ def import_audio(
     settings = settings or ClipSettings()
     origin = ClipOrigin(
         settings,
-        next((r.species for r in recordings if r.is_unannotated_time and no_call_class), None),
+        next((r.species for r in recordings if r.is_unannotated_time and r.species), None),
     )
     results = _decode_all(recordings, origin, worker_count, progress_callback)
     splits, skipped = assign_splits(
@@ -134,6 +142,7 @@ def import_audio(
         arrays |= {f"{split}_{name}": array for name, array in split_arrays.items()}
     label_names = [f"{split}_labels" for split in splits]
     multilabel_count = sum(int((arrays[name].sum(axis=1) > 1).sum()) for name in label_names)
+    class_train_clip_counts = arrays["train_labels"].sum(axis=0).tolist()
     if not multilabel_count:
         arrays |= {name: arrays[name].argmax(axis=1) for name in label_names}
     rates_hz = {split: _find_rate_range_hz(members) for split, members in splits.items()}
@@ -152,6 +161,7 @@ def import_audio(
         test_clip_count=len(arrays["test_labels"]),
         partition_path=partition_path,
         warnings=[
+            *sorted({decoded.recording.warning for decoded in loaded} - {""}),
             *sorted({f"{d.recording.name}: {text}" for d in loaded for text in d.warnings}),
             *_list_rate_warnings(loaded, settings),
             *_list_split_warnings(splits, class_names),
@@ -162,6 +172,7 @@ def import_audio(
         has_segments=any(recording.segment_s for recording in recordings),
         multilabel_clip_count=multilabel_count,
         suggested_clip_duration_s=_suggest_clip_duration(loaded, settings),
+        class_train_clip_counts=class_train_clip_counts,
     )
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import re
+from collections.abc import Hashable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,15 +19,41 @@ _START = re.compile(f"{_SUBJECT}(start|begin|onset|offset|from){TIME_UNIT}")
 # Alone, one of these is as likely a temperature or a position.
 _LOWER = re.compile(f"({_SUBJECT}([tx]min|mint|mintime)|(t|time)(0|1|min)){TIME_UNIT}")
 _UPPER = re.compile(f"({_SUBJECT}([tx]max|maxt|maxtime)|(t|time)(1|2|max)){TIME_UNIT}")
+_POSITION = re.compile(
+    f"{_SUBJECT}(secs?|seconds)$|(peak|cent(er|re)|mid)(time)?(s|secs?|seconds|ms)$"
+    f"|(t|time|timestamp|position)(s|secs?|seconds|ms)$"
+)
+# With one value for each file, one of these is as likely a time of day or a count.
+_POSSIBLE_POSITION = re.compile(
+    "time|second|minute|position|window|segment|chunk|frame|^(t|s|secs?|ms|min|at|clip|sample)$"
+)
+_BIRDCLEF_WINDOW_S = 5
 
 
-def check_unnamed_times(table: Table) -> None:
-    """Raise `InputError` if other columns of the index `table` hold times within its files.
+def read_unnamed_segments(table: Table) -> list[tuple[float, float] | None]:
+    """Return BirdCLEF's windows, which end at `seconds`, or else None for each whole file."""
+    columns = _read_times(table)
+    for name, ends_s in columns.items():
+        numbers = ends_s / _BIRDCLEF_WINDOW_S
+        if (
+            normalize_column(name) == "seconds"
+            and np.all((numbers >= 1) & (numbers <= 1e8) & (numbers == np.round(numbers)))
+            and np.gcd.reduce(numbers.astype(np.int64)) == 1
+            and _divides_rows(table["file"].tolist(), ends_s)
+            and not any(_START.match(normalize_column(other)) for other in columns)
+        ):
+            return [(end_s - _BIRDCLEF_WINDOW_S, end_s) for end_s in ends_s.tolist()]
+    _check_unnamed_times(table, columns)
+    return [None] * table.row_count
+
+
+def _check_unnamed_times(table: Table, columns: dict[str, NDArray[np.float64]]) -> None:
+    """Raise `InputError` if `columns` of the index `table` hold times within its files.
 
     They do if their names say so, or if only they tell apart the rows of one file and species.
     """
-    columns = _read_times(table)
-    names = [name for name in columns if _START.match(normalize_column(name))][:1]
+    keys = {name: normalize_column(name) for name in columns}
+    names = [name for name, key in keys.items() if _START.match(key) or _POSITION.match(key)][:1]
     labels = list(zip(table["file"].tolist(), table["species"].tolist(), strict=True))
     for first, second in itertools.permutations(columns, 2):
         starts, ends = columns[first], columns[second]
@@ -36,6 +63,11 @@ def check_unnamed_times(table: Table) -> None:
             _divides_rows(labels, starts) and _divides_rows(labels, ends)
         ):
             names = [first, second]
+    names = names or [
+        name
+        for name, key in keys.items()
+        if _POSSIBLE_POSITION.search(key) and _divides_rows(table["file"].tolist(), columns[name])
+    ]
     if names:
         raise InputError(
             f"{table.path}: {' and '.join(repr(name[:80]) for name in names)} may give a segment's "
@@ -65,7 +97,7 @@ def _parse_time(cell: str) -> float:
         return np.nan
 
 
-def _divides_rows(labels: list[tuple[str, str]], values: NDArray[np.float64]) -> bool:
+def _divides_rows(labels: Sequence[Hashable], values: NDArray[np.float64]) -> bool:
     """Return whether two rows with equal `labels` have different `values`."""
     pairs = set(itertools.compress(zip(labels, values.tolist(), strict=True), ~np.isnan(values)))
     return len(pairs) > len({label for label, _ in pairs})

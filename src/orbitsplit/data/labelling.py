@@ -7,7 +7,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from orbitsplit.data.clip_settings import ClipOrigin, ClipSettings
 from orbitsplit.data.frequency_range import Floats
-from orbitsplit.data.recordings import Recording
+from orbitsplit.data.recording import Recording
 from orbitsplit.data.silence import find_sound
 from orbitsplit.data.spectrogram import (
     Clips,

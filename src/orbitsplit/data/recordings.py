@@ -1,68 +1,25 @@
 """Lists the recordings of a directory tree, of its annotation files, or of a CSV index."""
 
 import os
-import re
 from collections import defaultdict
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from pathlib import Path
-
-import numpy as np
 
 from orbitsplit.data.annotated_files import assign_recordings
 from orbitsplit.data.annotations import detect_format, read_audacity_labels, read_raven_table
-from orbitsplit.data.index_times import TIME_UNIT, check_unnamed_times
+from orbitsplit.data.directory_layout import assign_directory_splits, label_by_directory
+from orbitsplit.data.index_file import read_index
+from orbitsplit.data.label_text import expand_labels
+from orbitsplit.data.recording import TEXT_SUFFIXES, Recording
 from orbitsplit.data.recording_finder import AUDIO_SUFFIXES, RecordingFinder
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import check_column, parse_node_column
 from orbitsplit.tables.names import normalize_name, unify_spellings
-from orbitsplit.tables.parser import Table
-from orbitsplit.tables.reader import read_table
 
-MAX_RECORDING_COUNT = 5_000_000
-
-TEXT_SUFFIXES = (".txt", ".tsv", ".csv", ".aup3", ".json", ".xml")
-_SPLIT_NAMES = {
-    **dict.fromkeys(("train", "training"), "train"),
-    **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
-    **dict.fromkeys(("test", "testing"), "test"),
-}
 _NO_CALL_REASON = "its annotation file has no rows; --no-call-class would use it"
 _NO_RECORDING_REASON = (
     "no recording named {} was found in a directory of its site; if it is elsewhere, put the "
     "annotation file beside or above it"
 )
-_SYNONYMS = {
-    "start_s": f"^(t|time|segment|clip|call)?(start|begin|onset|offset){TIME_UNIT}|^(from|tmin)s?$",
-    "end_s": f"^(t|time|segment|clip|call)?(end|stop|offset){TIME_UNIT}|^(to|tmax)s?$",
-    "split": "split|^(fold|set|subset|partition|(is)?(train|test)(ing)?|traintest)$",
-    "sensor": "^(sensor|recorder|device|client)(id|name|index|number)?$",
-}
-_NUMERIC_LABEL = re.compile(r"(sensor[\s_-]*)?[-+\d.,\s]+(e[-+]\d+)?", re.IGNORECASE)
-
-
-@dataclass(frozen=True)
-class Recording:
-    """`name` is the path relative to the source. `species` is empty if it is unknown.
-
-    `segment_s` is a start and an end; None is the whole file.
-    """
-
-    path: Path
-    name: str
-    species: str
-    sensor: int | None = None
-    segment_s: tuple[float, float] | None = None
-    split: str | None = None
-    skip_reason: str = ""
-    is_unannotated_time: bool = False
-
-    @property
-    def label(self) -> str:
-        if self.is_unannotated_time:
-            return f"{self.name}, unannotated time"
-        if self.segment_s is None:
-            return self.name
-        return f"{self.name} from {self.segment_s[0]:g} to {self.segment_s[1]:g} s"
 
 
 def find_recordings(
@@ -71,10 +28,11 @@ def find_recordings(
     label_column: str | None = None,
     no_call_class: str | None = None,
     ignore_annotations: bool = False,
+    ignore_split_directories: bool = False,
 ) -> list[Recording]:
     """Return every file or segment that `source` holds or lists, whether or not it is usable."""
     if source.is_dir():
-        recordings = walk_directory(source)
+        recordings = label_by_directory(source)
         if not ignore_annotations:
             paths = [recording.path for recording in recordings]
             recordings = _apply_annotations(source, recordings, paths, label_column)
@@ -84,14 +42,17 @@ def find_recordings(
             "species, a Raven table, or a CSV file with the columns file and species"
         )
     elif file_format := detect_format(source):
-        files = walk_directory(source.parent)
+        files = label_by_directory(source.parent)
         recordings = _apply_annotations(source.parent, files, [source], label_column, False)
         if not recordings and file_format == "audacity":  # An index can also start with two times.
             recordings = _read_unmatched_labels(source)
     else:
-        recordings = _read_index(source)
+        recordings = read_index(source)
     if not recordings:
         raise InputError(f"{source}: no files found")
+    recordings = expand_labels(recordings, no_call_class)
+    if source.is_dir() and not ignore_split_directories:
+        recordings = assign_directory_splits(recordings)
     if no_call_class is not None:
         recordings = _add_unannotated_time(source, recordings, no_call_class)
     species = unify_spellings(recording.species for recording in recordings)
@@ -165,7 +126,7 @@ def _read_unmatched_labels(source: Path) -> list[Recording]:
     try:
         read_audacity_labels(source)
     except InputError:
-        return _read_index(source)
+        return read_index(source)
     reason = _NO_RECORDING_REASON.format("like this file")
     return [Recording(source, source.name, "", skip_reason=reason)]
 
@@ -174,7 +135,7 @@ def _add_unannotated_time(source: Path, recordings: list[Recording], name: str) 
     """Add an entry for each annotated file whose rows agree on its split."""
     if not name.strip():
         raise InputError(f"no_call_class = {name!r} must be a name")
-    if not any(recording.segment_s for recording in recordings):
+    if not any(recording.segment_s or recording.is_unannotated_time for recording in recordings):
         raise InputError(
             f"{source}: no_call_class needs annotated segments, but there are none; "
             "a CSV file of segments is read only if it is the source"
@@ -195,99 +156,3 @@ def _add_unannotated_time(source: Path, recordings: list[Recording], name: str) 
         )
         for rows in by_path.values()
     ]
-
-
-def walk_directory(source: Path) -> list[Recording]:
-    """Hidden directories are ignored, and so are hidden files without a common audio suffix."""
-
-    def raise_input_error(error: OSError) -> None:
-        raise InputError(f"{error.filename}: {error.strerror}")
-
-    recordings = []
-    for directory_name, subdirectories, file_names in os.walk(
-        source, onerror=raise_input_error, followlinks=True
-    ):
-        directory = Path(directory_name)
-        parts = directory.relative_to(source).parts
-        ancestors = {source.joinpath(*parts[:depth]).resolve() for depth in range(len(parts) + 1)}
-        subdirectories[:] = sorted(
-            name
-            for name in subdirectories
-            if not name.startswith(".") and (directory / name).resolve() not in ancestors
-        )
-        recordings += [
-            Recording(
-                directory / name,
-                "/".join((*parts, name)),
-                parts[0] if parts else "",
-                skip_reason="" if parts else "not in a species subdirectory",
-            )
-            for name in sorted(file_names)
-            if not name.startswith(".") or name.lower().endswith(AUDIO_SUFFIXES)
-        ]
-        if len(recordings) > MAX_RECORDING_COUNT:
-            raise InputError(f"{source}: exceeds the limit of {MAX_RECORDING_COUNT} files")
-    return recordings
-
-
-def _read_index(source: Path) -> list[Recording]:
-    table = read_table(
-        source,
-        {"file": str, "species": str},
-        {"sensor": str, "start_s": float, "end_s": float, "split": str},
-        MAX_RECORDING_COUNT,
-        _SYNONYMS,
-    )
-    return [
-        Recording(source.parent / name, name, species, sensor, segment_s, split)
-        for name, species, sensor, segment_s, split in zip(
-            [name.replace("\\", "/") for name in table["file"].tolist()],
-            table["species"].tolist(),
-            _number_sensors(table),
-            _read_segments(table),
-            _read_splits(table),
-            strict=True,
-        )
-    ]
-
-
-def _read_segments(table: Table) -> list[tuple[float, float] | None]:
-    """A row with neither `start_s` nor `end_s` is a whole file."""
-    if ("start_s" in table) != ("end_s" in table):
-        raise InputError(f"{table.path}: a segment needs both of the columns start_s and end_s")
-    if "start_s" not in table:
-        check_unnamed_times(table)
-        return [None] * table.row_count
-    starts_s, ends_s = table["start_s"], table["end_s"]
-    is_whole = np.isnan(starts_s) & np.isnan(ends_s)
-    for column in ("start_s", "end_s"):
-        is_valid = is_whole | ~np.isnan(table[column])
-        check_column(table, column, is_valid, "is blank, but the segment's other time is not")
-    check_column(table, "start_s", is_whole | (starts_s >= 0), "must be 0 or more")
-    is_valid = is_whole | ((ends_s > starts_s) & (ends_s <= 1e9))
-    check_column(table, "end_s", is_valid, "must be after start_s, and at most 1e9")
-    segments_s = zip(starts_s.tolist(), ends_s.tolist(), strict=True)
-    return [None if whole else pair for whole, pair in zip(is_whole, segments_s, strict=True)]
-
-
-def _read_splits(table: Table) -> list[str | None]:
-    if "split" not in table or not (table["split"] != "").any():
-        return [None] * table.row_count
-    splits = [_SPLIT_NAMES.get(normalize_name(name)) for name in table["split"].tolist()]
-    is_valid = np.array([split is not None for split in splits])
-    check_column(table, "split", is_valid, "must be train, validation or test")
-    return splits
-
-
-def _number_sensors(table: Table) -> list[int | None]:
-    """Return the sensor indices, or the alphabetical ranks if no label is a number."""
-    if "sensor" not in table or not (has_sensor := table["sensor"] != "").any():
-        return [None] * table.row_count
-    check_column(table, "sensor", has_sensor, "is blank, but other rows name a sensor")
-    labels = table["sensor"].tolist()
-    if any(_NUMERIC_LABEL.fullmatch(label) for label in labels):
-        indices: list[int | None] = parse_node_column(table, "sensor").tolist()
-        return indices
-    labels = unify_spellings(labels)
-    ranks = {label: rank for rank, label in enumerate(sorted(set(labels)))}
-    return [ranks[label] for label in labels]

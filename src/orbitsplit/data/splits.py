@@ -3,10 +3,11 @@
 import hashlib
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.data.frequency_range import Floats
-from orbitsplit.data.recordings import Recording
+from orbitsplit.data.recording import Recording
 from orbitsplit.data.spectrogram import Clips
 from orbitsplit.data.split_search import repair_split
 
@@ -42,11 +43,18 @@ def assign_splits(
     skipped = [result for result in results if isinstance(result, Skip)]
     first_by_segment: dict[tuple[bytes, tuple[float, float] | None, bool], Recording] = {}
     originals: dict[tuple[object, ...], Decoded] = {}
+    calls: dict[bytes, dict[Path, Recording]] = defaultdict(dict)
+    for result in results:
+        if isinstance(result, Decoded) and not result.recording.is_unannotated_time:
+            calls[result.digest].setdefault(result.recording.path, result.recording)
     for result in results:
         if isinstance(result, Decoded):
             recording = result.recording
             key = result.digest, recording.segment_s, recording.is_unannotated_time
-            first = first_by_segment.setdefault(key, recording)
+            if calls[result.digest] and recording.path not in calls[result.digest]:
+                first = next(iter(calls[result.digest].values()))  # Another copy has the calls.
+            else:
+                first = first_by_segment.setdefault(key, recording)
             # One segment of one path may be listed once for each of its species.
             is_same_path = first.path == recording.path
             if (

@@ -13,7 +13,8 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from orbitsplit.data.clip_settings import DEFAULT_MIN_SCORE, ClipOrigin
-from orbitsplit.data.recordings import TEXT_SUFFIXES, walk_directory
+from orbitsplit.data.directory_layout import list_files
+from orbitsplit.data.recording import TEXT_SUFFIXES
 from orbitsplit.data.spectrogram import FrameReader
 from orbitsplit.data.splits import Skip
 from orbitsplit.errors import InputError, JobError
@@ -100,10 +101,10 @@ def predict_audio(
             try:
                 with writer.discard_on_error():
                     reader = FrameReader(path, origin.settings)
-                    if warning := frequencies.restrict_reader(reader):
-                        report.warnings.append(f"{path}: {warning}")
+                    frequencies.restrict_reader(reader)
+                    detections = _detect_species(path, reader, classifier, origin, min_score)
                     writer.write_file(
-                        path, reader, _detect_species(path, reader, classifier, origin, min_score)
+                        path, reader, _check_rates(path, reader, frequencies, detections, report)
                     )
             except InputError as error:
                 report.skipped.append(Skip(str(path), str(error)))
@@ -121,13 +122,27 @@ def _list_files(audio_paths: Path | str | Iterable[Path | str]) -> list[Path]:
     paths = []
     for path in map(Path, [audio_paths] if isinstance(audio_paths, Path | str) else audio_paths):
         if path.is_dir():
-            files = (recording.path for recording in walk_directory(path))
+            files = list_files(path)
             paths += [file for file in files if file.suffix.lower() not in TEXT_SUFFIXES]
         elif not path.exists():
             raise InputError(f"{path}: no such file or directory")
         else:
             paths.append(path)
     return list(dict.fromkeys(paths))
+
+
+def _check_rates(
+    path: Path,
+    reader: FrameReader,
+    frequencies: TrainedFrequencies,
+    detections: Iterator[Detection],
+    report: PredictionReport,
+) -> Iterator[Detection]:
+    """Yield `detections`. The rate of an Opus file or a joined one is known only after them."""
+    frequencies.check_reader(reader)
+    yield from detections
+    if warning := frequencies.check_reader(reader):
+        report.warnings.append(f"{path}: {warning}")
 
 
 def _detect_species(

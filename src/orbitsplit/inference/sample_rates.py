@@ -18,24 +18,28 @@ class TrainedFrequencies:
     def __init__(self, run: Run, origin: ClipOrigin) -> None:
         self._run, self._origin = run, origin
 
-    def restrict_reader(self, reader: FrameReader) -> str | None:
-        """Give the clips of `reader` no frequency that training lacked, and return any warning.
+    def restrict_reader(self, reader: FrameReader) -> None:
+        """Give the clips of `reader` no frequency that training lacked."""
+        if self._origin.sample_rates_hz:
+            reader.filters[reader.frequencies_hz > self._origin.sample_rates_hz[1] / 2] = 0
+
+    def check_reader(self, reader: FrameReader) -> str | None:
+        """Return any warning about the sample rate of what `reader` has read.
 
         Raise `InputError` if it lacks frequencies that every training recording had.
         """
-        rate_hz, full_rate_hz = reader.sample_rate_hz, 2 * self._origin.settings.max_frequency_hz
+        rate_hz, full_rate_hz = reader.recorded_rate_hz, 2 * self._origin.settings.max_frequency_hz
         problem = (
             f"its sample rate of {rate_hz} Hz lacks frequencies on which the model was trained"
         )
         if self._origin.sample_rates_hz:
-            lowest_hz, highest_hz = self._origin.sample_rates_hz
+            lowest_hz = self._origin.sample_rates_hz[0]
             if rate_hz < min(lowest_hz, full_rate_hz):
                 raise InputError(f"{problem}; it needs {min(lowest_hz, full_rate_hz):g} Hz")
-            reader.filters[reader.frequencies_hz > highest_hz / 2] = 0
             return None
         if rate_hz >= full_rate_hz:
             return None
-        is_empty = ~reader.filters.any(axis=0)
+        is_empty = ~reader.filters[reader.frequencies_hz <= rate_hz / 2].any(axis=0)
         if is_empty.any() and self._has_sound is not None:
             uses_empty_bands = self._has_sound[:, is_empty].any(axis=1)
             if uses_empty_bands.all():

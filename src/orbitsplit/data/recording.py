@@ -1,0 +1,40 @@
+"""One labelled file or segment that is to be imported."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+MAX_RECORDING_COUNT = 5_000_000
+
+TEXT_SUFFIXES = (".txt", ".tsv", ".csv", ".aup3", ".json", ".xml")
+SPLIT_NAMES = {
+    **dict.fromkeys(("train", "training"), "train"),
+    **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
+    **dict.fromkeys(("test", "testing"), "test"),
+}
+
+
+@dataclass(frozen=True)
+class Recording:
+    """`name` is the path relative to the source. `species` is empty if it is unknown.
+
+    `segment_s` is a start and an end; None is the whole file. `warning` names an assumption.
+    """
+
+    path: Path
+    name: str
+    species: str
+    sensor: int | None = None
+    segment_s: tuple[float, float] | None = None
+    split: str | None = None
+    skip_reason: str = ""
+    is_unannotated_time: bool = False
+    is_labelled_by_directory: bool = False
+    warning: str = ""
+
+    @property
+    def label(self) -> str:
+        if self.is_unannotated_time:
+            return f"{self.name}, unannotated time"
+        if self.segment_s is None:
+            return self.name
+        return f"{self.name} from {self.segment_s[0]:g} to {self.segment_s[1]:g} s"
