@@ -165,11 +165,29 @@ def test_rate_steps_need_no_filler_contacts(build_world, tmp_path):
     assert list_rows(filled, 300 * SECOND_US) == list_rows(plain, 300 * SECOND_US)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a merged contact has the rate of its first row"
-)
 def test_filler_contact_keeps_the_planned_rates(build_world, tmp_path):
     rows = sample_rows(format_passes([(0, 50, 450)]), 10, rate_factors=(1, 2))
     overrides = write_plan(tmp_path, rows + sample_rows(CROSSLINKS, END_S))
     plan = build_world(overrides | {"links.always_connected": True})[2]
     assert [plan.get_contact(8, 0, time_s * SECOND_US).kbit_s for time_s in (50, 60)] == [64, 128]
+
+
+@pytest.mark.parametrize("kbit_s", [8, 64, 1000])
+def test_fillers_surround_the_planned_rows_in_one_pass(build_world, tmp_path, kbit_s):
+    passes = format_passes([(0, 50, 450), (1, 300, 700), (1, 3500, 3900)])
+    rows = sample_rows(passes, 40, (0.01, 0.01, 2), (1, 2))
+    overrides = write_plan(tmp_path, rows + sample_rows(CROSSLINKS, END_S))
+    plain = build_world(overrides)[2]
+    overrides |= {f"links.relay_{name}_kbit_s": kbit_s for name in ("uplink", "downlink")}
+    filled = build_world(overrides | {"links.always_connected": True})[2]
+    for time_us in range(0, 4500 * SECOND_US, 5 * SECOND_US):
+        assert filled.list_relay_contacts(0, time_us)
+        for link in ((8, 0), (0, 8), (9, 1), (1, 9)):
+            actual = filled.get_contact(*link, time_us)
+            if planned := plain.get_contact(*link, time_us):
+                assert (actual.kbit_s, actual.delay_us) == (planned.kbit_s, planned.delay_us)
+            elif actual:
+                assert actual.kbit_s == kbit_s
+    for time_s in (0, 100, 480):
+        contact = filled.get_pass(8, 0, time_s * SECOND_US, 1)
+        assert (contact.start_us, contact.end_us) == (0, 500 * SECOND_US)

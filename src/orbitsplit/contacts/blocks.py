@@ -38,7 +38,7 @@ from orbitsplit.units import SECOND_US
 BLOCK_US = 3600 * SECOND_US
 RETAINED_BLOCK_COUNT = 6
 # Increase this when the file layout or the computation of contacts changes.
-CACHE_FORMAT_VERSION = 3
+CACHE_FORMAT_VERSION = 4
 _ROW_DTYPES = (CONTACT_DTYPE, CONTACT_DTYPE, REGION_PASS_DTYPE, np.dtype(np.uint8))
 _INDEX_DTYPE = np.dtype("<i8")
 _CONTACT = struct.Struct("<iiqqdq")  # a row of CONTACT_DTYPE
@@ -113,7 +113,7 @@ class Block:
         return self._region_passes
 
 
-def _retain_entry(cache: dict[int, _Entry], index: int, entry: _Entry) -> _Entry:
+def retain_entry(cache: dict[int, _Entry], index: int, entry: _Entry) -> _Entry:
     """Insert and return `entry`, and evict the oldest entry beyond `RETAINED_BLOCK_COUNT`."""
     cache[index] = entry
     if len(cache) > RETAINED_BLOCK_COUNT:
@@ -142,7 +142,7 @@ class BlockStore:
 
     def get_block(self, index: int) -> Block:
         block = self._blocks.pop(index, None) or self._map_block(index) or self._build_block(index)
-        return _retain_entry(self._blocks, index, block)
+        return retain_entry(self._blocks, index, block)
 
     def get_ground_contacts(self, index: int) -> Rows:
         """Return the uplinks and downlinks of block `index`, in any order.
@@ -157,7 +157,7 @@ class BlockStore:
             return self._ground_contacts[index]
         range_us = (index * BLOCK_US, (index + 1) * BLOCK_US)
         contacts = select_overlapping(self.source.compute_ground_contacts(*range_us), *range_us)
-        return _retain_entry(self._ground_contacts, index, contacts)
+        return retain_entry(self._ground_contacts, index, contacts)
 
     def _map_block(self, index: int) -> Block | None:
         if self._directory is None:

@@ -7,7 +7,7 @@ import numpy as np
 
 from orbitsplit.contacts.readers import PlanFile, read_plan
 from orbitsplit.contacts.rows import Rows, join_adjacent, select_rows, select_uplinks
-from orbitsplit.contacts.sources import TableSource
+from orbitsplit.contacts.sources import DELAY_BIN_US, TableSource
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.records.node_table import NodeTable
@@ -15,8 +15,6 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
 from orbitsplit.tables.names import ignore_similar_names
 
-# Adjacent rows of one rate and one bin of `delay_us` are joined. Low orbits use only the first bin.
-DELAY_BIN_US = 50_000
 _logger = logging.getLogger(__name__)
 
 

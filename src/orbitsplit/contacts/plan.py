@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from orbitsplit.contacts import graph
-from orbitsplit.contacts.blocks import BLOCK_US, Block, BlockStore
+from orbitsplit.contacts.blocks import BLOCK_US, Block, BlockStore, retain_entry
 from orbitsplit.contacts.file_source import load_table_source
 from orbitsplit.contacts.rows import (
     CONTACT_DTYPE,
@@ -42,6 +42,7 @@ from orbitsplit.contacts.sources import (
 from orbitsplit.contacts.writers import write_plan
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
+from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US
 
@@ -58,6 +59,8 @@ MIN_WINDOW_BLOCK_COUNT = 4
 SUFFICIENT_REGION_PASS_COUNT = 500
 # The pass window of `links.always_connected` if the constellation has no pass to measure.
 FALLBACK_PASS_WINDOW_US = 480 * SECOND_US
+
+PassesByLink = dict[tuple[int, int], list[Contact]]
 
 
 class ContactPlan:
@@ -84,7 +87,12 @@ class ContactPlan:
         source = blocks.source
         source = source.source if isinstance(source, AlwaysConnectedSource) else source
         self._table = source if isinstance(source, TableSource) else None
-        self._joined_passes = _index_joined_passes(self._table) if self._table else {}
+        self._joined_passes = (
+            _index_joined_passes(self._table.contacts, self.node_table) if self._table else {}
+        )
+        # Fillers extend a table's passes and have no end, so those passes are indexed by block.
+        self._has_filled_table = self._table is not None and blocks.source is not self._table
+        self._filled_passes: dict[int, PassesByLink] = {}
         self._chains = self._find_chains()
         self.initial_hop_diameter = graph.compute_hop_diameter(
             self._select_crosslinks(0), self._router_count
@@ -142,17 +150,27 @@ class ContactPlan:
         if joined is None:
             return row
         kbit_s = self._compute_mean_kbit_s(row, time_us, byte_count)
-        # A filler of `links.always_connected` can outlast the rows of the plan file.
-        end_us = max(joined.end_us, row.end_us)
-        return Contact(row.source, row.destination, joined.start_us, end_us, kbit_s, row.delay_us)
+        return Contact(
+            row.source, row.destination, joined.start_us, joined.end_us, kbit_s, row.delay_us
+        )
 
     def find_joined_pass(self, source: int, destination: int, time_us: int) -> Contact | None:
         """Return the ground link's pass at `time_us`, if it has several rows in a plan file."""
-        if passes := self._joined_passes.get((source, destination)):
+        by_link = (
+            self._get_filled_passes(time_us) if self._has_filled_table else self._joined_passes
+        )
+        if passes := by_link.get((source, destination)):
             index = bisect.bisect_right(passes, time_us, key=lambda item: item.end_us)
             if index < len(passes) and passes[index].start_us <= time_us:
                 return passes[index]
         return None
+
+    def _get_filled_passes(self, time_us: int) -> PassesByLink:
+        index = time_us // BLOCK_US
+        if index in self._filled_passes:
+            return self._filled_passes[index]
+        rows = self.blocks.source.compute_ground_contacts(index * BLOCK_US, (index + 1) * BLOCK_US)
+        return retain_entry(self._filled_passes, index, _index_joined_passes(rows, self.node_table))
 
     def _compute_mean_kbit_s(self, row: Contact, time_us: int, byte_count: int) -> float:
         millibits = byte_count * 8000  # 1 kbit/s is 1 millibit per microsecond
@@ -364,14 +382,14 @@ class ContactPlan:
         return select_overlapping(crosslinks, time_us, time_us + 1)
 
 
-def _index_joined_passes(table: TableSource) -> dict[tuple[int, int], list[Contact]]:
+def _index_joined_passes(contacts: Rows, node_table: NodeTable) -> PassesByLink:
     """Return the ground passes of several rows by source and destination, in order of start."""
-    rows = select_ground_contacts(table.contacts, table.node_table)
+    rows = select_ground_contacts(contacts, node_table)
     is_joined = mark_adjacent(rows)
     is_member = np.zeros(len(rows), dtype=bool)
     is_member[1:] = is_joined
     is_member[:-1] |= is_joined
-    passes: dict[tuple[int, int], list[Contact]] = {}
+    passes: PassesByLink = {}
     for fields in join_adjacent(select_rows(rows, is_member)).tolist():
         passes.setdefault(fields[:2], []).append(Contact(*fields))
     return passes

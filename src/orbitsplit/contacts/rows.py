@@ -118,6 +118,33 @@ def merge_overlapping(contacts: Rows) -> Rows:
     return merged
 
 
+def subtract_contacts(contacts: Rows, removed: Rows) -> Rows:
+    """Return the parts of `contacts` outside their link's rows in `removed`, which are disjoint."""
+    if len(removed) == 0:
+        return contacts
+    removed = select_rows(removed, order_contacts(removed))
+
+    def compute_keys(rows: Rows, column: str) -> NDArray[np.complex128]:
+        # NumPy orders complex numbers by real part, then imaginary part: here by link, then time.
+        return np.asarray(
+            compute_pair_keys(rows["source"], rows["destination"]) + 1j * rows[column]
+        )
+
+    first = compute_keys(removed, "end_us").searchsorted(
+        compute_keys(contacts, "start_us"), "right"
+    )
+    stop = compute_keys(removed, "start_us").searchsorted(compute_keys(contacts, "end_us"))
+    # A contact has one part before each removed row that it overlaps, and one after the last.
+    counts = stop - first + 1
+    rows = np.repeat(np.arange(len(contacts)), counts)
+    following = first[rows] + np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]
+    parts = select_rows(contacts, rows)
+    has_previous, has_following = following > first[rows], following < stop[rows]
+    parts["start_us"][has_previous] = removed["end_us"][following[has_previous] - 1]
+    parts["end_us"][has_following] = removed["start_us"][following[has_following]]
+    return select_rows(parts, parts["start_us"] < parts["end_us"])
+
+
 def mark_adjacent(contacts: Rows, equal_columns: Sequence[NDArray[np.generic]] = ()) -> Mask:
     """Mark each row of `contacts[1:]` that continues its predecessor, if `equal_columns` agree."""
     is_joined: Mask = contacts["start_us"][1:] == contacts["end_us"][:-1]

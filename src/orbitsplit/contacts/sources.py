@@ -18,7 +18,9 @@ from orbitsplit.contacts.rows import (
     merge_overlapping,
     select_ground_contacts,
     select_overlapping,
+    select_rows,
     select_uplinks,
+    subtract_contacts,
 )
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
@@ -39,6 +41,8 @@ from orbitsplit.units import SECOND_US
 
 LIGHT_SPEED_KM_US = 0.299792458
 DELAY_RESOLUTION_US = 100
+# Adjacent rows of one rate and one bin of `delay_us` are joined. Low orbits use only the first bin.
+DELAY_BIN_US = 50_000
 # How far beyond a requested range a source looks, so that the contacts in the range are whole.
 LOOKAROUND_S = 1800
 MAX_PASS_LOOKAROUND_S = 4 * 3600
@@ -176,7 +180,8 @@ class AlwaysConnectedSource:
 
     Time is divided into periods of one pass window. A relay that has a gap in a period gets a
     contact for all of it, with a satellite assigned in rotation, regardless of geometry. Fillers
-    overlap by a quarter period, so that a transmission fits at any time.
+    overlap by a quarter period, so that a transmission fits at any time. A plan file's row on
+    the same link keeps its rate, and the filler has the rest of the period.
     """
 
     def __init__(
@@ -211,7 +216,7 @@ class AlwaysConnectedSource:
         coverage = merge_overlapping(coverage)
         satellite_count = node_table.satellite_count
         stride = max(1, satellite_count // len(relays.region_names))
-        parts = [contacts]
+        parts = []
         for period in periods:
             first_us, last_us = period * period_us, (period + 1) * period_us
             is_covering = (coverage["start_us"] <= first_us) & (coverage["end_us"] > last_us)
@@ -227,7 +232,21 @@ class AlwaysConnectedSource:
                 parts.append(
                     create_rows(CONTACT_DTYPE, *pair, *times_us, kbit_s[has_gap], FILLER_DELAY_US)
                 )
-        return merge_overlapping(concatenate_contacts(parts))
+        fillers = concatenate_contacts(parts)
+        if isinstance(self.source, TableSource):
+            fillers = subtract_contacts(fillers, self._select_unlike_fillers(contacts))
+        return merge_overlapping(concatenate_contacts([contacts, fillers]))
+
+    def _select_unlike_fillers(self, contacts: Rows) -> Rows:
+        """Return the ground contacts whose rate or light time differs from their link's filler."""
+        rows = select_ground_contacts(contacts, self.node_table)
+        relays = self.node_table.get_link_relay_index(rows["source"], rows["destination"])
+        kbit_s = np.where(
+            self.node_table.is_relay(rows["source"]),
+            self._relays.uplink_kbit_s[relays],
+            self._relays.downlink_kbit_s[relays],
+        )
+        return select_rows(rows, (rows["kbit_s"] != kbit_s) | (rows["delay_us"] >= DELAY_BIN_US))
 
 
 def _widen_range(start_us: int, end_us: int, lookaround_s: int) -> tuple[int, int]:
