@@ -8,6 +8,7 @@ import numpy as np
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import RATE_SYNONYMS
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
+from orbitsplit.fleet.gps_fixes import check_relay_positions, log_missing_fixes, mark_missing_fixes
 from orbitsplit.fleet.motion import Trajectory
 from orbitsplit.scenario.sections.world import (
     MAX_RELAY_ALTITUDE_M,
@@ -31,13 +32,20 @@ _LIMITS = {
     "landed": (0, 1),
     **dict.fromkeys(RATE_COLUMNS, (0.001, 1e12)),
 }
+# Loggers add a source, a datum or a unit to an abbreviation, as in `gps_alt` and `Ele (m a.s.l.)`.
+_ALTITUDE_QUALIFIERS = (
+    "(gps|gnss|rtk|baro(metric)?|press(ure)?|geo(m|metric)?|ellipsoid(al)?|abs(olute)?|rel(ative)?"
+    "|pos(ition)?|location|coord|point|raw|dem|ground|site|station|relay|balloon|drone|osd"
+    r"|a?msl|asl|agl|hae|wgs|above|mean|sea|level|in|k?m|met(er|re)s?|ft|feet|\d){0,8}"
+)
 _SYNONYMS = {
-    "altitude_m": "^alt(m|ft|km)?$|altitude|^elev(m|ft)?$|^elevation(?!deg|mask|angle)|height",
+    "altitude_m": "altitud|height|^elevation(?!deg|mask|angle)|flightlevel|h(ö|oe)he|altura|"
+    f"^{_ALTITUDE_QUALIFIERS}(alti?|ele|elev|elevation|hg?t|[hz]|a?msl|asl|agl|hae){_ALTITUDE_QUALIFIERS}$",
     "sensor_count": "sensors(?![a-z])|sensorsper|sensor(count|num)|^(n|num)?sensor$|clients|^count$",
     "sensor_kbit_s": f"^(?!.*(up|down)).*({RATE_SYNONYMS})",
     "relay_uplink_kbit_s": f"up(link|load)|^up.*({RATE_SYNONYMS})",
     "relay_downlink_kbit_s": f"down(link|load)|^down.*({RATE_SYNONYMS})",
-    "landed": "^(is|on)?(land(ed|ing)?|ground(ed)?|airborne|flying|inflight)$",
+    "landed": "^(is|on)?(land(ed|ing)?|ground(ed)?|airborne|flying|inflight|inair)$",
 }
 # These have no column in the relays file.
 _REGION_KEYS = (
@@ -70,6 +78,7 @@ def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]
         column: _read_column(path, table, column)[order]
         for column in ("latitude_deg", "longitude_deg", *OVERRIDE_COLUMNS)
     }
+    check_relay_positions(table, [region_names[relay] for relay in np.argsort(order)])
     return table["relay"][order].tolist(), region_names, columns
 
 
@@ -116,18 +125,24 @@ def read_trajectories(
             f"{path}, line {table.get_line(row)}: relay {relays[row]} has a second waypoint "
             f"at time_s = {time_s[row]:g}"
         )
-    trajectories = {}
+    trajectories, missing_count = {}, 0
     for rows in np.split(order, np.flatnonzero(~is_same_relay) + 1):
+        is_missing = mark_missing_fixes(table, rows)
+        fixes, missing = rows[~is_missing], rows[is_missing]
+        missing_count += len(missing)
+        longitudes_deg = np.unwrap(longitude_deg[fixes], period=360)
+        altitude_m[missing] = np.nan
         relay, known = int(relays[rows[0]]), rows[~np.isnan(altitude_m[rows])]
         if interpolates_blanks and len(known):
             altitude_m[rows] = np.interp(time_s[rows], time_s[known], altitude_m[known])
         trajectories[relay] = Trajectory(
             time_s[rows],
-            latitude_deg[rows],
-            np.unwrap(longitude_deg[rows], period=360),
+            np.interp(time_s[rows], time_s[fixes], latitude_deg[fixes]),
+            np.interp(time_s[rows], time_s[fixes], longitudes_deg),
             np.nan_to_num(altitude_m[rows], nan=default_altitude_m[relay]),
             np.nan_to_num(landed[rows]),
         )
+    log_missing_fixes(table, missing_count)
     return trajectories
 
 
