@@ -58,8 +58,8 @@ def create_first_write(world: World) -> Write:
     return Write(Record(NO_TERM, 0, (), (), NO_REGION, state, NO_ARCHIVE), blobs)
 
 
-def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int]) -> Write:
-    """Return `write` for a new replica set with a quorum among `satellites`, which boot at `now_us`."""
+def rank_first_replicas(world: World, now_us: int, satellites: list[int]) -> list[int]:
+    """Return the first aggregator among `satellites`, and those that it reaches, nearest first."""
     available = set(satellites)
     risen = [
         entry.satellite for entry in rank_passes(world, now_us) if entry.satellite in available
@@ -76,6 +76,12 @@ def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int])
             nearest = [candidate, *sorted(routes, key=lambda node: (routes[node].arrival_us, node))]
         if len(nearest) >= REPLICA_COUNT:
             break
+    return nearest
+
+
+def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int]) -> Write:
+    """Return `write` for a new replica set with a quorum among `satellites`, which boot at `now_us`."""
+    nearest = rank_first_replicas(world, now_us, satellites)
     if len(nearest) < QUORUM_SIZE:
         raise JobError(
             f"no {QUORUM_SIZE} running satellites can reach each other over crosslinks, so no "

@@ -24,6 +24,7 @@ from orbitsplit.experiment.preview.costs import (
     estimate_traffic,
     list_capacity_warnings,
 )
+from orbitsplit.experiment.preview.partitions import summarize_cut_off_relays
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.scenario import Scenario
@@ -49,6 +50,7 @@ def preview_scenario(
     contacts = load_contacts(world.plan, horizon_us)
     cycles = estimate_cycles(contacts, world, horizon_us)
     crosslinks = summarize_crosslinks(contacts, world.plan, horizon_us)
+    crosslinks["cut_off"] = summarize_cut_off_relays(world, contacts, horizon_us)
     preview = {
         "satellite_count": world.node_table.satellite_count,
         "relay_count": world.node_table.relay_count,
@@ -181,14 +183,20 @@ def _explain_crosslinks(world: World, crosslinks: dict[str, Any]) -> str | None:
             f"replicas, but no {QUORUM_SIZE} satellites are ever linked, so no version can "
             f"commit; {remedy}"
         )
+    causes = []
+    if relays := crosslinks["cut_off"]["relays"]:
+        causes.append(
+            f"{len(relays):,} of {world.relays.count:,} relays, first {relays[0]}, are cut off from "
+            "the satellites that can hold the replicas"
+        )
     if crosslinks["connected_fraction"] < 1:
-        return (
+        causes.append(
             f"crosslinks connect all {count} satellites only {crosslinks['connected_fraction']:.0%} "
             f"of the time, and at worst the largest group has "
             f"{crosslinks['min_largest_component_size']}; commits wait while the replicas and "
-            f"gateways are apart; {remedy}"
+            "gateways are apart"
         )
-    return None
+    return "; ".join([*causes, remedy]) if causes else None
 
 
 def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:

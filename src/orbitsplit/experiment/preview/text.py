@@ -68,6 +68,19 @@ def _list_contacts(preview: dict[str, Any]) -> _Lines:
         ("Passes", pass_text),
         ("Pass window W", format_duration(preview["pass_window_s"])),
         ("Crosslinks", crosslink_text),
+        *_list_cut_off_relays(crosslinks["cut_off"]),
+    ]
+
+
+def _list_cut_off_relays(cut_off: dict[str, Any]) -> _Lines:
+    longest = format_duration(cut_off["longest_s"])
+    return [
+        (label, f"{_format_count(len(relays), 'relay')} {text}: {_format_relays(relays)}")
+        for label, relays, text in (
+            ("Cut off", cut_off["relays"], f"without a path to the replicas for up to {longest}"),
+            ("Never connected", cut_off["never_connected_relays"], "without one in any pass"),
+        )
+        if relays
     ]
 
 
