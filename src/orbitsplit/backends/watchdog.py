@@ -28,8 +28,10 @@ class Watchdog:
         self._root_pid = root_pid
         self._polled_s = time.monotonic()
         self._clock_s = self._scanned_s = 0.0  # without the watchdog's own pauses
+        self._unstarved_clock_s = 0.0  # also without the time in which a process waited for a core
+        self._run_delays_s: dict[int, float] = {}
         self._stopped_since_s: dict[int, float] = {}
-        self._progress: dict[int, tuple[object, float]] = {}
+        self._progress: dict[int, tuple[object, float, float]] = {}  # with both clocks' times
 
     def kill_hung_processes(
         self,
@@ -40,17 +42,18 @@ class Watchdog:
         """Kill what has been stopped for `timeout_s`, or whose `progress` stands still for long.
 
         `progress` has any comparable value by pid. That of `preemptible_pids` may stand still only
-        for `timeout_s`. Return the reason for each kill, by pid.
+        for `timeout_s`, beyond any wait for a core. Return the reason for each kill, by pid.
         """
         now_s = time.monotonic()
         self._clock_s += min(now_s - self._polled_s, MAX_POLL_INTERVAL_S)
         self._polled_s, clock_s = now_s, self._clock_s
         if clock_s - self._scanned_s < timeout_s / SCANS_PER_TIMEOUT:
             return {}
+        family, stopped = self._list_processes()
+        delay_s = self._measure_run_delay_s(family)
+        self._unstarved_clock_s += max(clock_s - self._scanned_s - delay_s, 0)
         self._scanned_s = clock_s
-        self._stopped_since_s = {
-            pid: self._stopped_since_s.get(pid, clock_s) for pid in self._list_stopped()
-        }
+        self._stopped_since_s = {pid: self._stopped_since_s.get(pid, clock_s) for pid in stopped}
         reasons = {
             pid: f"process {pid} was stopped for more than runtime.hang_timeout_s = {timeout_s:g}"
             for pid, since_s in self._stopped_since_s.items()
@@ -59,22 +62,36 @@ class Watchdog:
         silence_timeout_s = compute_silence_timeout_s(timeout_s)
         previous, self._progress = self._progress, {}
         for pid, value in (progress or {}).items():
-            last_value, since_s = previous.get(pid, (value, clock_s))
-            self._progress[pid] = (value, since_s if value == last_value else clock_s)
-            silence_s = clock_s - self._progress[pid][1]
-            if pid in preemptible_pids and silence_s >= timeout_s:
+            entry = (value, clock_s, self._unstarved_clock_s)
+            if pid in previous and previous[pid][0] == value:
+                entry = previous[pid]
+            self._progress[pid] = _, since_s, unstarved_since_s = entry
+            if pid in preemptible_pids and self._unstarved_clock_s - unstarved_since_s >= timeout_s:
                 reasons[pid] = (
                     f"it made no progress for runtime.hang_timeout_s = {timeout_s:g}; it runs again "
                     f"after the other jobs, with a timeout of {silence_timeout_s:g} s"
                 )
-            elif silence_s > silence_timeout_s:
+            elif clock_s - since_s > silence_timeout_s:
                 reasons[pid] = f"process {pid} made no progress for {silence_timeout_s:g} s"
         for pid in reasons:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         return reasons
 
-    def _list_stopped(self) -> list[int]:
+    def _measure_run_delay_s(self, pids: list[int]) -> float:
+        """Return the longest time that one of `pids` has waited for a core since the last call."""
+        previous_s, self._run_delays_s = self._run_delays_s, {}
+        for pid in pids:
+            with contextlib.suppress(OSError):  # It has exited, or the kernel has no statistics.
+                delay_ns = int(Path(f"/proc/{pid}/schedstat").read_bytes().split()[1])
+                self._run_delays_s[pid] = delay_ns / 1e9
+        increases_s = (
+            total_s - previous_s.get(pid, 0) for pid, total_s in self._run_delays_s.items()
+        )
+        return max(increases_s, default=0)
+
+    def _list_processes(self) -> tuple[list[int], list[int]]:
+        """Return the watched processes, and those of them that are stopped."""
         children: defaultdict[int, list[int]] = defaultdict(list)
         stopped = set()
         for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
@@ -87,4 +104,4 @@ class Watchdog:
         family = [self._root_pid]
         for pid in family:
             family += children.pop(pid, ())
-        return [pid for pid in family if pid in stopped]
+        return family, [pid for pid in family if pid in stopped]
