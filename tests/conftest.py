@@ -7,6 +7,8 @@ import pytest
 from benchmarks.campaigns.version_gate import VersionGate
 from hypothesis import HealthCheck, settings
 
+pytest_plugins = ["tests.core_groups", "tests.quick_tier"]
+
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 
 os.environ["ORT_DISABLE_TELEMETRY"] = "1"  # ONNX Runtime would contact its maker.
