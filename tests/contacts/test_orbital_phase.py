@@ -1,13 +1,12 @@
 """The seed sets the orbital phase, unless the user or an earlier release has fixed it."""
 
-from pathlib import Path
-
 import pytest
 
 from orbitsplit import load_scenario
 from orbitsplit.contacts.plan import build_contact_plan
-from orbitsplit.experiment.continuation.defaults import apply_former_defaults
+from orbitsplit.experiment.migration.settings import apply_kept_defaults
 from orbitsplit.fleet.relays import build_relays
+from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.units import SECOND_US
 
 REGION = {"name": "a", "latitude_deg": 40, "longitude_deg": 10, "radius_km": 0, "relay_count": 1}
@@ -31,9 +30,5 @@ def test_a_fixed_phase_does_not_follow_the_seed(settings):
 
 
 def test_a_job_of_an_earlier_release_keeps_its_phase():
-    scenario, defaults = (
-        load_scenario(None, {"seed": 2}),
-        frozenset({"zero_node_longitude"}),
-    )
-    continued = apply_former_defaults(scenario, defaults, (), Path())
+    continued = apply_kept_defaults(load_scenario(None, {"seed": 2}), list_earlier_defaults(2), ())
     assert continued.get_constellation().first_node_longitude_deg == 0

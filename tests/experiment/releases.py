@@ -1,12 +1,18 @@
 """Directories that earlier releases wrote for `format-1/scenario.toml`, and their continuation.
 
-Release 5a3c2b2 wrote those in `format-1/`, cdc722c those in `format-2/`, and 8374605 those in
-`format-3/`: `finished`, `interrupted` (at version 2; in format 3 with a checkpoint), `central`
-(finished) and `sweep` (finished, with the job `seed-1`).
+Release 5a3c2b2 wrote those in `format-1/`, cdc722c those in `format-2/`, 8374605 those in
+`format-3/`, and 15c6c52e those in `format-4/`: `finished`, `interrupted` (at version 2; from format 3
+with a checkpoint), `central` (finished) and `sweep` (finished, with the job `seed-1`). `buffers` and
+`plugins` are the jobs of `migration_study/`, killed while their open round held a contribution and
+relays held payloads with and without an outcome.
 """
 
+import json
 import shutil
+import tomllib
 from pathlib import Path
+
+import tomli_w
 
 from orbitsplit import run_job, run_sweep
 
@@ -28,6 +34,18 @@ def resume_sweep(directory, overrides=(), tables="[grid]\nseed = [1]\n"):
     path = directory.with_suffix(".toml")
     path.write_text(f'base = "{SCENARIO_PATH}"\n{tables}')
     return run_sweep(path, directory, overrides=overrides, **OPTIONS)
+
+
+def relabel_run(directory, format_version, revision=2):
+    """Make this release's run look like one of format 3 or 4. Its versions must follow their formulas."""
+    info = json.loads((directory / "run.json").read_text())
+    (directory / "run.json").write_text(json.dumps(info | {"format_version": format_version}))
+    settings = tomllib.loads((directory / "scenario.toml").read_text())
+    del settings["runtime"]["strict_inputs"]
+    for phase in (settings, *settings["before_fork"]):
+        phase["strategy"]["revision"] = revision
+    (directory / "scenario.toml").write_text(tomli_w.dumps(settings))
+    (directory / "kept-defaults.json").unlink(missing_ok=True)
 
 
 def read_file_states(directory, pattern="**/*"):

@@ -22,14 +22,3 @@ def test_floor_needs_all_of_its_versions(version_count):
 
 def test_target_without_a_floor_needs_two_versions():
     assert find_target_version() == 2
-
-
-@pytest.mark.parametrize(("recall", "version_count"), [(0.9, 5), (float("nan"), 1)])
-def test_job_of_a_former_format_keeps_its_target_version(recall, version_count):
-    """Release 8374605 stops at version 2 in both cases, and a resume keeps that stop."""
-    stop = Stop(target_macro_recall=0.5, min_class_recall=0.5, class_recall_versions=version_count)
-    rule = StopRule(stop, [], uses_validation=False, has_former_format=True)
-    evaluation = SimpleNamespace(recalls=[0.9, recall], get_columns=lambda: {"macro_recall": 0.9})
-    assert rule.is_met([evaluation] * 3)
-    evaluation.recalls[0] = 0.4
-    assert not rule.is_met([evaluation] * 3)

@@ -1,13 +1,10 @@
 """Format 3 does not record that a fork has the defaults of format 1 or 2, so its values must show it."""
 
-import json
-import tomllib
-
 import pytest
-import tomli_w
 from tests.experiment.releases import (
     OPTIONS,
     SCENARIO_PATH,
+    relabel_run,
     resume_run,
     resume_sweep,
     unpack_directory,
@@ -16,30 +13,16 @@ from tests.experiment.releases import (
 from orbitsplit import InputError, run_job
 
 
-def convert_to_format_3(directory):
-    info = json.loads((directory / "run.json").read_text())
-    versions = {"format_version": 3, "initial_format_version": 3}
-    (directory / "run.json").write_text(json.dumps(info | versions))
-    settings = tomllib.loads((directory / "scenario.toml").read_text())
-    settings.pop("former_defaults", None)
-    (directory / "scenario.toml").write_text(tomli_w.dumps(settings))
-
-
-@pytest.mark.parametrize("mobile_fraction", [0, 0.5])
-def test_fork_with_an_assigned_longitude_keeps_the_other_defaults(mobile_fraction, tmp_path):
+def test_fork_with_an_assigned_longitude_keeps_the_other_defaults(tmp_path):
     assigned = {
         "constellation.first_node_longitude_deg": 30,
-        "mobility.mobile_fraction": mobile_fraction,
+        "mobility.mobile_fraction": 0.5,
         "stop.max_versions": 1,
     }
-    defaults = {"strategy.revision": 1}
-    if mobile_fraction:
-        defaults["mobility.max_distance_km"] = 40_000
-    source = run_job(SCENARIO_PATH, tmp_path / "source", overrides=assigned | defaults, **OPTIONS)
-    if not mobile_fraction:  # Then only `before_fork` shows that it is a fork.
-        assigned["training.learning_rate"] = 0.01
-    fork = resume_run(tmp_path / "fork", assigned | defaults, fork=source.path, at_version=0)
-    convert_to_format_3(fork.path)
+    inherited = assigned | {"mobility.max_distance_km": 40_000}
+    source = run_job(SCENARIO_PATH, tmp_path / "source", overrides=inherited, **OPTIONS)
+    fork = resume_run(tmp_path / "fork", inherited, fork=source.path, at_version=0)
+    relabel_run(fork.path, 3, revision=1)
     assert resume_run(fork.path, assigned | {"stop.max_versions": 2}).final_version == 2
 
 
@@ -47,7 +30,7 @@ def test_job_that_was_moved_from_a_sweep_of_format_1_keeps_its_optimizer(tmp_pat
     directory = unpack_directory(1, "sweep", tmp_path / "sweep")
     resume_sweep(directory, tables="[grid]\nseed = [1, 2]\n")
     source = (directory / "jobs/seed-2").rename(tmp_path / "source")
-    convert_to_format_3(source)
+    relabel_run(source, 3, revision=1)
     fork = resume_run(tmp_path / "fork", {"seed": 2}, fork=source, at_version=2)
     assert fork.settings["strategy"]["optimizer"] == "fedmuon"
     assert resume_run(source, {"seed": 2, "stop.max_versions": 5}).final_version == 5

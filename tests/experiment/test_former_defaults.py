@@ -3,11 +3,11 @@
 import json
 import shutil
 
-import numpy as np
 import pytest
 from tests.experiment.releases import (
     OPTIONS,
     SCENARIO_PATH,
+    relabel_run,
     resume_run,
     resume_sweep,
     unpack_directory,
@@ -42,35 +42,19 @@ def test_fork_of_an_added_job_changes_only_the_assigned_key(added_job, tmp_path)
     assert list(fork.summary["forks"][0]["changes"]) == ["strategy.logit_smoothing"]
 
 
-def test_added_jobs_and_forks_of_format_2_stop_on_the_test_split(tmp_path):
-    images, labels = np.random.default_rng(0).standard_normal((3, 16, 8, 8)), np.arange(16) % 2
-    splits = ("train", "test", "validation")
-    arrays = {f"{split}_images": images[index] for index, split in enumerate(splits)}
-    np.savez(tmp_path / "clips.npz", **arrays, **{f"{split}_labels": labels for split in splits})
-    overrides = {"data.path": str(tmp_path / "clips.npz"), "stop.max_versions": 1}
-    directory = unpack_directory(2, "sweep", tmp_path / "sweep")
-    shutil.rmtree(directory / "jobs")
-    (job,) = resume_sweep(directory, overrides).jobs
-    fork = resume_run(tmp_path / "fork", overrides, fork=job.directory, at_version=0)
-    for path in (job.directory, fork.path):
-        assert json.loads((path / "run.json").read_text())["stop_split"] == "test"
-    new_run = run_job(job.directory / "scenario.toml", tmp_path / "new", **OPTIONS)
-    assert new_run.info["stop_split"] == "validation"
-
-
 @pytest.mark.parametrize(
     ("key", "value"),
     [
         ("constellation.first_node_longitude_deg", 0),
         ("mobility.max_distance_km", 40_000),
-        ("strategy.revision", 1),
     ],
 )
-@pytest.mark.parametrize("format_version", [3, 4])
+@pytest.mark.parametrize("format_version", [3, 4, 5])
 def test_removal_of_an_assigned_former_default_is_refused(key, value, format_version, tmp_path):
     overrides = {"stop.max_versions": 1, "seed": 5, "mobility.mobile_fraction": 0.5}
     run = run_job(SCENARIO_PATH, tmp_path / "run", overrides=overrides | {key: value}, **OPTIONS)
-    (run.path / "run.json").write_text(json.dumps(run.info | {"format_version": format_version}))
+    if format_version < 5:
+        relabel_run(run.path, format_version)
     with pytest.raises(InputError, match=key):
         resume_run(run.path, overrides | {"stop.max_versions": 2})
 

@@ -4,10 +4,14 @@ import json
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from tests.contacts.test_formats import create_overrides
+from tests.contacts.test_plan_passes import PASSES, RING, format_passes
 from tests.experiment.releases import SCENARIO_PATH, resume_run
+from tests.seeded.contact_plans import write_contact_plan
 
 from orbitsplit import InputError, evaluate_run, load_scenario
+from orbitsplit.experiment.migration.settings import apply_kept_defaults
+from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.records.files import hash_file
 from orbitsplit.simulation.world import build_world
 
@@ -36,18 +40,26 @@ def write_data_scenario(directory):
     return path
 
 
-def assert_last_accepting_format(scenario, format_version):
-    build_world(replace(scenario, former_format_version=format_version))
-    for later_version in (format_version + 1, None):
-        with pytest.raises(InputError):
-            build_world(replace(scenario, former_format_version=later_version))
+def assert_only_earlier_job_is_accepted(scenario, format_version):
+    build_world(apply_kept_defaults(scenario, list_earlier_defaults(format_version), ()))
+    with pytest.raises(InputError):
+        build_world(scenario)
+
+
+def test_earlier_job_keeps_its_ineffective_relay_nodes(repository_directory, tmp_path):
+    write_contact_plan(tmp_path / "plan.csv", RING + format_passes(PASSES, (64, 64)))
+    overrides = create_overrides(tmp_path / "plan.csv", "csv") | {"constellation.relay_nodes": [1]}
+    scenario = load_scenario(repository_directory / "tests/scenarios/tiny.toml", overrides)
+    assert_only_earlier_job_is_accepted(scenario, 3)
 
 
 @pytest.mark.parametrize("case", DATA_CASES)
 def test_former_job_keeps_its_data_set(tmp_path, case):
     format_version, arrays = DATA_CASES[case]
     np.savez(tmp_path / "data.npz", **ARRAYS | arrays)
-    assert_last_accepting_format(load_scenario(write_data_scenario(tmp_path)), format_version)
+    assert_only_earlier_job_is_accepted(
+        load_scenario(write_data_scenario(tmp_path)), format_version
+    )
 
 
 @pytest.mark.parametrize(
@@ -63,7 +75,7 @@ def test_former_job_ignores_a_similar_column(tmp_path, key, content):
     overrides = {key: str(tmp_path / "table.csv"), "fleet.regions": [{"name": "north"}]}
     if key == "sensors.path":
         del overrides["fleet.regions"]
-    assert_last_accepting_format(load_scenario(SCENARIO_PATH, overrides), 1)
+    assert_only_earlier_job_is_accepted(load_scenario(SCENARIO_PATH, overrides), 1)
 
 
 @pytest.mark.parametrize("case", DATA_CASES)

@@ -28,10 +28,10 @@ def test_stored_grid_of_satellite_counts_over_named_nodes_loads(tmp_path):
     assert [job.scenario.constellation.satellite_count for job in jobs] == [20, 40]
 
 
-def test_job_that_is_added_to_an_earlier_sweep_has_its_format(tmp_path):
+def test_job_that_is_added_to_an_earlier_sweep_has_its_defaults(tmp_path):
     directory = unpack_directory(3, "sweep", tmp_path / "sweep")
     jobs = resume_sweep(directory, tables="[grid]\nseed = [1, 2]\n").jobs
-    assert [job.scenario.former_format_version for job in jobs] == [3, 3]
+    assert jobs[0].scenario.training == jobs[1].scenario.training
     assert all(job.verdict.passed for job in jobs)
 
 

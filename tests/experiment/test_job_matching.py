@@ -42,8 +42,8 @@ def test_stored_job_goes_to_a_limit_with_which_it_can_continue(limit, action, tm
     assert jobs[1].name == "seed-1"
 
 
-def test_renamed_job_of_an_earlier_release_keeps_its_format(tmp_path):
+def test_renamed_job_of_an_earlier_release_is_continued(tmp_path):
     directory = unpack_directory(3, "sweep", tmp_path / "sweep")
     (job,) = resume_sweep(directory, {LIMIT_KEY: 5}, "[variants.renamed]\n").jobs
-    assert (job.name, job.scenario.former_format_version) == ("seed-1", 3)
+    assert (job.name, job.summary["initial_format_version"]) == ("seed-1", 3)
     assert load_run(job.directory).final_version == 5

@@ -18,7 +18,7 @@ def test_job_of_a_live_sweep_has_no_second_launcher(tmp_path):
         resume_run(directory, {"stop.max_versions": 6})
 
 
-def test_job_that_is_added_to_a_former_sweep_has_its_format(tmp_path):
+def test_job_that_is_added_to_a_former_sweep_has_its_defaults(tmp_path):
     link_jobs(directory := unpack_directory(1, "sweep", tmp_path / "sweep"))
     resume_sweep(directory, tables="[grid]\nseed = [1, 2]\n")
-    assert load_run(directory / "jobs/seed-2").settings.get("former_format_version") == 1
+    assert load_run(directory / "jobs/seed-2").settings["strategy"]["optimizer"] == "fedmuon"

@@ -27,7 +27,7 @@ from orbitsplit.backends.recovery import recover_versions
 VERSION_PATTERN = "versions/00000[0-4].*"  # up to the stop
 
 
-@pytest.fixture(params=[1, 2, 3], ids=["format-1", "format-2", "format-3"])
+@pytest.fixture(params=[1, 2, 3, 4], ids="format-{}".format)
 def format_version(request):
     return request.param
 
@@ -39,7 +39,9 @@ def directory(request, format_version, tmp_path):
 
 def get_former_settings(directory):
     settings = load_run(directory).settings
-    return settings["strategy"]["revision"], settings["mobility"]["max_distance_km"]
+    return settings["constellation"].get("first_node_longitude_deg"), settings["mobility"][
+        "max_distance_km"
+    ]
 
 
 def test_run_opens_verifies_recovers_and_reports(directory, format_version, tmp_path):
@@ -104,15 +106,19 @@ def test_later_format_version_is_not_continued(name, file_name, resume_directory
 def test_run_keeps_its_defaults_under_either_scenario_file(directory):
     path = directory / "scenario.toml"
     scenario = load_scenario(path)
-    assert (scenario.strategy.revision, scenario.mobility.max_distance_km) == (1, 40_000)
+    assert (scenario.constellation.first_node_longitude_deg, scenario.mobility.max_distance_km) == (
+        0,
+        40_000,
+    )
     resume_run(directory, {"stop.max_versions": 6}, path)
-    assert get_former_settings(directory) == (1, 40_000)
+    assert get_former_settings(directory) == (0, 40_000)
     resume_run(directory, {"stop.max_versions": 7})
-    assert get_former_settings(directory) == (1, 40_000)
+    assert get_former_settings(directory) == (0, 40_000)
 
 
 @pytest.mark.parametrize(
-    ("key", "value"), [("strategy.revision", 2), ("mobility.max_distance_km", 300)]
+    ("key", "value"),
+    [("constellation.first_node_longitude_deg", 10), ("mobility.max_distance_km", 300)],
 )
 @pytest.mark.parametrize("format_version", [1, 2])
 def test_assigned_current_default_is_refused(directory, key, value):
@@ -125,14 +131,14 @@ def test_assigned_current_default_is_refused(directory, key, value):
 def test_run_of_format_3_keeps_its_defaults(tmp_path):
     directory = unpack_directory(3, "interrupted", tmp_path / "run")
     resume_run(directory, {"stop.max_versions": 6})
-    assert get_former_settings(directory) == (2, 300)
+    assert get_former_settings(directory) == (None, 300)
 
 
 def test_fork_keeps_its_sources_defaults_when_it_is_extended(tmp_path):
     source = unpack_directory(2, "finished", tmp_path / "source")
     resume_run(tmp_path / "fork", fork=source, at_version=0)
     assert resume_run(tmp_path / "fork", {"stop.max_versions": 5}).verdict.passed
-    assert get_former_settings(tmp_path / "fork") == (1, 40_000)
+    assert get_former_settings(tmp_path / "fork") == (0, 40_000)
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
@@ -181,20 +187,20 @@ def test_added_jobs_get_the_sweeps_defaults_whatever_another_job_assigns(tmp_pat
     shutil.rmtree(directory / "jobs")
     tables = (
         "[stop]\nmax_versions = 1\n[variants.former]\n"
-        "[variants.current]\nstrategy.revision = 2\nmobility.max_distance_km = 300\n"
+        "[variants.current]\nmobility.max_distance_km = 300\n"
     )
     for _ in range(2):
         resume_sweep(directory, tables=tables)
-        assert get_former_settings(directory / "jobs/former") == (1, 40_000)
-        assert get_former_settings(directory / "jobs/current") == (2, 300)
+        assert get_former_settings(directory / "jobs/former") == (0, 40_000)
+        assert get_former_settings(directory / "jobs/current") == (0, 300)
 
 
 def test_new_sweep_does_not_spread_an_assigned_former_default(tmp_path):
     directory, tables = tmp_path / "sweep", "[stop]\nmax_versions = 1\n"
-    tables += "[variants.former]\nstrategy.revision = 1\nmobility.max_distance_km = 40000\n"
+    tables += "[variants.former]\nmobility.max_distance_km = 40000\n"
     resume_sweep(directory, tables=tables)
     resume_sweep(directory, tables=f"{tables}[variants.current]\n")
-    assert get_former_settings(directory / "jobs/current") == (2, 300)
+    assert get_former_settings(directory / "jobs/current") == (None, 300)
 
 
 def test_edits_to_a_format_1_scenario_apply_to_a_new_run_and_refuse_a_resume(tmp_path):

@@ -5,19 +5,25 @@ import tomllib
 
 import pytest
 import tomli_w
-from msgspec.structs import replace
 
 from orbitsplit import plan_job, run_job, run_sweep
 from orbitsplit.cli.formatting import describe_outcome
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.migration.settings import apply_kept_defaults
+from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.scenario import format_scenario, load_scenario
-from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.verify import verify_run
 
 FORMAT_2_KEYS = {
     "training": ("fixed_point_bits", "sensor_mflop_s", "relay_mflop_s"),
     "strategy": ("logit_smoothing", "staleness_scales_step"),
+    "mobility": ("max_distance_km",),
+    "runtime": ("strict_inputs",),
 }
+
+
+def apply_format_1_defaults(scenario):
+    return apply_kept_defaults(scenario, list_earlier_defaults(1), ())
 
 
 @pytest.fixture
@@ -85,7 +91,7 @@ def test_run_of_format_1_is_verified_and_resumed_with_its_own_arithmetic(tiny_pa
             overrides=overrides | {"strategy.logit_adjustment": 0.5},
             resume=True,
         )
-    with pytest.raises(InputError, match=r"format 1 .* strategy.logit_smoothing = 0.4"):
+    with pytest.raises(InputError, match=r"strategy.logit_smoothing was 0.0 and is now 0.4"):
         run_job(
             tiny_path,
             directory,
@@ -94,9 +100,7 @@ def test_run_of_format_1_is_verified_and_resumed_with_its_own_arithmetic(tiny_pa
         )
     resumed = run_job(tiny_path, directory, overrides=overrides, process_limit=1, resume=True)
     assert resumed.verdict.passed
-    stored = load_scenario(directory / "scenario.toml")
-    assert stored.former_format_version == 1 and "format_1" in stored.former_defaults
-    assert replace(stored, former_format_version=None, former_defaults=None) == scenario
+    assert load_scenario(directory / "scenario.toml") == scenario
 
 
 @pytest.mark.parametrize(
@@ -126,7 +130,7 @@ def test_resolved_scenario_of_format_1_loads_with_its_defaults(tiny_path, tmp_pa
     assert expected.strategy.logit_smoothing == 0
 
 
-def test_sweep_of_format_1_keeps_its_defaults_and_refuses_other_arithmetic(tiny_path, tmp_path):
+def test_sweep_of_format_1_keeps_its_defaults_unless_they_are_assigned(tiny_path, tmp_path):
     path, directory = tmp_path / "sweep.toml", tmp_path / "sweep"
     text = f'base = "{tiny_path}"\n[stop]\nmax_versions = 1\n[variants.first]\n'
     path.write_text(text)
@@ -136,7 +140,6 @@ def test_sweep_of_format_1_keeps_its_defaults_and_refuses_other_arithmetic(tiny_
     for _ in range(2):
         result = run_sweep(path, directory, process_limit=1, verify=False, report=False)
         assert result.jobs[0].scenario.strategy.optimizer == "fedmuon"
-    for setting in ('strategy.optimizer = "adaptive"', "training.fixed_point_bits = 24"):
-        path.write_text(f"{text}[variants.second]\n{setting}\n")
-        with pytest.raises(InputError, match=f"has format 1 .* {setting}"):
-            run_sweep(path, directory, process_limit=1, verify=False, report=False)
+    path.write_text(f'{text}[variants.second]\nstrategy.optimizer = "adaptive"\n')
+    jobs = run_sweep(path, directory, process_limit=1, verify=False, report=False).jobs
+    assert [job.scenario.strategy.optimizer for job in jobs] == ["fedmuon", "adaptive"]

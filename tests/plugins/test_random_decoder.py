@@ -25,7 +25,7 @@ def decode_changes(directory, changes):
     overrides = {"training.update_codec_factory": f"{directory / 'codec.py'}:ReceiverNoise"}
     scenario = load_scenario(None, overrides)
     version_file = safetensors.numpy.save({"weight": np.zeros(8, np.float32)})
-    codec = Merger(scenario, version_file, [], 4)._codec
+    codec = Merger(scenario, version_file, [], 4).codec
     payloads = [codec.encode_values(np.full(8, change, np.int32)) for change in changes]
     return [codec.decode_values(payload).tolist() for payload in payloads]
 

@@ -22,7 +22,7 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
     """Read the plan of a constellation whose kind is `contact_plan`."""
     settings = scenario.constellation
     path = Path(str(settings.path))
-    with ignore_similar_names(scenario.former_format_version == 1):
+    with ignore_similar_names(not scenario.runtime.strict_inputs):
         plan = read_plan(path, str(settings.format), settings.get_start_utc())
     if len({bool(node.tier) for node in plan.nodes}) > 1:
         raise InputError(
@@ -45,9 +45,9 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
             "%s: %d contacts between two relays are ignored", path, np.count_nonzero(~has_satellite)
         )
     contacts = select_rows(contacts, has_satellite)
-    if scenario.former_format_version is None:
-        delay_bins = contacts["delay_us"] // DELAY_BIN_US
-        contacts = join_adjacent(contacts, (contacts["kbit_s"], delay_bins))
+    delay_bins = contacts["delay_us"] // DELAY_BIN_US
+    contacts = join_adjacent(contacts, (contacts["kbit_s"], delay_bins))
+    if scenario.runtime.strict_inputs:
         if plan.nodes[0].tier and settings.relay_nodes:
             raise InputError(
                 f"constellation.relay_nodes = {list(settings.relay_nodes)} has no effect with "

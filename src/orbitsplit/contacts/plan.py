@@ -403,16 +403,13 @@ def build_contact_plan(
     is_table = scenario.constellation.kind == "contact_plan"
     source = load_table_source(scenario, relays) if is_table else OrbitSource(scenario, relays)
     blocks = BlockStore(source, relays.region_index, cache_directory)
-    # A job of a former format keeps the pass window in its run.json.
-    is_current = scenario.former_format_version is None
-    durations_us = _list_pass_durations(blocks, joins_rows=is_current)
+    durations_us = _list_pass_durations(blocks)
     if len(durations_us) == 0 and not links.always_connected:
         raise InputError(_explain_missing_passes(scenario, relays))
     window_us = round(np.median(durations_us)) if len(durations_us) else FALLBACK_PASS_WINDOW_US
-    if is_current:
-        window_us = min(window_us, MAX_PASS_WINDOW_US)
+    window_us = min(window_us, MAX_PASS_WINDOW_US)
     if links.always_connected:
-        filled_source = AlwaysConnectedSource(source, relays, window_us, is_table and is_current)
+        filled_source = AlwaysConnectedSource(source, relays, window_us, is_table)
         blocks = BlockStore(filled_source, relays.region_index, cache_directory)
     return ContactPlan(
         blocks,
@@ -423,12 +420,12 @@ def build_contact_plan(
     )
 
 
-def _list_pass_durations(blocks: BlockStore, joins_rows: bool) -> list[int]:
+def _list_pass_durations(blocks: BlockStore) -> list[int]:
     """Return the durations of a table's passes, or of the uplinks in the first hours of orbits."""
     source = blocks.source
     if isinstance(source, TableSource):
         uplinks = select_uplinks(source.contacts, source.node_table)
-        batches = [join_adjacent(uplinks) if joins_rows else uplinks]
+        batches = [join_adjacent(uplinks)]
     else:
         batches, region_pass_count = [], 0
         for index in range(MAX_WINDOW_BLOCK_COUNT):

@@ -22,7 +22,6 @@ from orbitsplit.data.npz_reader import (
 from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
 from orbitsplit.records.file_digests import hash_input, read_file_stamp
-from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
 from orbitsplit.tables.names import normalize_name
@@ -89,29 +88,24 @@ def load_dataset(scenario: Scenario) -> Dataset:
         identity = read_file_stamp(path), hash_input(path)
     except OSError as error:
         raise InputError(f"data.path = {str(path)!r}: {error.strerror}") from error
-    format_version = scenario.former_format_version or FORMAT_VERSION
-    return _load_archive(path, identity, scenario.data.standardize, format_version)
+    return _load_archive(path, identity, scenario.data.standardize, scenario.runtime.strict_inputs)
 
 
 def read_split(
-    source: Path | SyntheticCalls, name: str, format_version: int = FORMAT_VERSION
+    source: Path | SyntheticCalls, name: str, is_strict: bool = True
 ) -> tuple[Split, tuple[str, ...] | None, ClipOrigin | None]:
     """Return one split as it is stored, and the data set's class names and origin if it has them."""
     if not isinstance(source, Path) and name == "validation":
         raise InputError("the synthetic calls have no validation split")
     try:
         arrays = (
-            read_arrays(
-                source, (f"{name}_images", f"{name}_labels"), DESCRIPTIVE_ARRAYS, format_version
-            )
+            read_arrays(source, (f"{name}_images", f"{name}_labels"), DESCRIPTIVE_ARRAYS, is_strict)
             if isinstance(source, Path)
             else generate_calls(source)
         )
         split = _convert_split(arrays, name)
         names = (
-            _get_class_names(arrays, [split.labels], format_version)
-            if "class_names" in arrays
-            else None
+            _get_class_names(arrays, [split.labels], is_strict) if "class_names" in arrays else None
         )
         return split, names, _parse_origin(arrays, split.images)
     except InputError as error:
@@ -131,25 +125,23 @@ def count_class_clips(labels: Labels, class_count: int) -> NDArray[np.int64]:
 
 @lru_cache(maxsize=2)
 def _load_synthetic(settings: SyntheticCalls, standardize: bool) -> Dataset:
-    return _build_dataset(generate_calls(settings), standardize, FORMAT_VERSION)
+    return _build_dataset(generate_calls(settings), standardize, is_strict=True)
 
 
 @lru_cache(maxsize=2)
-def _load_archive(
-    path: Path, file_identity: object, standardize: bool, format_version: int
-) -> Dataset:
+def _load_archive(path: Path, file_identity: object, standardize: bool, is_strict: bool) -> Dataset:
     """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
     try:
         arrays = read_arrays(
-            path, REQUIRED_ARRAYS, (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS), format_version
+            path, REQUIRED_ARRAYS, (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS), is_strict
         )
-        return _build_dataset(arrays, standardize, format_version)
+        return _build_dataset(arrays, standardize, is_strict)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
 
 
-def _build_dataset(arrays: Arrays, standardize: bool, format_version: int) -> Dataset:
-    """`format_version` is that in which the job began. Later releases' checks do not apply."""
+def _build_dataset(arrays: Arrays, standardize: bool, is_strict: bool) -> Dataset:
+    """`is_strict` is the value of `runtime.strict_inputs`."""
     names = [name for name in ("train", "validation", "test") if f"{name}_images" in arrays]
     splits = {name: _convert_split(arrays, name) for name in names}
     train, test = splits["train"], splits["test"]
@@ -160,9 +152,7 @@ def _build_dataset(arrays: Arrays, standardize: bool, format_version: int) -> Da
                     f"train_{field} has shape {arrays[f'train_{field}'].shape} and {name}_{field} "
                     f"{arrays[f'{name}_{field}'].shape}; their clips must have the same shape"
                 )
-    class_names = _get_class_names(
-        arrays, [split.labels for split in splits.values()], format_version
-    )
+    class_names = _get_class_names(arrays, [split.labels for split in splits.values()], is_strict)
     if len(class_names) < 2:
         raise InputError("every label is 0; at least 2 classes are required")
     untested = np.flatnonzero(count_class_clips(test.labels, len(class_names)) == 0)
@@ -175,9 +165,8 @@ def _build_dataset(arrays: Arrays, standardize: bool, format_version: int) -> Da
     mean, deviation = _compute_moments(train.images)
     if deviation == 0:
         raise InputError(f"every value of train_images is {mean:g}; nothing can be learned")
-    for name in names[1:]:
-        if format_version >= (2 if name == "test" else 3):
-            check_scale(name, splits[name].images, mean, deviation)
+    for name in names[1:] if is_strict else ():
+        check_scale(name, splits[name].images, mean, deviation)
     moments, origin = (mean, deviation), _parse_origin(arrays, train.images)
     if not standardize:
         mean, deviation = 0.0, 1.0
@@ -313,7 +302,7 @@ def _convert_flags(array: NDArray[Any], name: str) -> Labels:
 
 
 def _get_class_names(
-    arrays: Arrays, split_labels: Sequence[Labels], format_version: int
+    arrays: Arrays, split_labels: Sequence[Labels], is_strict: bool
 ) -> tuple[str, ...]:
     array, is_multilabel = arrays.get("class_names"), split_labels[0].ndim == 2
     max_label = max(
@@ -333,7 +322,7 @@ def _get_class_names(
             name.decode(errors="replace") if isinstance(name, bytes) else str(name)
             for name in array.tolist()
         )
-    if format_version == 1:  # Its release accepted repeated names.
+    if not is_strict:
         return names
     label_by_key: dict[str, int] = {}
     for label, name in enumerate(names):

@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.tables.names import find_intended_column, ignore_similar_names, normalize_column
 
 MAX_ARCHIVE_BYTE_COUNT = 32 * 2**30
@@ -38,19 +37,16 @@ Arrays = dict[str, NDArray[Any]]
 
 
 def read_arrays(
-    path: Path,
-    required: Sequence[str],
-    optional: Sequence[str],
-    format_version: int = FORMAT_VERSION,
+    path: Path, required: Sequence[str], optional: Sequence[str], is_strict: bool = True
 ) -> Arrays:
-    """A job that began in `format_version` 1 or 2 ignores the arrays that its release ignored."""
+    """Without `is_strict`, ignore misspelt names and an incomplete validation split."""
     try:
         archive = zipfile.ZipFile(path)
     except _READ_ERRORS as error:
         raise InputError(f"not a complete .npz archive as numpy.savez writes ({error})") from error
-    with archive, ignore_similar_names(format_version < 3):
+    with archive, ignore_similar_names(not is_strict):
         members = _find_members(archive)
-        if format_version < 3 and not members.keys() >= set(VALIDATION_ARRAYS):
+        if not is_strict and not members.keys() >= set(VALIDATION_ARRAYS):
             optional = [name for name in optional if name not in VALIDATION_ARRAYS]
         if any(name in members and name in optional for name in VALIDATION_ARRAYS):
             required = (*required, *VALIDATION_ARRAYS)

@@ -23,10 +23,9 @@ def find_exempt_labels(stop: Stop, dataset: Dataset) -> list[int]:
     return [labels[normalize_name(name)] for name in stop.exempt_classes]
 
 
-def get_stop_split(scenario: Scenario, dataset: Dataset) -> str:
+def get_stop_split(dataset: Dataset) -> str:
     """Return the split on which a new job judges `[stop]`."""
-    keeps_test_split = "test_split" in (scenario.former_defaults or ())
-    return "validation" if dataset.validation and not keeps_test_split else "test"
+    return "validation" if dataset.validation else "test"
 
 
 def check_target(scenario: Scenario, dataset: Dataset) -> None:
@@ -36,7 +35,7 @@ def check_target(scenario: Scenario, dataset: Dataset) -> None:
     suffix = stop.get_target()[0].rpartition("_")[2]
     if not suffix.isdecimal():
         return
-    split, counts = _count_judged_clips(scenario, dataset)
+    split, counts = _count_judged_clips(dataset)
     if int(suffix) >= dataset.class_count or counts[int(suffix)] == 0:
         raise InputError(
             f"stop.target_metric = {stop.target_metric!r}: {split}_labels has no clip of class "
@@ -49,7 +48,7 @@ def check_recall_floor(scenario: Scenario, dataset: Dataset) -> None:
     stop = scenario.stop
     if not (stop.min_class_recall and stop.has_target()):
         return
-    split, counts = _count_judged_clips(scenario, dataset)
+    split, counts = _count_judged_clips(dataset)
     exempt_labels = find_exempt_labels(stop, dataset)
     if names := [
         name
@@ -63,9 +62,9 @@ def check_recall_floor(scenario: Scenario, dataset: Dataset) -> None:
         )
 
 
-def _count_judged_clips(scenario: Scenario, dataset: Dataset) -> tuple[str, list[int]]:
+def _count_judged_clips(dataset: Dataset) -> tuple[str, list[int]]:
     """Return the split on which `[stop]` is judged, and its clip count of each class."""
-    split = get_stop_split(scenario, dataset)
+    split = get_stop_split(dataset)
     validation = dataset.validation if split == "validation" else None
     labels = validation.labels if validation else dataset.test_labels
     return split, count_class_clips(labels, dataset.class_count).tolist()

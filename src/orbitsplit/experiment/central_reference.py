@@ -20,18 +20,19 @@ _POOL_PREFIXES = (*_TASK_PREFIXES, "seed", "world_seed", "data.", "fleet.", "sha
 class CentralReference:
     def __init__(self, jobs: Iterable[tuple[Inputs, Mapping[str, Any]]]) -> None:
         """`jobs` has each job's inputs and summary."""
-        self._recalls: dict[object, list[list[float | None]]] = {}
+        self._recalls: dict[object, dict[str, list[list[float | None]]]] = {}  # then by formulas
         for inputs, summary in jobs:
             recalls = summary.get("final_class_recalls")
             if is_central(inputs) and recalls and summary["status"] != "failed":
                 for key in _list_keys(inputs):
-                    self._recalls.setdefault(key, []).append(recalls)
+                    groups = self._recalls.setdefault(key, {})
+                    groups.setdefault(summary.get("formulas", ""), []).append(recalls)
 
     def get_recalls(self, inputs: Inputs) -> list[float | None]:
         """Return the mean recall of each class over the matching central jobs; empty without one."""
         for key in _list_keys(inputs) if self._recalls else ():
-            if key in self._recalls:
-                return average_recalls(self._recalls[key])
+            if groups := self._recalls.get(key):  # Only those with the latest formulas count.
+                return average_recalls(groups[max(groups)])
         return []
 
 

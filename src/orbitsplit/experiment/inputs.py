@@ -27,8 +27,6 @@ from orbitsplit.user_code.input_guard import get_module_digests, is_new_import
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")
 LIMIT_KEYS = ("stop.max_versions", "stop.max_time_s", "stop.max_commit_gap_s", *TARGET_KEYS)
-# They are not settings.
-_ORIGIN_KEYS = ("former_format_version", "former_buffer_encoding", "former_defaults")
 
 
 def describe_inputs(scenario: Scenario) -> dict[str, str]:
@@ -199,7 +197,7 @@ def _remove_path(description: Mapping[str, str], key: str) -> str | None:
 
 
 def describe_settings(scenario: Scenario) -> dict[str, str]:
-    return {key: value for key, value in _list_settings(scenario) if key not in _ORIGIN_KEYS}
+    return dict(_list_settings(scenario))
 
 
 @cache_by_table

@@ -7,13 +7,13 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.continuation.defaults import inherit_format_version, read_recorded_inputs
 from orbitsplit.experiment.inputs import (
     LIMIT_KEYS,
     describe_training,
     list_raised_limits,
     read_limit,
 )
+from orbitsplit.experiment.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
 from orbitsplit.records.layout import JOB_DIRECTORY
@@ -50,7 +50,6 @@ def locate_stored_jobs(jobs: Sequence[ScheduledJob], sweep_directory: Path) -> N
             job.name = next(name for name in numbered_names if name not in used_names)
             used_names.add(job.name)
         job.directory = job.directory.with_name(job.name)
-        job.scenario = inherit_format_version(job.scenario, job.directory)
 
 
 def find_duplicates(jobs: Sequence[ScheduledJob]) -> dict[str, ScheduledJob]:

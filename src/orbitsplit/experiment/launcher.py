@@ -8,15 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from msgspec.structs import replace
-
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.continuation.defaults import (
-    apply_former_defaults,
-    inherit_format_version,
-    read_former_defaults,
-    read_recorded_inputs,
-)
 from orbitsplit.experiment.continuation.fork import (
     create_fork_scenario,
     inherit_forks,
@@ -24,6 +16,11 @@ from orbitsplit.experiment.continuation.fork import (
 )
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.migration.settings import (
+    apply_kept_defaults,
+    read_kept_defaults,
+    read_recorded_inputs,
+)
 from orbitsplit.experiment.output_directory import (
     is_run_directory,
     open_output_directory,
@@ -93,12 +90,10 @@ def run_job(
     if resume or fork:
         stored_directory = Path(fork or directory)
         assigned_keys = {item.key for item in read_assignments(path, overrides)}
-        defaults = read_former_defaults(stored_directory)
-        scenario = apply_former_defaults(scenario, defaults, assigned_keys, stored_directory)
+        scenario = apply_kept_defaults(
+            scenario, read_kept_defaults(stored_directory), assigned_keys
+        )
         scenario = restore_ignored_keys(scenario, stored_inputs)
-    else:
-        scenario = replace(scenario, former_defaults=None)
-    scenario = inherit_format_version(scenario, Path(fork or directory))
     if (fork is None) != (at_version is None):
         raise InputError("--fork RUN and --at-version K must be given together")
     source = None

@@ -25,6 +25,7 @@ from orbitsplit.records.layout import (
     FIGURE_NAMES,
     INPUTS_FILE,
     JOB_DIRECTORY,
+    KEPT_DEFAULTS_FILE,
     LOCK_FILE,
     MEASURES_FILE,
     REPORT_FILE,
@@ -49,7 +50,7 @@ from orbitsplit.scenario.files import is_utf8_text
 Content = TypeVar("Content")
 
 # The files of a run or a sweep that the launcher writes, and not a job.
-_LAUNCHER_NAMES = (INPUTS_FILE, SCENARIO_FILE, SWEEP_FILE, RESULTS_FILE)
+_LAUNCHER_NAMES = (INPUTS_FILE, SCENARIO_FILE, KEPT_DEFAULTS_FILE, SWEEP_FILE, RESULTS_FILE)
 _EARLY_DIRECTORIES = (VERSION_DIRECTORY, CHECKPOINT_DIRECTORY)
 
 # `struct flock` for a write lock on the whole file. Open file description locks exclude other
@@ -195,7 +196,7 @@ def write_settings(directory: Path, scenario: Scenario, inputs: Mapping[str, str
 
 
 def copy_settings(source: Path, target: Path) -> None:
-    for name in (INPUTS_FILE, SCENARIO_FILE):
+    for name in (INPUTS_FILE, SCENARIO_FILE, KEPT_DEFAULTS_FILE):
         if (source / name).exists():
             shutil.copyfile(source / name, target / name)
 

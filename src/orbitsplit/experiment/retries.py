@@ -10,17 +10,14 @@ from orbitsplit.experiment.continuation.installation import finish_installation
 from orbitsplit.experiment.continuation.rewind import (
     read_rewind,
 )
-from orbitsplit.experiment.continuation.stored_job import (
-    COMPLETE_STATUSES,
-    find_last_checkpoint,
-)
 from orbitsplit.experiment.executor import TaskResult
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT
 from orbitsplit.records.layout import (
     CHECKPOINT_COPY_DIRECTORY,
+    find_last_checkpoint,
 )
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import COMPLETE_STATUSES, Run
 
 # For a single job whose machine was lost. In a sweep, a job that destroys its machines would take
 # the other jobs with it, so MAX_ATTEMPT_COUNT applies.

@@ -17,14 +17,9 @@ from orbitsplit.experiment.capacity import (
     count_job_bytes,
     measure_machine,
 )
-from orbitsplit.experiment.continuation.defaults import (
-    apply_former_defaults,
-    get_format_defaults,
-    infer_step_rate_defaults,
-    inherit_format_version,
-)
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
+from orbitsplit.experiment.migration.settings import apply_kept_defaults
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
     read_json,
@@ -37,6 +32,7 @@ from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, Scheduler
 from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.experiment.tracing import trace_jobs
+from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
 from orbitsplit.records.run import check_format_version
@@ -181,17 +177,15 @@ def _load_jobs(
         sweep = apply_sweep_overrides(sweep, overrides)
     else:
         sweep = read_sweep(Path(sweep), overrides, record.list_former_inputs())
-    defaults = get_format_defaults(record.format_version)
-    defaults |= infer_step_rate_defaults([job.inputs for job in record.jobs.values()])
+    defaults = list_earlier_defaults(record.format_version)
     scenarios = [
-        apply_former_defaults(job.scenario, defaults, job.assigned_keys, directory)
-        for job in sweep.jobs
+        apply_kept_defaults(job.scenario, defaults, job.assigned_keys) for job in sweep.jobs
     ]
     shared_inputs = record.find_shared_former_inputs()
     scenarios = [restore_ignored_keys(scenario, shared_inputs) for scenario in scenarios]
     paths = [directory / JOB_DIRECTORY / job.name for job in sweep.jobs]
     return [
-        ScheduledJob(job.name, inherit_format_version(scenario, path), path, job.settings)
+        ScheduledJob(job.name, scenario, path, job.settings)
         for job, scenario, path in zip(sweep.jobs, scenarios, paths, strict=True)
     ]
 

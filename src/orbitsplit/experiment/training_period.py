@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.migration.formulas import summarize_formulas
 from orbitsplit.records.events import Row, SensorsDepleted, TrainingStopped
 from orbitsplit.records.run import Run
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
@@ -46,6 +47,8 @@ def correct_summary(summary: dict[str, Any], directory: Path) -> dict[str, Any]:
 
     Its `uploaded_byte_counts`, which include bytes that no link carried, are omitted.
     """
+    if summary and "formulas" not in summary:
+        summary = summary | summarize_formulas(Run(directory), summary)
     if summary.get("format_version", FIRST_CORRECT_FORMAT_VERSION) >= FIRST_CORRECT_FORMAT_VERSION:
         return summary
     summary = {key: value for key, value in summary.items() if key != "uploaded_byte_counts"}

@@ -86,7 +86,6 @@ def read_trajectories(
     path: Path,
     relay_by_label: Mapping[str, int],
     default_altitude_m: FloatArray,
-    interpolates_blanks: bool,
 ) -> dict[int, Trajectory]:
     """Return the trajectory of each relay that the file names. Rows may be in any order."""
     table = read_table(
@@ -133,7 +132,7 @@ def read_trajectories(
         longitudes_deg = np.unwrap(longitude_deg[fixes], period=360)
         altitude_m[missing] = np.nan
         relay, known = int(relays[rows[0]]), rows[~np.isnan(altitude_m[rows])]
-        if interpolates_blanks and len(known):
+        if len(known):
             altitude_m[rows] = np.interp(time_s[rows], time_s[known], altitude_m[known])
         trajectories[relay] = Trajectory(
             time_s[rows],

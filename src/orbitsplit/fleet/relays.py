@@ -59,7 +59,7 @@ def build_relays(scenario: Scenario) -> Relays:
         region_index = np.repeat(np.arange(len(regions)), [r.relay_count for r in regions])
         columns = _generate_positions(regions, seed)
     else:
-        with ignore_similar_names(scenario.former_format_version == 1):
+        with ignore_similar_names(not scenario.runtime.strict_inputs):
             labels, names, columns = read_relays(Path(fleet.relays_path))
         index_by_name = {name: index for index, name in enumerate(dict.fromkeys(names))}
         regions = match_regions(scenario, list(index_by_name))
@@ -77,12 +77,11 @@ def build_relays(scenario: Scenario) -> Relays:
     trajectories: dict[int, Trajectory] = {}
     if fleet.trajectory_path is not None:
         relay_by_label = {normalize_name(label): relay for relay, label in enumerate(labels)}
-        with ignore_similar_names(scenario.former_format_version == 1):
+        with ignore_similar_names(not scenario.runtime.strict_inputs):
             trajectories = read_trajectories(
                 Path(fleet.trajectory_path),
                 relay_by_label,
                 altitude_m,
-                interpolates_blanks=scenario.former_format_version is None,
             )
     coordinates = (columns["latitude_deg"], wrap_longitude(columns["longitude_deg"]), altitude_m)
     motion = _build_motion(regions, region_index, coordinates, trajectories, seed)

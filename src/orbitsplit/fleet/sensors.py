@@ -86,7 +86,7 @@ def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.
         "wake_time_s": np.full(count, np.nan),
     }
     if settings.path is not None:
-        with ignore_similar_names(scenario.former_format_version == 1):
+        with ignore_similar_names(not scenario.runtime.strict_inputs):
             _apply_trait_file(Path(settings.path), traits, count)
     period_s, wake_time_s = traits["duty_period_s"], traits["wake_time_s"]
     wake_time_s = np.where(np.isnan(wake_time_s), generator.random(count) * period_s, wake_time_s)

@@ -14,7 +14,6 @@ from orbitsplit.data.datasets import Labels, check_scale, read_split
 from orbitsplit.errors import InputError
 from orbitsplit.inference.loading import Classifier, find_data_settings, load_classifier
 from orbitsplit.learning.metrics import compute_evaluation
-from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.run import load_run
 from orbitsplit.scenario.sections.data import SyntheticCalls
 from orbitsplit.tables.names import normalize_name
@@ -39,14 +38,13 @@ def evaluate_run(
     run, path = load_run(run), None if data_path is None else Path(data_path)
     classifier = load_classifier(run, version, factory, path)
     source: Path | SyntheticCalls | None = path
-    format_version = FORMAT_VERSION  # The run's own data set is read as in its job.
+    is_strict = path is not None  # The run's own data set has passed its job's checks.
     if source is None:
-        format_version = run.settings.get("former_format_version", FORMAT_VERSION)
         settings = find_data_settings(run)
         source = Path(settings.path) if settings.path else settings.synthetic
-    (images, labels), names, origin = read_split(source, split, format_version)
+    (images, labels), names, origin = read_split(source, split, is_strict)
     try:
-        if format_version > 1 or split != "test":
+        if is_strict or split != "test":
             _check_clips(classifier, split, images, origin)
         flags = _convert_labels(labels, names, classifier.class_names)
     except InputError as error:

@@ -37,6 +37,7 @@ from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.relocation import iterate_copies
+from orbitsplit.scenario.sections.control import Runtime
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.learning import Model
 from orbitsplit.user_code.input_guard import watch_call
@@ -206,13 +207,10 @@ def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing
     if "preprocessing" not in run.info:
         if not run.settings["data"].get("standardize", True):
             return Preprocessing(0.0, 1.0, False, None)
-        data, version = (
-            find_data_settings(run, data_path),
-            run.settings.get("former_format_version"),
+        scenario = Scenario(
+            data=find_data_settings(run, data_path), runtime=Runtime(strict_inputs=False)
         )
-        return describe_preprocessing(
-            load_dataset(Scenario(data=data, former_format_version=version))
-        )
+        return describe_preprocessing(load_dataset(scenario))
     try:
         return msgspec.convert(run.info["preprocessing"], Preprocessing)
     except msgspec.ValidationError as error:

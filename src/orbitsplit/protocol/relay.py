@@ -17,9 +17,9 @@ from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.contribution import (
     create_contribution,
     delete_contribution,
-    load_contribution,
     load_relay_state,
     promote_relay_state,
+    read_contribution,
     store_contribution,
 )
 from orbitsplit.protocol.access.download import Download
@@ -67,7 +67,7 @@ class Relay:
         self._is_training_abandoned = False
         self.abandon_us = NEVER_US  # from then on, it ends a training that has gone stale
         self._held: AdoptedVersion | None = None  # it has no contribution yet
-        contribution, payload = load_contribution(context)
+        contribution, payload = read_contribution(context.read)
         self.upload = Upload(context, contribution, payload) if contribution else None
         self._turns = Turns(context, is_provisioned, has_contribution=self.upload is not None)
         self._report_payload()  # the observer may have died before it saved the first report

@@ -7,6 +7,7 @@ Tensor = TypeVar("Tensor")
 
 SCENARIO_FILE = "scenario.toml"
 INPUTS_FILE = "inputs.json"
+KEPT_DEFAULTS_FILE = "kept-defaults.json"  # of a job that descends from an earlier format
 OPENED_FILE_LOG = "opened-files.jsonl"  # the inputs that a job has found after its start
 MIRROR_FILE = ".mirror.json"  # on a cluster's worker
 RUN_FILE = "run.json"
@@ -22,6 +23,7 @@ PLAN_FILE = "plan.json"
 VERSION_DIRECTORY = "versions"
 BROADCAST_PREFIX = "broadcast/"  # of a version's tensors that belong to the user's algorithm
 AUDIT_DIRECTORY = "audit"
+MIGRATED_SUM_FILE = "migrated-sum.safetensors"  # of the open round, before its conversion
 PAYLOAD_DIRECTORY = "payloads"
 PAYLOAD_DIGEST_DIRECTORY = f"{PAYLOAD_DIRECTORY}/by-digest"
 FIGURE_DIRECTORY = "figures"
@@ -88,6 +90,17 @@ JOB_DIRECTORY = "jobs"
 def omit_broadcast(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
     """Return the model's own tensors, given those of a version's file."""
     return {name: value for name, value in tensors.items() if not name.startswith(BROADCAST_PREFIX)}
+
+
+def find_last_checkpoint(directory: Path) -> str:
+    """Return the name of the latest complete checkpoint, which may be damaged, or no text."""
+    paths = directory.glob(f"{CHECKPOINT_DIRECTORY}/*/{CHECKPOINT_MANIFEST_FILE}")
+    copies = directory.glob(f"{CHECKPOINT_COPY_DIRECTORY}/*{CHECKPOINT_COPY_SUFFIX}")
+    try:
+        names = [*(path.parent.name for path in paths), *(path.stem for path in copies)]
+    except FileNotFoundError:  # A running job has just deleted the directory.
+        return ""
+    return max(names, default="")
 
 
 def find_record_root(run_directory: Path, name: str) -> Path:

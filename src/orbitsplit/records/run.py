@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.earlier_settings import upgrade_table
 from orbitsplit.records.events import (
     DiskChanged,
     DiskListed,
@@ -30,6 +31,12 @@ from orbitsplit.records.files import (
     READABLE_FORMAT_VERSIONS,
     format_version_stem,
     hash_file,
+)
+from orbitsplit.records.format_history import (
+    EarlierRelease,
+    FormatHistory,
+    read_earlier_release,
+    read_format_history,
 )
 from orbitsplit.records.generation import Generation, read_consistently
 from orbitsplit.records.layout import (
@@ -63,7 +70,7 @@ if TYPE_CHECKING:
 
     from orbitsplit.data.preprocessing import Preprocessing
 
-FORMER_FORMAT_VERSIONS = (1, 2, 3)  # whose jobs have `Scenario.former_format_version`
+COMPLETE_STATUSES = ("finished", "target_not_reached")
 
 
 class Run:
@@ -88,20 +95,33 @@ class Run:
         """The format in which the job began. A continuation raises only `format_version`."""
         return self.info.get("initial_format_version", self.info.get("format_version"))
 
+    @property
+    def format_history(self) -> FormatHistory:
+        """A job without a readable `run.json` has not begun, so it gets the current format."""
+        with contextlib.suppress(InputError):
+            return read_format_history(self.info)
+        return FormatHistory()
+
+    @cached_property
+    def earlier_release(self) -> EarlierRelease | None:
+        """How an earlier release computed the run's first versions, if one did."""
+        if not self.format_history.has_earlier_part():
+            return None
+        return read_earlier_release(self.info, self.stored_settings)
+
     @cached_property
     def settings(self) -> dict[str, Any]:
-        """The resolved scenario. One without `strategy.revision` predates revision 2."""
+        """The resolved scenario, with the keys of the current format."""
+        return upgrade_table(self.stored_settings)
+
+    @cached_property
+    def stored_settings(self) -> dict[str, Any]:
+        """The content of `scenario.toml`."""
         path = self.path / SCENARIO_FILE
         try:
-            settings = tomllib.loads(path.read_text(encoding="utf-8"))
-            for phase in (settings, *settings.get("before_fork", ())):
-                phase.get("strategy", {}).setdefault("revision", 1)
-        except (OSError, ValueError, AttributeError, TypeError) as error:
+            return tomllib.loads(path.read_text(encoding="utf-8"))
+        except (OSError, ValueError) as error:
             raise InputError(f"{path}: {error}") from error
-        with contextlib.suppress(InputError):  # A job that has not begun has no run.json.
-            if self.initial_format_version in FORMER_FORMAT_VERSIONS:
-                settings["former_format_version"] = self.initial_format_version
-        return settings
 
     @cached_property
     def node_table(self) -> NodeTable:

@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from orbitsplit.records.earlier_settings import EARLIER_DEFAULTS
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.file_columns import (
     has_named_nodes,
@@ -21,7 +22,6 @@ from orbitsplit.scenario.file_columns import (
 )
 from orbitsplit.scenario.keys import Key, create_value_error, format_key, format_value, parse_key
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
-from orbitsplit.scenario.sections.learning import FORMER_STEP_RATES
 from orbitsplit.scenario.sections.world import DEFAULT_REGIONS
 
 _RELAY_RATE_KEYS = ("sensor_kbit_s", "relay_uplink_kbit_s", "relay_downlink_kbit_s")
@@ -153,8 +153,11 @@ def _get_value(scenario: Scenario, key: Key) -> Any:
 def _is_default(scenario: Scenario, key: Key) -> bool:
     section, name = _get_value(scenario, key[:-1]), str(key[-1])
     default = getattr(type(section)(), name)
-    # A stored scenario has every key, so it has these former defaults even without their effect.
-    return getattr(section, name) in (default, FORMER_STEP_RATES.get(name, default))
+    # A stored scenario has every key, so it has format 3's step rates even without their effect.
+    return getattr(section, name) in (
+        default,
+        EARLIER_DEFAULTS[3].get((str(key[0]), name), default),
+    )
 
 
 def _describe_setting(scenario: Scenario, key: Key) -> str:

@@ -1,5 +1,6 @@
 """Settings as a sequence of assignments: read from TOML files and their bases, then merged."""
 
+import contextlib
 import re
 import tomllib
 from dataclasses import dataclass, replace
@@ -7,9 +8,15 @@ from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.earlier_settings import (
+    infer_earlier_format,
+    is_resolved_table,
+    upgrade_table,
+)
+from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.exclusions import reset_ignored_keys
 from orbitsplit.scenario.files import resolve_files, resolve_path
-from orbitsplit.scenario.keys import Key, flatten_tables, format_key, format_value
-from orbitsplit.scenario.migration import is_resolved_table, migrate_resolved_table
+from orbitsplit.scenario.keys import Key, SettingError, flatten_tables, format_key, format_value
 from orbitsplit.scenario.schema import convert_to_toml
 
 MAX_TOML_BYTE_COUNT = 4 * 2**20
@@ -83,7 +90,7 @@ def expand_bases(path: Path, table: dict[str, Any]) -> list[KeyAssignment]:
     chain = [path.resolve()]
     while True:
         settings = {name: value for name, value in table.items() if name != "base"}
-        settings = migrate_resolved_table(settings)
+        settings = _upgrade_settings(settings)
         assignments[:0] = [
             replace(assignment, layer=-len(chain), is_resolved=is_resolved_table(table))
             for assignment in create_assignments(str(path), settings, path.parent)
@@ -101,6 +108,14 @@ def expand_bases(path: Path, table: dict[str, Any]) -> list[KeyAssignment]:
         if chain[-1] in chain[:-1]:
             raise InputError(f"{location}: cycle {' -> '.join(map(str, chain))}")
         table = read_toml(path)
+
+
+def _upgrade_settings(table: dict[str, Any]) -> dict[str, Any]:
+    """The `scenario.toml` of formats 1 and 2 implies values without effect, which are refused."""
+    if infer_earlier_format(table) in (1, 2):
+        with contextlib.suppress(SettingError):  # The loader reports it, with the file's name.
+            return dict(convert_to_toml(reset_ignored_keys(convert_scenario(upgrade_table(table)))))
+    return upgrade_table(table)
 
 
 def apply_assignment(table: dict[str, Any], assignment: KeyAssignment) -> None:

@@ -1,7 +1,7 @@
 """The top level of a scenario."""
 
 import os
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta
@@ -19,16 +19,6 @@ Seed = Annotated[int, Meta(ge=0)]
 # In turns, as a ratio of Fibonacci numbers, so that a seed of any size keeps its precision.
 GOLDEN_ANGLE_NUMERATOR, GOLDEN_ANGLE_DENOMINATOR = 514_229, 1_346_269
 _SCALAR_TYPES = frozenset((bool, int, float, str))
-
-# What a job keeps of an earlier release, for the keys that are not assigned.
-FormerDefault = Literal[
-    "format_1",  # the training settings of `migration.apply_format_1_defaults`
-    "revision_1",  # of `strategy.revision`
-    "unlimited_moves",  # of `mobility.max_distance_km`
-    "zero_node_longitude",  # of `constellation.first_node_longitude_deg`
-    "step_rates",  # of `training.sensor_mflop_s` and `training.relay_mflop_s`
-    "test_split",  # `[stop]` is judged on it, even if the data set has a validation split
-]
 
 
 class BeforeFork(Section):
@@ -53,24 +43,6 @@ class Scenario(Section):
         Seed | None,
         Meta(
             description="Drives relay positions, the data partition and the orbital phase. Absent: `seed`."
-        ),
-    ] = None
-    former_format_version: Annotated[
-        int | None,
-        Meta(
-            description="Not a setting: `run` and `sweep` replace it by the format of the [earlier release](checkpoints.md) in which the job or its sweep began, if it did."
-        ),
-    ] = None
-    former_buffer_encoding: Annotated[
-        Literal["narrow", "coarse"] | None,
-        Meta(
-            description="Not a setting: `run` and `sweep` set it for a job of format 4 whose `run.json` lacks [`wide_buffer_names` or `fine_buffer_names`](learning.md#the-merge)."
-        ),
-    ] = None
-    former_defaults: Annotated[
-        tuple[FormerDefault, ...] | None,
-        Meta(
-            description="Not a setting: `run` and `sweep` replace it by the [earlier release's defaults](checkpoints.md#the-decision) that the job keeps, if any."
         ),
     ] = None
     fleet: Fleet = Fleet()

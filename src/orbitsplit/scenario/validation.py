@@ -46,7 +46,6 @@ def _check_fork(scenario: Scenario, index: int) -> None:
             ("training", "scheme"), scenario.training.scheme, "central training cannot be forked"
         )
     for setting_key, earlier, value in (
-        (("strategy", "revision"), entry.strategy.revision, scenario.strategy.revision),
         *(
             (("training", name), getattr(entry.training, name), getattr(scenario.training, name))
             for name in ("update_bits", "update_codec_factory", "update_codec_arguments")

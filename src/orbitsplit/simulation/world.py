@@ -52,11 +52,10 @@ def build_world(
     plan = build_contact_plan(scenario, relays, cache_directory)
     dataset = load_dataset(scenario)
     check_target(scenario, dataset)
-    is_current = scenario.former_format_version is None  # Otherwise later refusals do not apply.
-    if is_current:
+    if scenario.runtime.strict_inputs:
         check_recall_floor(scenario, dataset)
     partition = build_partition(scenario, dataset, relays, sensors)
-    with check_optional_arguments(is_current):
+    with check_optional_arguments(scenario.runtime.strict_inputs):
         learner, policies = create_learner(scenario, dataset, partition), load_policies(scenario)
     if scenario.training.sensor_step_s is None:
         sensors = build_sensors(scenario, relays, learner.sensor_step_s)

@@ -15,7 +15,7 @@ _ignores_similar_names = contextvars.ContextVar("ignores_similar_names", default
 
 @contextlib.contextmanager
 def ignore_similar_names(is_enabled: bool) -> Iterator[None]:
-    """Make `find_intended_column` find none, for a job that began before such names were refused."""
+    """Make `find_intended_column` find none, for `runtime.strict_inputs = false`."""
     token = _ignores_similar_names.set(is_enabled)
     try:
         yield

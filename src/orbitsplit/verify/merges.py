@@ -6,6 +6,7 @@ of the version's stored sum, and the strategy must turn parent and sum into the 
 
 import copy
 import re
+from typing import NamedTuple
 
 import numpy as np
 import safetensors.numpy
@@ -17,17 +18,17 @@ from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.merge.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
 from orbitsplit.learning.merge.merger import Merger, Origin
 from orbitsplit.learning.process_settings import isolate_caller
+from orbitsplit.learning.strategies import build_strategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
-from orbitsplit.records.format_history import read_format_history
-from orbitsplit.records.layout import AUDIT_DIRECTORY
+from orbitsplit.records.layout import AUDIT_DIRECTORY, MIGRATED_SUM_FILE
 from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.units import to_microseconds
 from orbitsplit.user_code.run_inputs import RunGuard
-from orbitsplit.verify.earlier_merge import MERGER_TYPES_BY_REVISION
+from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger, convert_state
 from orbitsplit.verify.large_matrices import (
     MAX_RECOMPUTED_RANK,
     build_audit_strategy,
@@ -36,6 +37,7 @@ from orbitsplit.verify.large_matrices import (
 )
 from orbitsplit.verify.run_records import (
     Manifest,
+    ManifestEntry,
     RunRecords,
     compute_hex_digest,
     format_time,
@@ -51,6 +53,18 @@ UNLOADED_CODE_OMISSION = f"{_UNMERGED_OMISSION} the strategy cannot be loaded"
 _MERGE_KEY = re.compile(
     r"(before_fork\[\d+]\.)?(strategy\.|training\.(algorithm|update_codec)_)(factory$|arguments\.)"
 )
+
+
+class _Mergers(NamedTuple):
+    """Those of a run's versions before and after its migration."""
+
+    earlier: EarlierMerger | None
+    current: Merger
+    first_current_version: int
+
+    def get_merger(self, version: int) -> Merger:
+        earlier = self.earlier if version < self.first_current_version else None
+        return (earlier or self.current).get_phase(version - 1)
 
 
 def check_merges(records: RunRecords, check: Check, is_exact: bool, runs_code: bool) -> None:
@@ -120,9 +134,9 @@ def _audit_merges(
     scenario: Scenario,
     is_exact: bool,
 ) -> tuple[int, int]:
-    merger = _load_merger(records, check, scenario, is_exact) if manifests else None
+    mergers = _load_mergers(records, check, scenario, is_exact) if manifests else None
     is_approximate = (
-        merger is not None
+        mergers is not None
         and not is_exact
         and scenario.strategy.is_step_normalized()
         and _has_large_matrix(records)
@@ -134,36 +148,39 @@ def _audit_merges(
         )
     # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
     with threadpool_limits(1):
-        return _audit_versions(records, check, merger, manifests, is_approximate)
+        return _audit_versions(records, check, mergers, manifests, is_approximate)
 
 
 def _audit_versions(
     records: RunRecords,
     check: Check,
-    merger: Merger | None,
+    mergers: _Mergers | None,
     manifests: list[Manifest],
     is_approximate: bool,
 ) -> tuple[int, int]:
     """Return the numbers of versions whose checksums and whose bytes could be compared."""
     # The strategy's state is not stored, so recomputation must start at version 1.
-    state = merger.get_phase(-1).initial_state if merger else None
+    state = mergers.get_merger(0).initial_state if mergers else None
     audited_count = recomputed_count = 0
     for expected_version, manifest in enumerate(manifests, start=1):
-        merged_sum = _load_sum(records, check, manifest.version)
+        name = f"{AUDIT_DIRECTORY}/{format_version_stem(manifest.version)}.safetensors"
+        merged_sum = _load_sum(records, check, name)
         if merged_sum is not None:
-            audited_count += _check_checksums(records, check, manifest, merged_sum)
-        if merger is None:
+            audited_count += _check_checksums(records, check, mergers, manifest, merged_sum)
+        if mergers is None:
             continue
-        phase = merger.get_phase(manifest.version - 1)
+        phase = mergers.get_merger(manifest.version)
         _check_weights(records, check, phase, manifest)
         if state is None or merged_sum is None or manifest.version != expected_version:
             state = None
             continue
+        if manifest.version == mergers.first_current_version:
+            state = convert_state(state, mergers.current.get_phase(manifest.version - 2))
         state = _recompute_version(
             records, check, phase, manifest, merged_sum, state, is_approximate
         )
         recomputed_count += state is not None
-    if merger and recomputed_count < len(manifests):
+    if mergers and recomputed_count < len(manifests):
         check.omissions.append(
             f"the bytes of versions after {recomputed_count}, where the chain of sums breaks"
         )
@@ -276,9 +293,9 @@ def _has_large_matrix(records: RunRecords) -> bool:
     return any(is_large_matrix(tensors[name]) for name in names)
 
 
-def _load_merger(
+def _load_mergers(
     records: RunRecords, check: Check, scenario: Scenario, is_exact: bool
-) -> Merger | None:
+) -> _Mergers | None:
     initial_file = records.read_intact_version(0)
     if initial_file is None:
         omission = f"{_UNMERGED_OMISSION} version 0 is missing or corrupt"
@@ -286,30 +303,36 @@ def _load_merger(
         facts = records.facts
         tensors = parse_tensors(initial_file)
         version_format = VersionFormat(tensors, tensors.keys() & facts.frozen_names)
-        merger_type = MERGER_TYPES_BY_REVISION[scenario.strategy.revision]
-        if read_format_history(records.run.info).first_current_version == 0:
-            merger_type = Merger
-        strategy = merger_type.build_strategy(scenario.strategy)
+        release, history = records.run.earlier_release, records.format_history
         try:
-            return merger_type(
+            earlier = (
+                build_earlier_merger(
+                    release, scenario, initial_file, facts.relay_count, version_format, is_exact
+                )
+                if release
+                else None
+            )
+            if earlier and history.needs_migration():
+                return _Mergers(earlier, earlier, history.first_current_version)
+            current = Merger(
                 scenario,
                 initial_file,
                 facts.buffer_names,
                 facts.relay_count,
-                None if is_exact else build_audit_strategy(strategy),
+                None if is_exact else build_audit_strategy(build_strategy(scenario.strategy)),
                 version_format,
                 facts.parameter_aliases,
                 facts.wide_buffer_names,
                 facts.fine_buffer_names,
             )
+            return _Mergers(earlier, current, history.first_current_version)
         except InputError as error:
             omission = f"{UNLOADED_CODE_OMISSION} ({error})"
     check.omissions.append(omission)
     return None
 
 
-def _load_sum(records: RunRecords, check: Check, version: int) -> NDArray[np.int64] | None:
-    name = f"{AUDIT_DIRECTORY}/{format_version_stem(version)}.safetensors"
+def _load_sum(records: RunRecords, check: Check, name: str) -> NDArray[np.int64] | None:
     try:
         merged_sum = safetensors.numpy.load((records.run.path / name).read_bytes()).get("sum")
     except (OSError, safetensors.SafetensorError) as error:
@@ -322,13 +345,53 @@ def _load_sum(records: RunRecords, check: Check, version: int) -> NDArray[np.int
 
 
 def _check_checksums(
-    records: RunRecords, check: Check, manifest: Manifest, merged_sum: NDArray[np.int64]
+    records: RunRecords,
+    check: Check,
+    mergers: _Mergers | None,
+    manifest: Manifest,
+    merged_sum: NDArray[np.int64],
 ) -> bool:
-    """Return whether every entry was sent, so that the checksums could be compared."""
+    """Return whether the checksums could be compared.
+
+    A migration may have converted the first part of the sum. Its entries have the original's checksums.
+    """
+    history, entries = records.format_history, manifest.contributions
+    is_first = manifest.version == history.first_current_version
+    if not (is_first and (records.run.path / MIGRATED_SUM_FILE).exists()):
+        return _compare_checksums(records, check, manifest, entries, merged_sum)
+    original_sum = _load_sum(records, check, MIGRATED_SUM_FILE)
+    if original_sum is None or not (mergers and mergers.earlier):
+        return False
+    if (len(original_sum), len(merged_sum)) != (
+        mergers.earlier.word_count,
+        mergers.current.word_count,
+    ):
+        check.add_violation(
+            f"{MIGRATED_SUM_FILE} or the sum of version {manifest.version} has a wrong length"
+        )
+        return False
+    earlier_entries = [
+        entry
+        for entry in entries
+        if (sent := records.find_sent_row(entry)) is None or sent.time_us < history.current_start_us
+    ]
+    later_entries = [entry for entry in entries if entry not in earlier_entries]
+    later_sum = merged_sum - mergers.earlier.convert_words(original_sum, mergers.current)
+    is_compared = _compare_checksums(records, check, manifest, earlier_entries, original_sum)
+    return _compare_checksums(records, check, manifest, later_entries, later_sum) and is_compared
+
+
+def _compare_checksums(
+    records: RunRecords,
+    check: Check,
+    manifest: Manifest,
+    entries: list[ManifestEntry],
+    merged_sum: NDArray[np.int64],
+) -> bool:
+    """Return whether all `entries` were sent, so that the checksums could be compared."""
     terms = []
-    for entry in manifest.contributions:
-        sent = records.sent_contributions.get((entry.id, entry.payload_digest))
-        if sent is None:
+    for entry in entries:
+        if (sent := records.find_sent_row(entry)) is None:
             return False
         terms.append((entry.weight, sent.checksums))
     is_well_formed = all(len(checksums) == CHECKSUM_COUNT for _, checksums in terms)

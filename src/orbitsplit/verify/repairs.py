@@ -18,7 +18,6 @@ from orbitsplit.records.events import (
     ReaderAdopted,
     RelayAdopted,
 )
-from orbitsplit.records.run import FORMER_FORMAT_VERSIONS
 from orbitsplit.units import compute_transmission_us, to_seconds
 from orbitsplit.verify.disk_contents import VersionEntry, create_entries
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
@@ -175,7 +174,7 @@ class _CopyHistory:
         those of longer. Since then, a copy is logged before anything depends on it.
         """
         records, satellites = self._records, []
-        is_former = records.run.initial_format_version in FORMER_FORMAT_VERSIONS
+        is_former = records.format_history.initial_format < 4
         for fault in records.faults.faults if is_former else ():
             victims = records.faults.list_satellite_victims(fault) if fault.fault_index < 0 else []
             lag_us = records.pass_window_us if len(victims) > 1 else records.slot_us

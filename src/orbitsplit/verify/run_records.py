@@ -17,6 +17,7 @@ import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.records import events, partial_versions
+from orbitsplit.records.format_history import read_format_history
 from orbitsplit.records.layout import CONTACTS_FILE, RUN_FILE, SCENARIO_FILE, VERSION_DIRECTORY
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.row_tables import RowStore, RowTable
@@ -24,7 +25,6 @@ from orbitsplit.records.run import Run
 from orbitsplit.records.scheduled_rounds import DriverRow
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import resolve_files
-from orbitsplit.scenario.migration import apply_format_1_defaults
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.faults import FaultTimeline, Loss
 from orbitsplit.verify.interruptions import Interruptions
@@ -96,8 +96,7 @@ class RunRecords:
         # Not `load_scenario`: the job's input files need not exist where it is verified.
         settings = resolve_files((), run.settings, run.path.absolute())
         self.scenario = _convert_file(run, SCENARIO_FILE, settings, Scenario)
-        if run.initial_format_version == 1:
-            self.scenario = apply_format_1_defaults(self.scenario)
+        self.format_history = read_format_history(run.info)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)
         self.slot_us = self.scenario.links.slot_ms * 1000
 
@@ -237,7 +236,9 @@ class RunRecords:
         """
         sent = self.sent_contributions.get(key)
         if sent is None or self.scenario.training.update_codec_factory is None:
-            return self.facts.update_byte_count
+            release = self.run.earlier_release
+            is_earlier = sent and sent.time_us < self.format_history.current_start_us
+            return (release if release and is_earlier else self.facts).update_byte_count
         rows = self.computed_trainings.get((sent.relay, sent.base_version), ())
         sizes = (row.byte_count for row in rows if row.payload_digest == sent.payload_digest)
         return next(sizes, sent.byte_count)

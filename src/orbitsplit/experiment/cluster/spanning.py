@@ -25,13 +25,12 @@ from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
 from orbitsplit.experiment.cluster.workers import STRAGGLER_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.continuation.rewind import read_rewind
-from orbitsplit.experiment.continuation.stored_job import COMPLETE_STATUSES
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.records import layout
 from orbitsplit.records.files import write_atomically
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import COMPLETE_STATUSES, Run
 from orbitsplit.scenario import load_scenario
 
 

@@ -30,7 +30,6 @@ from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.cluster.scratch import prepare_scratch_directory
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
-from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
 from orbitsplit.experiment.output_directory import write_json
@@ -45,6 +44,7 @@ from orbitsplit.records.layout import (
     SCENARIO_FILE,
     STATUS_FILE,
     SUMMARY_FILE,
+    find_last_checkpoint,
 )
 from orbitsplit.records.machine import read_machine_record
 from orbitsplit.records.run import Run

@@ -40,7 +40,7 @@ class AttemptUndo:
     def _may_start_cold(self) -> bool:
         names = (layout.DIVERGENCE_FILE, layout.REPLAY_FAILURE_FILE)
         has_diverged = any((self._directory / name).exists() for name in names)
-        return has_diverged or "former_format_version" in Run(self._directory).settings
+        return has_diverged or Run(self._directory).format_history.has_earlier_part()
 
     def _copy_records(self) -> None:
         """A cold start overwrites disks that no replay can rebuild."""

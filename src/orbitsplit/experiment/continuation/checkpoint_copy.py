@@ -21,18 +21,18 @@ from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.continuation.installation import create_staging_directory
 from orbitsplit.experiment.continuation.received_records import accept_staged_records
 from orbitsplit.experiment.continuation.replay import has_resumed_cold
-from orbitsplit.experiment.continuation.stored_job import find_last_checkpoint
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.output_directory import copy_settings, write_json
 from orbitsplit.records import layout
 from orbitsplit.records.files import FORMAT_VERSION, sync_directory, write_atomically
+from orbitsplit.records.layout import find_last_checkpoint
 from orbitsplit.records.log import decode_rows
 from orbitsplit.records.ownership import list_entries, remove_entries
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import CHECKSUM_BYTE_COUNT, read_checked
 
 _DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError)
-_OPTIONAL_NAMES = (layout.MACHINE_FILE, layout.REPLAY_FAILURE_FILE)
+_OPTIONAL_NAMES = (layout.MACHINE_FILE, layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
 
 
 class CheckpointUpdate(msgspec.Struct):

@@ -98,6 +98,14 @@ def decide_continuation(
         return Continuation("keep" if is_current else "relabel")
     if not stored.has_begun or (stored.rewind and stored.rewind.version_count == 0):
         return Continuation("start")
+    if stored.needs_migration and stored.version_count == 0:
+        return Continuation("start")
+    if stored.needs_migration and stored.rewind and stored.rewind.version_count is not None:
+        if is_replaceable:
+            return Continuation("start")
+        return Refusal(
+            "is in a replay that only its own release can complete", "Finish it with that release"
+        )
     if inspection and (refusal := _check_inspection(stored, inspection, is_replaceable)):
         return refusal
     return Continuation("extend" if is_extended else "resume")
@@ -130,8 +138,8 @@ def _check_inspection(
             f"was started with another model: {inspection.model_difference}",
             "Restore the code and the files that the model is built from",
         )
-    if is_replaceable:  # It replays from the start. If that fails, the sweep's other jobs continue.
-        return None
+    if is_replaceable and not stored.needs_migration:
+        return None  # It replays from the start. If that fails, the sweep's other jobs continue.
     is_fork = stored.rewind is not None and stored.rewind.fork_source is not None
     if not (inspection.has_saved_state or stored.has_disks_on_cluster or is_fork):
         return Refusal(

@@ -13,16 +13,21 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import Rewind, write_rewind
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.inputs import add_opened_files, describe_inputs, require_same_inputs
+from orbitsplit.experiment.migration.settings import (
+    read_kept_defaults,
+    read_recorded_inputs,
+    write_kept_defaults,
+)
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records import layout
 from orbitsplit.records.files import format_version_stem, sync_tree
 from orbitsplit.records.run import Run, load_run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
+from orbitsplit.scenario.exclusions import reset_ignored_keys
 from orbitsplit.scenario.files import resolve_files
 from orbitsplit.scenario.forks import FORKED_TABLES
 from orbitsplit.scenario.keys import SettingError
@@ -93,6 +98,7 @@ def initialize_fork(
         return
     source = Run(source_path)
     initialize_run_directory(directory, scenario, inputs)
+    write_kept_defaults(directory, read_kept_defaults(source_path))
     names = []
     for number in range(version + 1):
         stem = format_version_stem(number)
@@ -110,11 +116,6 @@ def initialize_fork(
 
 
 def _check_version(source: Run, version: int, scenario: Scenario) -> None:
-    if source.initial_format_version == 1:
-        raise InputError(
-            f"--fork {source.path}: this release cannot replay a run of format 1; "
-            "run its scenario.toml again, and fork that"
-        )
     stop_s = source.read_stop_time_s() or math.inf
     commit_times_s = source.read_commit_times_s()
     early_count = sum(time_s < stop_s for time_s in commit_times_s.values())
@@ -137,7 +138,9 @@ def _check_version(source: Run, version: int, scenario: Scenario) -> None:
 
 def _read_scenario(run: Run) -> Scenario:
     try:
-        return convert_scenario(resolve_files((), run.settings, run.path.absolute()))
+        return reset_ignored_keys(
+            convert_scenario(resolve_files((), run.settings, run.path.absolute()))
+        )
     except SettingError as error:
         raise InputError(f"{run.path / layout.SCENARIO_FILE}: {error}") from None
 

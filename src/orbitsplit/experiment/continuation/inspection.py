@@ -46,7 +46,8 @@ def find_model_difference(world: World, run_directory: Path) -> str:
             f"{tensors[name].dtype}{list(tensors[name].shape)}" if name in tensors else "absent"
             for tensors in (stored, current)
         )
-        if stored_type != current_type:
+        # Formats 1 to 3 stored a float64 tensor as float32, and each version has its parent's types.
+        if stored_type not in (current_type, current_type.replace("float64", "float32")):
             return f"the tensor {name} is {stored_type} in version 0 and is now {current_type}"
     for name in version_format.frozen_names:
         if stored[name].tobytes() != current[name].tobytes():

@@ -10,11 +10,10 @@ from orbitsplit.experiment.continuation.damaged_manifests import repair_manifest
 from orbitsplit.experiment.continuation.installation import install_staged_records
 from orbitsplit.experiment.continuation.replay import find_replay_rewind
 from orbitsplit.experiment.continuation.rewind import read_kept_commit_times_us
-from orbitsplit.experiment.continuation.stored_job import COMPLETE_STATUSES
 from orbitsplit.records import layout
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.ownership import list_entries
-from orbitsplit.records.run import Run
+from orbitsplit.records.run import COMPLETE_STATUSES, Run
 from orbitsplit.records.watermark import find_short_logs
 
 

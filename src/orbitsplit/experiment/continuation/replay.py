@@ -2,7 +2,8 @@
 
 The job replays from its last checkpoint, or from time 0. Until it has reproduced every version and
 every outcome, its former disks and logs are kept. If it cannot, the next attempt restores them and
-makes a cold start, which keeps those versions but changes the later ones.
+makes a cold start, which keeps those versions but changes the later ones. A job that began in an
+earlier format makes the cold start at once, unless it has a checkpoint of this build.
 """
 
 import contextlib
@@ -160,6 +161,19 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     store.retain_checkpoints(store.checkpoints)
     reserved_us = _read_reserved_us(run_directory)
     mark_logs_synced(run_directory, reserved_us)
+    rewind, fault_us = find_replay_rewind(run_directory, is_in_sweep)
+    candidates = [
+        entry
+        for entry in store.checkpoints
+        if not (rewind and entry.time_us >= rewind.time_us)
+        and not (fault_us is not None and entry.has_unplanned_faults)
+    ]
+    checkpoint = candidates[-1] if candidates else None
+    history = Run(run_directory).format_history
+    allows_cold_start = rewind is None or rewind.version_count is None
+    if history.has_earlier_part() and checkpoint is None and allows_cold_start:
+        divergence = f"the job began in format {history.initial_format}, which cannot be replayed"
+        write_atomically(run_directory / layout.REPLAY_FAILURE_FILE, divergence.encode(), sync=True)
     if divergence:
         unshare_files(  # A replay writes new files, but a cold start continues these.
             run_directory / name
@@ -169,14 +183,6 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
         if read_rewind(run_directory):
             _cancel_stop(run_directory, store)
         return StartPoint(cold_start_us=reserved_us, divergence=divergence)
-    rewind, fault_us = find_replay_rewind(run_directory, is_in_sweep)
-    candidates = [
-        entry
-        for entry in store.checkpoints
-        if not (rewind and entry.time_us >= rewind.time_us)
-        and not (fault_us is not None and entry.has_unplanned_faults)
-    ]
-    checkpoint = candidates[-1] if candidates else None
     start_us = checkpoint.time_us if checkpoint else -1
     # A fork's source has other clients, and a fault can change an outcome before it is detected.
     compares_outcomes = fault_us is None and not (rewind and rewind.fork_source)

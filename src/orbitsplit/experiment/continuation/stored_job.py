@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.continuation.defaults import read_recorded_inputs
 from orbitsplit.experiment.continuation.rewind import (
     Rewind,
     count_seen_versions,
@@ -15,12 +14,12 @@ from orbitsplit.experiment.continuation.rewind import (
     read_rewind,
 )
 from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table, is_report_key
+from orbitsplit.experiment.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.records import layout
-from orbitsplit.records.run import Run, check_format_version
+from orbitsplit.records.run import COMPLETE_STATUSES, Run, check_format_version
 from orbitsplit.records.watermark import Watermark, fit_watermark
 
-COMPLETE_STATUSES = ("finished", "target_not_reached")
 _START_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CHECKPOINT_COPY_DIRECTORY)
 
 
@@ -39,6 +38,7 @@ class StoredJob:
     stop_reason: str | None = None
     rewind: Rewind | None = None
     has_disks_on_cluster: bool = False
+    needs_migration: bool = False  # an earlier release ran it last
 
 
 class _ContinuedRun(Run):
@@ -54,7 +54,7 @@ def read_stored_job(directory: Path) -> StoredJob:
     if not directory.is_dir():
         return StoredJob()
     run, inputs, inputs_error = _ContinuedRun(directory), None, ""
-    if (format_version := read_format_version(run)) is not None:
+    if (format_version := _read_format_version(run)) is not None:
         check_format_version(directory / layout.RUN_FILE, format_version)
     try:
         inputs = read_recorded_inputs(directory)
@@ -74,25 +74,15 @@ def read_stored_job(directory: Path) -> StoredJob:
         stop_reason=stop_reason,
         rewind=read_rewind(directory),
         has_disks_on_cluster=(directory / layout.CLUSTER_AGENTS_FILE).exists(),
+        needs_migration=run.format_history.needs_migration(),
     )
 
 
-def read_format_version(run: Run) -> int | None:
+def _read_format_version(run: Run) -> int | None:
     """Return None if the run has no readable run.json."""
     with contextlib.suppress(InputError):
         return run.info.get("format_version")
     return None
-
-
-def find_last_checkpoint(directory: Path) -> str:
-    """Return the name of the latest complete checkpoint, which may be damaged, or no text."""
-    paths = directory.glob(f"{layout.CHECKPOINT_DIRECTORY}/*/{layout.CHECKPOINT_MANIFEST_FILE}")
-    copies = directory.glob(f"{layout.CHECKPOINT_COPY_DIRECTORY}/*{layout.CHECKPOINT_COPY_SUFFIX}")
-    try:
-        names = [*(path.parent.name for path in paths), *(path.stem for path in copies)]
-    except FileNotFoundError:  # A running job has just deleted the directory.
-        return ""
-    return max(names, default="")
 
 
 def is_label_key(key: str, inputs: Mapping[str, str]) -> bool:

@@ -9,26 +9,24 @@ from pathlib import Path
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.decision import Continuation
 from orbitsplit.experiment.continuation.rewind import request_extension
-from orbitsplit.experiment.continuation.stored_job import read_format_version
 from orbitsplit.experiment.job.durability import lower_watermark
+from orbitsplit.experiment.migration.settings import migrate_settings
 from orbitsplit.experiment.output_directory import (
     copy_settings,
     initialize_run_directory,
     remove_report,
     remove_temporary_files,
-    write_json,
     write_settings,
 )
 from orbitsplit.records import layout
 from orbitsplit.records.files import (
-    FORMAT_VERSION,
     format_version_stem,
     sync_directory,
     sync_tree,
     unshare_files,
     write_atomically,
 )
-from orbitsplit.records.ownership import list_entries, remove_entries
+from orbitsplit.records.ownership import list_entries, remove_entries, remove_own_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 
@@ -41,16 +39,20 @@ def apply_continuation(
 ) -> None:
     """No process of the job is running, and every check of the request has passed."""
     remove_temporary_files(directory)
+    if continuation.action == "keep":
+        return
+    migrate_settings(directory)
     if continuation.action == "start":
         _supersede_records(directory)
         initialize_run_directory(directory, scenario, inputs)
         return
-    if continuation.action == "keep":
-        return
-    _raise_format_version(directory)
     remove_report(directory)
     if continuation.is_replayed:
         _supersede_former_copy(directory)
+        if Run(directory).format_history.needs_migration():  # No launcher may copy its checkpoints.
+            remove_own_entries(
+                directory, layout.CHECKPOINT_DIRECTORY, [layout.CHECKPOINT_COPY_DIRECTORY]
+            )
         unshare_files([directory / layout.OPENED_FILE_LOG])
         lower_watermark(directory)
         _keep_replay_failure(directory)
@@ -68,16 +70,6 @@ def _keep_replay_failure(directory: Path) -> None:
     with contextlib.suppress(InputError):
         if reason := (Run(directory).summary or {}).get("replay_failure"):
             write_atomically(directory / layout.REPLAY_FAILURE_FILE, reason.encode(), sync=True)
-
-
-def _raise_format_version(directory: Path) -> None:
-    """Make earlier releases refuse the run: they cannot read the settings and rows that it gains."""
-    run = Run(directory)
-    if read_format_version(run) not in (None, FORMAT_VERSION):
-        info = run.info | {"initial_format_version": run.initial_format_version}
-        if info["format_version"] == 1:  # An extension deletes this row, and may keep the drain.
-            info["format_1_stop_time_s"] = run.read_stop_time_s()
-        write_json(directory / layout.RUN_FILE, info | {"format_version": FORMAT_VERSION})
 
 
 def _supersede_records(directory: Path) -> None:

@@ -46,10 +46,11 @@ from orbitsplit.experiment.job.status import describe_status
 from orbitsplit.experiment.job.summary import (
     describe_fault,
     describe_run,
-    describe_step_costs,
     is_unplanned_fault,
     summarize_job,
 )
+from orbitsplit.experiment.migration.boundary import migrate_job
+from orbitsplit.experiment.migration.formulas import summarize_formulas
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
@@ -121,11 +122,9 @@ def execute_job(
     if resume:
         start = prepare_resume(directory, store, is_in_sweep)
         _create_directories(world, directory)
+        migrate_job(world, directory, start.cold_start_us)
     if not (directory / RUN_FILE).exists():  # Only now do a fork's records show that it replays.
         _write_json(directory / RUN_FILE, describe_run(world))
-    elif scenario.former_format_version and scenario.energy.deplete_batteries:
-        # Without the sizes, readers would only estimate what each battery has paid.
-        _write_json(directory / RUN_FILE, Run(directory).info | describe_step_costs(world))
     coordinator = JobCoordinator(
         world, directory, store, start, started, is_in_sweep, bool(pool_access or agents)
     )
@@ -268,7 +267,7 @@ class JobCoordinator:
             "checkpoint_time_s": round(self._checkpointer.total_time_s, 3),
             "replay_failure": read_replay_failure(self._directory, self._events, is_central),
         }
-        summary |= machine_summary
+        summary |= machine_summary | summarize_formulas(Run(self._directory), summary)
         self._state = str(summary["status"])
         self._write_status()
         self._syncer.sync_run()  # first: the summary marks the job as complete

@@ -63,14 +63,11 @@ class Results:
         self.target_version: int | None = None
         self._depletion_time_s = math.inf  # when training stopped because of the batteries
         # A run that began before the validation split was read continues on the test split.
-        uses_validation = Run(run_directory).info.get("stop_split") == "validation"
+        uses_validation = (info := Run(run_directory).info).get("stop_split") == "validation"
+        # A migration does not move the stop back to a version that the job has trained past.
+        self._min_final_version = info.get("min_final_version", 0)
         stop = world.scenario.stop
-        self._stop_rule = StopRule(
-            stop,
-            find_exempt_labels(stop, world.dataset),
-            uses_validation,
-            has_former_format=world.scenario.former_format_version is not None,
-        )
+        self._stop_rule = StopRule(stop, find_exempt_labels(stop, world.dataset), uses_validation)
         self.evaluator = Evaluator(
             world, run_directory / VERSION_DIRECTORY, self._write_metrics, evaluator_count
         )
@@ -142,11 +139,12 @@ class Results:
 
     def save_payload(self, created: PayloadCreated) -> None:
         path = self._get_payload_path(compute_digest(created.payload))
-        content = self._world.learner.merger.format_payload(created.payload)
-        write_atomically(path, content, sync=True)
+        if not path.exists():  # A restarted relay reports its payload again.
+            content = self._world.learner.merger.format_payload(created.payload)
+            write_atomically(path, content, sync=True)
         id_path = self._get_id_path(created.relay, created.base_version)
         if not id_path.exists():
-            write_atomically(id_path, content, sync=True)
+            write_atomically(id_path, path.read_bytes(), sync=True)
 
     def repair_frozen_part(self, down_nodes: Iterable[int]) -> None:
         """Replace the copies that are lost or corrupt, or whose satellites are in `down_nodes`."""
@@ -247,7 +245,8 @@ class Results:
         is_drain |= row["time_s"] > self._depletion_time_s
         if not is_drain:
             self.final_version = number
-            self.target_version = number if self._stop_rule.is_met(self.evaluations) else None
+            is_met = number >= self._min_final_version and self._stop_rule.is_met(self.evaluations)
+            self.target_version = number if is_met else None
         row |= evaluation.get_columns()
         row["is_drain"] = int(is_drain)
         if (scenario := self._world.scenario).before_fork:

@@ -14,24 +14,16 @@ ROUNDING_FACTOR = 1 - 1e-12
 class StopRule:
     """With `uses_validation`, no metric of the test split affects a decision."""
 
-    def __init__(
-        self,
-        stop: Stop,
-        exempt_labels: Sequence[int],
-        uses_validation: bool,
-        has_former_format: bool = False,
-    ) -> None:
+    def __init__(self, stop: Stop, exempt_labels: Sequence[int], uses_validation: bool) -> None:
         self._stop = stop
         self._exempt_labels = exempt_labels
         self._uses_validation = uses_validation
-        self._has_former_format = has_former_format
         self._metric, self._value = stop.get_target()
-        # Earlier releases compared exactly, and their jobs have trained past such a version.
-        self._factor = 1.0 if has_former_format else ROUNDING_FACTOR
 
     def has_target_value(self, evaluation: Evaluation) -> bool:
         return (
-            self._select_split(evaluation).get_columns()[self._metric] >= self._value * self._factor
+            self._select_split(evaluation).get_columns()[self._metric]
+            >= self._value * ROUNDING_FACTOR
         )
 
     def is_met(self, evaluations: Sequence[Evaluation]) -> bool:
@@ -43,12 +35,10 @@ class StopRule:
         recent = map(self._select_split, evaluations[-self._stop.class_recall_versions :])
         recalls = np.mean([evaluation.recalls for evaluation in recent], axis=0)
         recalls = np.delete(recalls, list(self._exempt_labels))
-        if self._has_former_format:  # Its history may hold a stop under its release's rule.
-            recalls = recalls[~np.isnan(recalls)]
-        elif self._stop.min_class_recall and len(evaluations) <= self._stop.class_recall_versions:
+        if self._stop.min_class_recall and len(evaluations) <= self._stop.class_recall_versions:
             return False  # Version 0 is not trained.
         # The recall of a species without clips is NaN, which satisfies no floor above 0.
-        return bool((np.nan_to_num(recalls) >= self._stop.min_class_recall * self._factor).all())
+        return bool((np.nan_to_num(recalls) >= self._stop.min_class_recall * ROUNDING_FACTOR).all())
 
     def _select_split(self, evaluation: Evaluation) -> Evaluation:
         return (evaluation.validation if self._uses_validation else None) or evaluation

@@ -78,7 +78,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "class_names": list(world.dataset.class_names),
         "class_holders": list_class_holders(world.dataset, world.partition, relays, world.sensors),
         "preprocessing": msgspec.to_builtins(describe_preprocessing(world.dataset)),
-        "stop_split": get_stop_split(world.scenario, world.dataset),
+        "stop_split": get_stop_split(world.dataset),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from orbitsplit.experiment.central_reference import is_central
+from orbitsplit.experiment.migration.formulas import CURRENT_FORMULAS, describe_formulas
 from orbitsplit.experiment.report.comparisons import has_identical_jobs, is_time_a_round_count
 from orbitsplit.experiment.report.page import join_names
 from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult
@@ -18,11 +19,14 @@ ROUND_COUNT_NOTICE = (
     'To compare systems, use round.commit_rule = "buffer" or "all", or a fixed stop.max_time_s, as '
     "the study.toml of orbitsplit init does."
 )
+_REPETITION_NOTICE = "A new run of the same settings can give other results."
 _COLD_START_CAUSES = {"resume": "a resume could not replay the job", "quorum_lost": "quorum lost"}
 
 
 def list_job_notices(run: Run, summary: Mapping[str, Any]) -> list[str]:
     notices = []
+    if (formulas := describe_formulas(run, summary.get("version_count"))) != CURRENT_FORMULAS:
+        notices.append(f"This job ran under the formulas of {formulas}. {_REPETITION_NOTICE}")
     if indices := summary.get("unfired_faults"):
         names = join_names([f"faults[{index}]" for index in indices], MAX_NAME_COUNT)
         notices.append(f"{names} never fired, so no result or verdict shows the effect.")
@@ -52,6 +56,11 @@ def list_sweep_notices(jobs: Sequence[JobResult], groups: Sequence[JobGroup]) ->
         notices.append(
             f"Several seeds gave the same final model in setting {join_names(numbers, MAX_NAME_COUNT)}. "
             "The results and their differences count each such value once. Sweep seed to get replicates."
+        )
+    if names := name_jobs(lambda job: job.formulas != CURRENT_FORMULAS):
+        notices.append(
+            f"{names} ran wholly or partly under an earlier release's formulas. {_REPETITION_NOTICE} "
+            "Only jobs with the same formulas count as seeds of one setting."
         )
     if names := name_jobs(lambda job: job.summary.get("unfired_faults")):
         notices.append(f"A fault never fired in {names}, so no result or verdict shows its effect.")

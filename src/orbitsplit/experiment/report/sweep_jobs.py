@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.measures import count_uploaded_bytes, list_class_recalls
+from orbitsplit.experiment.migration.formulas import CURRENT_FORMULAS, describe_formulas
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.parallel import map_in_processes
 from orbitsplit.experiment.report.states import COMPLETE_STATES, read_state
@@ -45,6 +46,11 @@ class JobResult:
     @property
     def seeds(self) -> tuple[object, ...]:
         return tuple(self.settings.get(key) for key in SEED_KEYS)
+
+    @property
+    def formulas(self) -> str:
+        final_version = self.summary.get("version_count")
+        return describe_formulas(self.run, final_version) if self.run else CURRENT_FORMULAS
 
     @property
     def stop_settings(self) -> dict[str, Any]:
@@ -109,13 +115,19 @@ class JobGroup:
 
 
 def load_jobs(sweep_directory: Path) -> list[JobResult]:
-    """Return every job that the sweep defines. An unreadable job counts as failed."""
+    """Return every job that the sweep defines. An unreadable job counts as failed.
+
+    If the jobs ran under different formulas, those count as a swept key, so no group pools them.
+    """
     entries = read_json(sweep_directory / SWEEP_FILE, dict[str, Any])["jobs"]
-    return map_in_processes(
+    jobs = map_in_processes(
         lambda name: _load_any_job(sweep_directory / JOB_DIRECTORY / name, entries[name]),
         list(entries),
         MIN_JOBS_PER_PROCESS,
     )
+    if len({job.formulas for job in jobs}) > 1:
+        return [replace(job, settings=job.settings | {"formulas": job.formulas}) for job in jobs]
+    return jobs
 
 
 def group_jobs(jobs: list[JobResult]) -> list[JobGroup]:

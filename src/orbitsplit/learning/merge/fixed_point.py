@@ -1,5 +1,7 @@
 """The conversion between a model's change and the int32 words of a contribution."""
 
+import math
+
 import numpy as np
 
 from orbitsplit.learning.codecs import MAX_FIXED_POINT_VALUE
@@ -24,11 +26,10 @@ class FixedPointFormat:
         fine_slices = [layout.slices[name] for name in fine_names]
         self._fine_indices = np.r_[(slice(0), *fine_slices)].astype(np.intp)
         self._split_indices = [self._value_count, self._value_count + len(self._wide_indices)]
-        # The word count of each tensor, then of each tensor's high words and fraction words.
-        self.segment_sizes = [
-            indices.stop - indices.start
-            for indices in (*layout.slices.values(), *wide_slices, *fine_slices)
-        ]
+        # The segments are each tensor's first words, then its high words, and its fraction words.
+        groups = enumerate((layout.slices, wide_names, fine_names))
+        self.segment_keys = [(index, name) for index, names in groups for name in names]
+        self.segment_sizes = [math.prod(layout.shapes[name]) for _, name in self.segment_keys]
 
     @np.errstate(all="ignore")
     def quantize_change(self, change: Array) -> Array | None:

@@ -155,8 +155,8 @@ class Merger:
         self.fine_names = sorted(tensors.keys() & fine_buffer_names)
         self._format = FixedPointFormat(self.layout, scales, self.wide_names, self.fine_names)
         self.word_count = sum(self._format.segment_sizes)
-        self._codec = self._create_codec(scenario, slice(len(tensors), len(tensors) + len(extras)))
-        self.payload_byte_count = self._codec.byte_count  # with the user's codec, an upper bound
+        self.codec = self._create_codec(scenario, slice(len(tensors), len(tensors) + len(extras)))
+        self.payload_byte_count = self.codec.byte_count  # with the user's codec, an upper bound
 
         # A round holds at most one contribution for each relay and admissible base version.
         max_staleness = scenario.round.max_staleness_versions
@@ -230,9 +230,12 @@ class Merger:
             return MixedPayloadCodec(sizes, extras)
         return Int8PayloadCodec(sizes)
 
+    def has_user_strategy(self) -> bool:
+        return self._strategy_factory is not None
+
     def estimate_payload_bytes(self) -> int:
-        if isinstance(self._codec, PluginPayloadCodec):
-            return self._codec.measure_sample_bytes()
+        if isinstance(self.codec, PluginPayloadCodec):
+            return self.codec.measure_sample_bytes()
         return self.payload_byte_count
 
     def add_aliases(self, tensors: Tensors) -> Tensors:
@@ -258,8 +261,8 @@ class Merger:
             defect = "out_of_range" if np.isfinite(change).all() else "non_finite"
             words = np.zeros(self.word_count, np.int32)
         del change  # A large model's worker would have its peak of memory here.
-        payload = self._codec.encode_values(words)
-        return Update(payload, defect, compute_checksums(self._codec.decode_values(payload)))
+        payload = self.codec.encode_values(words)
+        return Update(payload, defect, compute_checksums(self.codec.decode_values(payload)))
 
     def get_weight(self, clip_count: int, staleness: int, origin: Origin | None = None) -> int:
         """Return a weight in [1, max_weight], or 0 for a contribution without clips."""
@@ -279,10 +282,10 @@ class Merger:
 
     def check_payload(self, payload: Buffer) -> str | None:
         """Return the reason to refuse `payload`, if there is one."""
-        is_size_fixed = not isinstance(self._codec, PluginPayloadCodec)
+        is_size_fixed = not isinstance(self.codec, PluginPayloadCodec)
         if is_size_fixed and len(payload) != self.payload_byte_count:
             return "wrong_shape"
-        values = self._codec.decode_values(payload)
+        values = self.codec.decode_values(payload)
         parts = [values[part] for part in list_slices(len(values), THREAD_VALUE_COUNT)]
         return "out_of_range" if any(map_in_threads(_is_out_of_range, parts)) else None
 
@@ -294,7 +297,7 @@ class Merger:
         """Add `weight` times a payload that `check_payload` accepted to `merged_sum`."""
         if not 1 <= weight <= self.max_weight:
             raise ValueError(f"weight = {weight} is outside [1, {self.max_weight}]")
-        values = self._codec.decode_values(payload)
+        values = self.codec.decode_values(payload)
         map_in_threads(
             lambda part: add_weighted_values(merged_sum[part], values[part], weight),
             list_slices(len(values), THREAD_VALUE_COUNT),
@@ -302,13 +305,13 @@ class Merger:
 
     def decode_change(self, payload: Buffer) -> Tensors:
         """Return each tensor's change, the extras and the flags. Float64 holds them exactly."""
-        change = self._format.restore_change(self._codec.decode_values(payload).astype(np.float64))
+        change = self._format.restore_change(self.codec.decode_values(payload).astype(np.float64))
         return self.layout.view_tensors(change)
 
     def format_payload(self, payload: Buffer) -> bytes:
         """Return a safetensors file of `decode_change`, and of the bytes of the user's codec."""
         tensors = self.decode_change(payload)
-        if isinstance(self._codec, PluginPayloadCodec):
+        if isinstance(self.codec, PluginPayloadCodec):
             tensors[ENCODED_PAYLOAD_NAME] = np.frombuffer(payload, np.uint8)
         return format_tensors(tensors)
 

@@ -6,7 +6,7 @@ import math
 import operator
 import struct
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -129,6 +129,7 @@ class PluginPayloadCodec:
         Each of `aliases` repeats the bytes and the words of the name that it maps to.
         """
         self._aliases = aliases
+        self.compute_decoder_seed: Callable[[bytes], int] = zlib.crc32
         self._factory, self._layout, self._names, self._scale = factory, layout, names, scale
         self._limits = count_encoded_bytes(factory, [layout.shapes[name] for name in names])
         self._is_plain = np.ones(word_count, bool)
@@ -175,16 +176,13 @@ class PluginPayloadCodec:
             )
         return words
 
-    def _compute_decoder_seed(self, body: bytes) -> int:
-        return zlib.crc32(body)
-
     def _decode_body(self, body: bytes) -> Array:
         words = np.zeros(len(self._is_plain), np.int32)
         if not body:
             return words
         lengths = np.frombuffer(body, "<u4", len(self._names)).tolist()
         offsets = list(itertools.accumulate(lengths, initial=4 * len(lengths)))
-        instance = PluginInstance(self._factory, self._compute_decoder_seed(body), role="decoder")
+        instance = PluginInstance(self._factory, self.compute_decoder_seed(body), role="decoder")
         for name, (start, end) in zip(self._names, itertools.pairwise(offsets), strict=True):
             if name in self._aliases:
                 continue

@@ -15,6 +15,7 @@ from orbitsplit.protocol.consensus.record import (
 )
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
 from orbitsplit.protocol.messages import ContributionHeader
+from orbitsplit.protocol.stored import Reader
 from orbitsplit.protocol.training.trainer import TrainingResult
 
 CONTRIBUTION_KEY = "contribution"
@@ -52,13 +53,13 @@ def store_contribution(context: NodeContext, contribution: Contribution, payload
         context.store_value(key, value)
 
 
-def load_contribution(context: NodeContext) -> tuple[Contribution | None, bytes]:
+def read_contribution(read: Reader) -> tuple[Contribution | None, bytes]:
     """Return the stored contribution and its payload, unless either is absent or corrupt."""
-    data = strip_digest(context.read(CONTRIBUTION_KEY))
+    data = strip_digest(read(CONTRIBUTION_KEY))
     if data is None:
         return None, b""
     contribution = msgspec.msgpack.decode(data, type=Contribution)
-    payload = context.read(PAYLOAD_KEY) or b""
+    payload = read(PAYLOAD_KEY) or b""
     is_intact = compute_digest(payload) == contribution.header.payload_digest
     return (contribution, payload) if is_intact else (None, b"")
 

@@ -128,6 +128,12 @@ class Runtime(Section):
             description="Tensors cross between one machine's processes in shared memory, not pipes."
         ),
     ] = True
+    strict_inputs: Annotated[
+        bool,
+        Meta(
+            description="Refuse inputs that are [usable but probably a mistake](earlier-formats.md#checks-of-inputs), such as a misspelt optional column."
+        ),
+    ] = True
     span_machines: Annotated[
         Literal["auto", "always"],
         Meta(

@@ -12,7 +12,7 @@ DecayRate = Annotated[float, Meta(ge=0, lt=1)]
 
 MAX_STEP_S = 1e6
 # The defaults before format 4, at which the default model's products alone took 4 s and 1 s.
-FORMER_STEP_RATES = {"sensor_mflop_s": 1.179648, "relay_mflop_s": 1147.20768}
+
 BASE_FIXED_POINT_BITS = 20
 MAX_FIXED_POINT_BITS = 100
 NORMALIZING_OPTIMIZERS = ("adaptive", "fedmuon")
@@ -242,12 +242,6 @@ class Strategy(Section):
         ),
     ] = None
     arguments: Arguments = None
-    revision: Annotated[
-        Literal[1, 2],
-        Meta(
-            description="The [merge formulas](learning.md#revision-1). A run keeps the revision that it started with, which is 1 if its `scenario.toml` has none."
-        ),
-    ] = 2
 
     def is_step_normalized(self) -> bool:
         return self.factory is None and self.optimizer in NORMALIZING_OPTIMIZERS

@@ -1,0 +1,57 @@
+"""The coordinator's part of a migration: it converts the disks, and records where it did."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from orbitsplit.experiment.job.summary import describe_run, describe_step_costs
+from orbitsplit.experiment.migration.disks import convert_disks
+from orbitsplit.experiment.output_directory import write_json
+from orbitsplit.records.format_history import EarlierRelease, Migration
+from orbitsplit.records.layout import RUN_FILE
+from orbitsplit.records.run import Run
+from orbitsplit.simulation.world import World
+
+# The keys of run.json from which `verify` derives deadlines. As in a fork, they hold for every part.
+_UPPER_BOUND_KEYS = (
+    *("pass_window_s", "round_duration_s", "training_duration_s", "max_training_duration_s"),
+    "version_byte_count",
+)
+# If an earlier release did not write one of these keys, its records lack what the key describes.
+_ORIGIN_KEYS = (
+    *("max_training_duration_s", "relay_min_training_durations_s", "sensor_duty_cycles_us"),
+    *("step_message_byte_counts", "sensor_step_flop_counts", "stop_split"),
+)
+
+
+def migrate_job(world: World, directory: Path, start_us: int) -> None:
+    """Prepare the cold start at `start_us` of a job that an earlier release ran last, if it is one.
+
+    No process of the job is running. The write of run.json completes the migration.
+    """
+    run = Run(directory)
+    if not (run.earlier_release and run.format_history.needs_migration()):
+        return
+    if world.scenario.training.scheme == "central":
+        first_version = len(run.list_manifest_paths())
+    else:
+        first_version = convert_disks(world, run, run.earlier_release)
+    current = describe_run(world)
+    migration = msgspec.to_builtins(Migration(first_version, start_us))
+    info = _merge_facts(run.info, current) | {
+        "migration": migration | {"provenance": current["provenance"]},
+        "min_final_version": run.final_version or 0,
+    }
+    if world.scenario.energy.deplete_batteries:  # Readers would otherwise only estimate the costs.
+        info |= describe_step_costs(world)
+    write_json(directory / RUN_FILE, info)
+
+
+def _merge_facts(stored: dict[str, Any], current: dict[str, Any]) -> dict[str, Any]:
+    facts = {key: value for key, value in current.items() if key not in _ORIGIN_KEYS} | stored
+    facts |= {key: current[key] for key in current if key in EarlierRelease.__struct_fields__}
+    facts |= {key: max(stored[key], current[key]) for key in _UPPER_BOUND_KEYS if key in stored}
+    if (key := "relay_min_training_durations_s") in stored:
+        facts[key] = list(map(max, stored[key], current[key]))
+    return facts

@@ -1,0 +1,159 @@
+"""Converts the values on the nodes' disks whose encoding an earlier release's merge fixed.
+
+Those are the strategy's state, the open round's sum and the relays' payloads. Each disk changes in
+one commit, and a value that has the current encoding stays, so a conversion can be repeated.
+"""
+
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import safetensors.numpy
+from msgspec.structs import replace
+
+from orbitsplit.backends.node_disk import NodeDisk, read_snapshot
+from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.errors import JobError
+from orbitsplit.learning.merge.checksums import compute_checksums
+from orbitsplit.learning.merge.merger import Merger
+from orbitsplit.learning.plugins.instances import PluginError
+from orbitsplit.protocol.access.contribution import (
+    Contribution,
+    encode_contribution,
+    read_contribution,
+)
+from orbitsplit.protocol.consensus.record import (
+    RECORD_KEY,
+    Record,
+    compute_digest,
+    decode_outcomes,
+    encode,
+    prefix_digest,
+)
+from orbitsplit.protocol.stored import Reader, format_blob_key, read_blob, read_record
+from orbitsplit.records import layout
+from orbitsplit.records.disk_format import encode_disk
+from orbitsplit.records.disk_reader import open_disk
+from orbitsplit.records.files import write_atomically
+from orbitsplit.records.format_history import EarlierRelease
+from orbitsplit.records.run import Run
+from orbitsplit.simulation.cold_start import find_highest_record
+from orbitsplit.simulation.world import World
+from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger, convert_state
+
+Stores = dict[str, bytes | None]  # None deletes the key.
+
+
+def convert_disks(world: World, run: Run, release: EarlierRelease) -> int:
+    """Return the number of the version whose round is open."""
+    disks, learner = list_satellite_disks(run.path), world.learner
+    if (write := find_highest_record(disks)) is None:
+        raise JobError(
+            f"no disk in {layout.NODE_DIRECTORY}/ holds a record, and a job of format "
+            f"{run.initial_format_version} continues only from its disks"
+        )
+    earlier = build_earlier_merger(
+        release, world.scenario, learner.initial_version, world.relays.count, learner.version_format
+    )
+    converter = _Converter(earlier, learner.merger, write.record, disks, run.path)
+    open_sum = np.frombuffer(write.blobs.get(write.record.round.open_sum_digest, b""), np.int64)
+    if len(open_sum) not in (0, learner.merger.word_count):  # `verify` audits the original.
+        content = safetensors.numpy.save({"sum": open_sum})
+        write_atomically(run.path / layout.MIGRATED_SUM_FILE, content, sync=True)
+    for directory in sorted(run.path.glob(f"{layout.NODE_DIRECTORY}/*/")):
+        with open_disk(directory) as reader:
+            stores = converter.convert_values(reader.read)
+        if stores:
+            disk = NodeDisk(directory)
+            disk.commit(stores, needs_sync=True)
+            disk.release_descriptors()
+    for path in sorted(run.path.glob(f"{layout.SNAPSHOT_DIRECTORY}/*/[0-9]*")):
+        values = read_snapshot(path)
+        if stores := converter.convert_values(values.get):
+            values = {key: value for key, value in (values | stores).items() if value is not None}
+            write_atomically(path, encode_disk(values), sync=True)
+    return write.record.round.versions[-1].number + 1
+
+
+class _Converter:
+    def __init__(
+        self,
+        earlier: EarlierMerger,
+        current: Merger,
+        highest_record: Record,
+        disks: list[Reader],
+        run_directory: Path,
+    ) -> None:
+        self._earlier, self._current, self._disks = earlier, current, disks
+        self._payload_directory = run_directory / layout.PAYLOAD_DIGEST_DIRECTORY
+        outcomes = decode_outcomes(highest_record.round.outcomes)
+        self._decided_bases = {outcome.relay: outcome.base_version for outcome in outcomes}
+        self._converted_blobs: dict[bytes, bytes] = {}  # by the digest of the original
+
+    def convert_values(self, read: Reader) -> Stores:
+        """Return the changes of one disk."""
+        return self._convert_record(read) | self._convert_contribution(read)
+
+    def _convert_record(self, read: Reader) -> Stores:
+        """The record keeps its position, so the cold start chooses the same one after a kill."""
+        record = read_record(read)
+        if record is None or not record.round.versions:
+            return {}
+        stores: Stores = {}
+
+        def replace_blob(digest: bytes, convert: Callable[[bytes], bytes]) -> bytes:
+            if digest and digest not in self._converted_blobs:
+                copies = (read_blob(disk, digest) for disk in (read, *self._disks))
+                if original := next(filter(None, copies), None):
+                    self._converted_blobs[digest] = convert(original)
+            blob = self._converted_blobs.get(digest)
+            if blob is None or (new_digest := compute_digest(blob)) == digest:
+                return digest
+            stores.update({format_blob_key(digest): None, format_blob_key(new_digest): blob})
+            return new_digest
+
+        phase = self._current.get_phase(record.round.versions[-1].number - 1)
+        state = replace(
+            record.round,
+            state_digest=replace_blob(
+                record.round.state_digest, lambda blob: convert_state(blob, phase)
+            ),
+            open_sum_digest=replace_blob(record.round.open_sum_digest, self._convert_sum),
+        )
+        if stores:
+            stores[RECORD_KEY] = prefix_digest(encode(replace(record, round=state)))
+        return stores
+
+    def _convert_sum(self, blob: bytes) -> bytes:
+        words = np.frombuffer(blob, np.int64)
+        if len(words) == self._current.word_count:
+            return blob
+        return self._earlier.convert_words(words, self._current).tobytes()
+
+    def _convert_contribution(self, read: Reader) -> Stores:
+        """A payload that has an outcome keeps its digest, under which its relay asks for that."""
+        contribution, payload = read_contribution(read)
+        if contribution is None or self._has_current_encoding(contribution, payload):
+            return {}
+        header, current = contribution.header, self._current
+        if self._payload_directory.exists():  # The job could not decode it for `record.payloads`.
+            path = self._payload_directory / f"{header.payload_digest.hex()}.safetensors"
+            write_atomically(path, self._earlier.format_payload(payload), sync=True)
+        if header.base_version <= self._decided_bases.get(header.relay, -1):
+            return {}
+        words = self._earlier.convert_words(self._earlier.codec.decode_values(payload), current)
+        payload = current.codec.encode_values(words.astype(np.int32))
+        contribution = replace(
+            contribution,
+            header=replace(header, payload_digest=compute_digest(payload), byte_count=len(payload)),
+            checksums=compute_checksums(current.codec.decode_values(payload)),
+        )
+        return dict(encode_contribution(contribution, payload))
+
+    def _has_current_encoding(self, contribution: Contribution, payload: bytes) -> bool:
+        with contextlib.suppress(PluginError, ValueError):
+            if self._current.check_payload(payload) is None:
+                words = self._current.codec.decode_values(payload)
+                return compute_checksums(words) == contribution.checksums
+        return False

@@ -1,0 +1,37 @@
+"""Names the formulas under which a job was trained, so that only equal ones are pooled."""
+
+import contextlib
+from collections.abc import Mapping
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.run import Run
+
+CURRENT_FORMULAS = f"format {FORMAT_VERSION}"
+
+
+def describe_formulas(run: Run, final_version: int | None = None) -> str:
+    """Describe the versions up to `final_version`, or all. A migration in the drain changes no result."""
+    history = run.format_history
+    text = f"format {history.initial_format}"
+    with contextlib.suppress(InputError):  # The job's verdict names a damaged file.
+        if release := run.earlier_release:
+            text = f"format {release.format_version}"
+            if release.merge_revision == 1 and release.format_version > 2:
+                text += " with revision 1"
+    first_version = history.first_current_version
+    is_migrated = history.has_earlier_part() and not history.needs_migration()
+    if is_migrated and (final_version is None or first_version <= final_version):
+        text += f", then {CURRENT_FORMULAS} from version {first_version}"
+    return text
+
+
+def summarize_formulas(run: Run, summary: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the fields of `summary.json` that tell which releases trained the job."""
+    fields: dict[str, Any] = {"formulas": describe_formulas(run, summary.get("version_count"))}
+    if (history := run.format_history).has_earlier_part():
+        fields["initial_format_version"] = history.initial_format
+        if not history.needs_migration():
+            fields["first_migrated_version"] = history.first_current_version
+    return fields

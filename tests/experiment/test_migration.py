@@ -1,0 +1,191 @@
+"""A job of an earlier format is migrated once, and loses no version and no contribution."""
+
+import csv
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from tests.experiment.releases import read_file_states, resume_run, resume_sweep, unpack_directory
+
+from orbitsplit import (
+    InputError,
+    evaluate_run,
+    load_run,
+    load_scenario,
+    read_status,
+    verify_run,
+    write_report,
+)
+from orbitsplit.backends.node_disk import NodeDisk
+from orbitsplit.backends.recovery import list_satellite_disks, recover_versions
+from orbitsplit.experiment.central_reference import CentralReference
+from orbitsplit.experiment.migration.disks import convert_disks
+from orbitsplit.experiment.migration.settings import apply_kept_defaults, read_kept_defaults
+from orbitsplit.experiment.report.sweep_jobs import group_jobs, load_jobs
+from orbitsplit.protocol.access.contribution import read_contribution
+from orbitsplit.protocol.consensus.record import decode_manifest, decode_outcomes
+from orbitsplit.records.disk_reader import open_disk
+from orbitsplit.simulation.cold_start import find_highest_record
+from orbitsplit.simulation.world import build_world
+
+STUDY_DIRECTORY = Path(__file__).parent / "migration_study"
+KILLED_JOBS = [*((number, "buffers") for number in (1, 2, 3, 4)), (3, "plugins"), (4, "plugins")]
+LIMIT_KEY = "stop.max_versions"
+
+
+def resume_study(directory, version_count=8, overrides=None):
+    overrides = {LIMIT_KEY: version_count} | (overrides or {})
+    run = resume_run(directory, overrides, STUDY_DIRECTORY / f"{directory.name}.toml")
+    assert run.verdict.passed, run.verdict.format_text()
+    assert run.final_version == version_count
+    return run
+
+
+def get_merge_check(verdict):
+    return next(check for check in verdict.checks if check.promise == "P2")
+
+
+def read_disks(directory):
+    values = {}
+    for path in directory.glob("nodes/*"):
+        with open_disk(path) as reader:
+            values[path.name] = reader.read_all()
+    return values
+
+
+def load_payload(directory, digest):
+    return safetensors.numpy.load_file(directory / f"payloads/by-digest/{digest}.safetensors")
+
+
+@pytest.mark.parametrize(("format_version", "name"), KILLED_JOBS)
+def test_open_round_and_relays_payloads_are_merged(format_version, name, tmp_path):
+    directory = unpack_directory(format_version, name, tmp_path / name)
+    versions = read_file_states(directory, "versions/*")
+    state = find_highest_record(list_satellite_disks(directory)).record.round
+    decided_ids = {(item.relay, item.base_version) for item in decode_outcomes(state.outcomes)}
+    stored = [read_contribution(values.get)[0] for values in read_disks(directory).values()]
+    headers = [item.header for item in stored if item]
+    undecided = [item for item in headers if (item.relay, item.base_version) not in decided_ids]
+    open_entries, open_version = decode_manifest(state.open_manifest), state.versions[-1].number + 1
+    assert open_entries and 0 < len(undecided) < len(headers)
+
+    run = resume_study(directory)
+    assert versions.items() <= read_file_states(directory).items()
+    assert run.summary["first_migrated_version"] == open_version
+    expected = f"format {format_version}, then format 5 from version {open_version}"
+    assert run.summary["formulas"] == expected
+    check = get_merge_check(run.verdict)
+    assert not check.omissions
+    assert check.measures["recomputed_version_count"] == len(run.manifests) - 1
+    merged = {
+        entry["id"]: (manifest["version"], entry["payload_digest"])
+        for manifest in run.manifests
+        for entry in manifest["contributions"]
+    }
+    for entry in open_entries:
+        expected = (open_version, entry.payload_digest.hex())
+        assert merged[f"relay-{entry.relay}.v{entry.base_version}"] == expected
+    for header in undecided:
+        _, digest = merged[f"relay-{header.relay}.v{header.base_version}"]
+        actual = load_payload(directory, digest)
+        for key, value in load_payload(directory, header.payload_digest.hex()).items():
+            if key != "payload/encoded":  # The codec of `plugins` adds noise.
+                np.testing.assert_allclose(actual[key], value, 0, 1e-4 * (name == "plugins"))
+
+
+def test_conversion_is_repeated_after_a_kill_at_any_disk(tmp_path, monkeypatch):
+    directory = unpack_directory(2, "buffers", tmp_path / "buffers")
+    scenario = load_scenario(STUDY_DIRECTORY / "buffers.toml")
+    world = build_world(apply_kept_defaults(scenario, read_kept_defaults(directory), ()))
+    expected = load_run(unpack_directory(2, "buffers", tmp_path / "expected"))
+    convert_disks(world, expected, expected.earlier_release)
+    commit, run, kill_count = NodeDisk.commit, load_run(directory), 0
+
+    def commit_and_interrupt(*arguments, **options):
+        commit(*arguments, **options)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(NodeDisk, "commit", commit_and_interrupt)
+        while read_disks(directory) != read_disks(expected.path):
+            with pytest.raises(KeyboardInterrupt):
+                convert_disks(world, run, run.earlier_release)
+            assert verify_run(directory).passed
+            assert (kill_count := kill_count + 1) <= len(read_disks(directory))
+    assert kill_count > 3
+    assert not get_merge_check(resume_study(directory).verdict).omissions
+
+
+@pytest.mark.parametrize("name", ["migrated-sum.safetensors", "audit/{:06d}.safetensors"])
+def test_wrong_sum_at_the_boundary_is_a_violation(name, tmp_path):
+    run = resume_study(unpack_directory(3, "buffers", tmp_path / "buffers"))
+    path = run.path / name.format(run.summary["first_migrated_version"])
+    safetensors.numpy.save_file({"sum": safetensors.numpy.load_file(path)["sum"] + 1}, path)
+    assert "the checksums differ" in verify_run(run.path).format_text()
+
+
+@pytest.mark.parametrize("offset", [-1, 1])
+def test_version_is_verified_only_with_its_own_formulas(offset, tmp_path):
+    run = resume_study(unpack_directory(2, "buffers", tmp_path / "buffers"))
+    run.info["migration"]["first_version"] += offset
+    (run.path / "run.json").write_text(json.dumps(run.info))
+    assert get_merge_check(verify_run(run.path)).violations
+
+
+@pytest.mark.parametrize("interval_s", [0.001, 3600])
+def test_second_extension_keeps_the_boundary(interval_s, tmp_path):
+    overrides = {"runtime.checkpoint_interval_s": interval_s}
+    first = resume_study(unpack_directory(3, "buffers", tmp_path / "buffers"), 8, overrides)
+    info, summary = first.info, first.summary
+    versions = read_file_states(first.path, "versions/00000[0-8].*")
+    second = resume_study(first.path, 14, overrides)
+    assert (second.info, second.summary["formulas"]) == (info, summary["formulas"])
+    assert versions.items() <= read_file_states(second.path).items()
+
+
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
+def test_reading_changes_no_file(format_version, tmp_path):
+    directory = unpack_directory(format_version, "buffers", tmp_path / "buffers")
+    files, factory = read_file_states(directory), f"{STUDY_DIRECTORY}/study.py:create_model"
+    assert read_status(directory)["state"] == "interrupted"
+    assert get_merge_check(verify_run(directory)).measures["recomputed_version_count"] >= 2
+    recover_versions(directory, tmp_path / "versions")
+    assert evaluate_run(directory, version=2, factory=factory)["label_counts"] == [2, 2]
+    assert read_file_states(directory) == files
+    write_report(directory)
+    assert files.items() <= read_file_states(directory).items()
+
+
+def test_jobs_with_different_formulas_are_marked_and_not_pooled(tmp_path):
+    directory = unpack_directory(4, "sweep", tmp_path / "sweep")
+    for limit, suffix in ((4, ""), (8, ", then format 5 from version")):
+        resume_sweep(directory, {LIMIT_KEY: limit}, "[grid]\nseed = [1, 2, 3]\n")
+        rows = list(csv.DictReader((directory / "results.csv").read_text().splitlines()))
+        formulas = f"format 4{suffix} {rows[0].get('first_migrated_version', '')}".strip()
+        assert [row["formulas"] for row in rows] == [formulas, "format 5", "format 5"]
+        assert {group.label: len(group.jobs) for group in group_jobs(load_jobs(directory))} == {
+            f"formulas = {formulas}": 1,
+            "formulas = format 5": 2,
+        }
+    assert "seed-1 ran wholly or partly under" in write_report(directory).read_text()
+
+
+def test_central_reference_has_the_jobs_of_the_latest_formulas():
+    inputs = {"training.scheme": '"central"'}
+    summaries = [
+        {"status": "finished", "formulas": formulas, "final_class_recalls": [recall]}
+        for formulas, recall in (("format 5", 0.5), ("format 4", 0.0), ("format 5", 1.0))
+    ]
+    assert CentralReference((inputs, item) for item in summaries).get_recalls(inputs) == [0.75]
+
+
+def test_sweeps_job_without_disks_is_refused_and_unchanged(tmp_path):
+    directory = unpack_directory(4, "sweep", tmp_path / "sweep")
+    for path in (*directory.glob("jobs/*/nodes/*/*"), directory / "jobs/seed-1/summary.json"):
+        path.unlink()
+    files = read_file_states(directory, "**/[!.]*")
+    with pytest.raises(InputError, match="no disk in nodes/"):
+        resume_sweep(directory)
+    assert read_file_states(directory, "**/[!.]*") == files
