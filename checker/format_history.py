@@ -15,6 +15,14 @@ def get_formula_format(run, version):
     return CURRENT_FORMAT if version >= first_version else get_initial_format(run)
 
 
+def get_merge_facts(run, version):
+    """Return `run.json` as it was for `version`, with the `merge_revision` of its formulas."""
+    if get_formula_format(run, version) == CURRENT_FORMAT:
+        return run.info | {"merge_revision": 2}
+    revision = run.scenario["strategy"].get("revision", 1)
+    return run.info | run.info.get("earlier_release", {"merge_revision": revision})
+
+
 def get_current_start_s(run):
     """Return the simulated time from which the logs have the current format."""
     if get_initial_format(run) == CURRENT_FORMAT:

@@ -16,26 +16,26 @@ FLAG_PREFIX = "is_set/"
 
 
 class PayloadFormat:
-    """The fixed-point words of a run whose version 0 has the `tensors`."""
+    """The fixed-point words of a run whose version 0 has the `tensors`, under `get_merge_facts`."""
 
-    def __init__(self, run, tensors):
-        training, buffer_names = run.scenario["training"], run.info["buffer_names"]
+    def __init__(self, run, tensors, facts):
+        training, buffer_names = run.scenario["training"], facts["buffer_names"]
         change_bound = training["learning_rate"] * training["steps_per_round"]
         default_bit_count = 20 + max(0, math.floor(math.log2(0.1 / change_bound)))
-        names = sorted(tensors.keys() - set(run.info.get("frozen_names", ())))
+        names = sorted(tensors.keys() - set(facts.get("frozen_names", ())))
         names = [name for name in names if not name.startswith(BROADCAST_PREFIX)]
         self.training = training
         self.shapes = {name: tensors[name].shape for name in names if name not in buffer_names}
         self.scales = dict.fromkeys(names, 2 ** training.get("fixed_point_bits", default_bit_count))
-        self.wide_names, self.fine_names = [], sorted(run.info.get("fine_buffer_names", ()))
+        self.wide_names, self.fine_names = [], sorted(facts.get("fine_buffer_names", ()))
         self.flag_names = []
         for name in sorted(buffer_names):
             is_float = tensors[name].dtype.kind == "f"
             self.scales[name] = 2**20 if is_float else 1
             has_one_axis = tensors[name].squeeze().ndim <= 1
-            is_listed = name in run.info.get("wide_buffer_names", ())
+            is_listed = name in facts.get("wide_buffer_names", ())
             is_wide = is_listed or (is_float and has_one_axis)
-            if is_wide and run.scenario["strategy"].get("revision", 1) > 1:
+            if is_wide and facts["merge_revision"] > 1:
                 self.wide_names.append(name)
             if is_listed and find_sentinels(tensors[name]).any():
                 self.flag_names.append(FLAG_PREFIX + name)

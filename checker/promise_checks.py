@@ -6,6 +6,7 @@ from itertools import islice, pairwise
 
 import numpy as np
 from durability import check_copies_through_time
+from format_history import get_formula_format, get_merge_facts
 from inclusion import check_inclusion_waits
 from merge_formulas import FLAG_PREFIX, PayloadFormat, compute_buffer
 from safetensors.numpy import load_file
@@ -82,14 +83,21 @@ def check_merge_arithmetic(run):
     """P2, P4, docs: every version equals, bit for bit, the server step on its complete payloads."""
     optimizer, buffer_names = ServerOptimizer(len(run.relays)), run.info["buffer_names"]
     versions = {0: load_file(run.directory / "versions/000000.safetensors")}
-    payload_format = PayloadFormat(run, versions[0])
+    initial_format = PayloadFormat(run, versions[0], get_merge_facts(run, 0))
     for manifest in run.manifests[1:]:
         number, entries, sums = manifest["version"], manifest["contributions"], {}
+        facts = get_merge_facts(run, number)
+        payload_format = PayloadFormat(run, versions[0], facts)
+        # The round that was open at a migration has payloads of both formats.
+        is_mixed = get_formula_format(run, number) != get_formula_format(run, number - 1)
+        encoders = [payload_format, initial_format] if is_mixed else [payload_format]
         for entry in entries:
             payload = load_file(run.directory / f"payloads/{entry['id']}.safetensors")
             words = payload_format.compute_words(payload)
-            encoded = payload_format.encode_payload(payload) or b""
-            if hashlib.sha256(encoded).hexdigest() != entry["payload_digest"]:
+            encodings = (encoder.encode_payload(payload) or b"" for encoder in encoders)
+            if entry["payload_digest"] not in (
+                hashlib.sha256(item).hexdigest() for item in encodings
+            ):
                 yield f"{entry['id']}: the saved payload does not match payload_digest"
             sums = {key: sums.get(key, 0) + entry["weight"] * value for key, value in words.items()}
         total_weight = sum(entry["weight"] for entry in entries)
@@ -101,7 +109,7 @@ def check_merge_arithmetic(run):
             name: changes.pop(name) for name in list(changes) if name.startswith(EXTRAS_PREFIX)
         }
         parent = versions[max(versions)]
-        optimizer.apply_settings(run.get_strategy(number))
+        optimizer.apply_settings(run.get_strategy(number) | {"revision": facts["merge_revision"]})
         finite_parent = {name: np.nan_to_num(parent[name], True, 0, 0, 0) for name in changes}
         steps = optimizer.compute_steps(
             finite_parent, changes, len(entries), staleness / total_weight

@@ -81,7 +81,7 @@ class ServerOptimizer:
             self.moments, self.grams, self.progress, self.peak_count = {}, {}, 0.0, 0.0
             self.last_norm = self.peak_norm = 0.0
         self.name, self.is_adaptive = settings["optimizer"], settings["optimizer"] == "adaptive"
-        self.revision = settings.get("revision", 1)
+        self.revision = settings["revision"]
         self.learning_rate = settings.get("learning_rate", DEFAULT_LEARNING_RATES[self.name])
         self.momentum = settings.get("momentum", 0.6 if self.is_adaptive else 0.5)
         self.decay_versions = settings.get("decay_versions", None if self.is_adaptive else 2)

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 from tests.experiment.releases import read_file_states, resume_run, resume_sweep, unpack_directory
+from tests.plugins.test_jobs import run_checker
 
 from orbitsplit import (
     InputError,
@@ -93,6 +94,13 @@ def test_open_round_and_relays_payloads_are_merged(format_version, name, tmp_pat
         for key, value in load_payload(directory, header.payload_digest.hex()).items():
             if key != "payload/encoded":  # The codec of `plugins` adds noise.
                 np.testing.assert_allclose(actual[key], value, 0, 1e-4 * (name == "plugins"))
+
+
+@pytest.mark.parametrize("format_version", [2, 3, 4])
+def test_independent_checker_accepts_a_migrated_run(format_version, repository_directory, tmp_path):
+    run = resume_study(unpack_directory(format_version, "buffers", tmp_path / "buffers"))
+    process = run_checker(repository_directory, run.path)
+    assert process.returncode == 0, process.stdout + process.stderr
 
 
 def test_conversion_is_repeated_after_a_kill_at_any_disk(tmp_path, monkeypatch):
