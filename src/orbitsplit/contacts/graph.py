@@ -1,5 +1,7 @@
 """Connectivity of the crosslinks that are open at one instant."""
 
+from collections.abc import Iterable, Iterator
+
 import numpy as np
 
 from orbitsplit.contacts.rows import Rows, select_rows
@@ -24,6 +26,16 @@ def find_components(crosslinks: Rows, router_count: int) -> list[list[int]]:
     for satellite, root in enumerate(roots.tolist()):
         components.setdefault(root, []).append(satellite)
     return sorted(components.values(), key=len, reverse=True)
+
+
+def iterate_components(
+    crosslinks: Rows, router_count: int, times_us: Iterable[float]
+) -> Iterator[list[list[int]]]:
+    """Yield `find_components` of the `crosslinks` that are open at each time."""
+    starts_us, ends_us = crosslinks["start_us"].copy(), crosslinks["end_us"].copy()  # contiguous
+    for time_us in times_us:
+        is_open = (starts_us <= time_us) & (time_us < ends_us)
+        yield find_components(select_rows(crosslinks, is_open), router_count)
 
 
 def compute_hop_diameter(crosslinks: Rows, router_count: int) -> int:

@@ -5,7 +5,8 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.contacts.rows import Rows, select_overlapping, select_uplinks
+from orbitsplit.contacts.graph import iterate_components
+from orbitsplit.contacts.rows import Rows, select_crosslinks, select_overlapping, select_uplinks
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.simulation.cold_start import rank_first_replicas
 from orbitsplit.simulation.world import World
@@ -21,15 +22,18 @@ def summarize_cut_off_relays(world: World, contacts: Rows, horizon_us: int) -> d
     A relay is cut off from a pass without a path to the replicas, until a pass has one.
     """
     node_table, window_us = world.node_table, world.timing.pass_window_us
+    crosslinks, router_count = select_crosslinks(contacts, node_table), len(node_table.routers)
     step_us = max(window_us // SAMPLES_PER_PASS_WINDOW, horizon_us // MAX_SAMPLE_COUNT, 2)
     times_us = range(step_us // 2, horizon_us, step_us)
-    if all(map(world.plan.is_connected, times_us[::SAMPLES_PER_PASS_WINDOW])):
+    samples = iterate_components(crosslinks, router_count, times_us[::SAMPLES_PER_PASS_WINDOW])
+    if all(len(components) == 1 for components in samples):
         return {"relays": [], "never_connected_relays": [], "longest_s": 0.0}
     uplinks = select_uplinks(contacts, node_table)
     since_us = np.full(node_table.relay_count, NEVER_US)
     longest_us = np.zeros(node_table.relay_count, dtype=np.int64)
     was_connected = np.zeros(node_table.relay_count, dtype=bool)
-    for time_us, component in zip(times_us, _track_replicas(world, times_us), strict=True):
+    samples = iterate_components(crosslinks, router_count, times_us)
+    for time_us, component in zip(times_us, _track_replicas(world, samples), strict=True):
         start_us, end_us = time_us - step_us // 2, time_us + step_us // 2
         rows = select_overlapping(uplinks, start_us, end_us)
         relays = node_table.get_relay_index(rows["source"])
@@ -49,16 +53,15 @@ def summarize_cut_off_relays(world: World, contacts: Rows, horizon_us: int) -> d
     }
 
 
-def _track_replicas(world: World, times_us: Iterable[int]) -> Iterator[list[int]]:
-    """Yield the component that holds the replicas at each time. It is empty without a quorum.
+def _track_replicas(world: World, samples: Iterable[list[list[int]]]) -> Iterator[list[int]]:
+    """Yield the component that holds the replicas in each sample. It is empty without a quorum.
 
     The replicas start as in a job, and move only over crosslinks. When their component splits, they
     are assumed to be in its largest part.
     """
     first_replicas = rank_first_replicas(world, 0, list(world.node_table.core_nodes))
     holders = set(first_replicas[:REPLICA_COUNT])
-    for time_us in times_us:
-        components = world.plan.find_components(time_us)
+    for components in samples:
         holder_counts = [len(holders.intersection(nodes)) for nodes in components]
         has_quorum = max(holder_counts) >= QUORUM_SIZE
         component = components[int(np.argmax(holder_counts))] if has_quorum else []
