@@ -1,9 +1,11 @@
 """The words of a payload and the merge of buffers, from the formulas of docs/learning.md."""
 
+import hashlib
 import math
 from collections import Counter
 
 import numpy as np
+from format_history import get_formula_format, get_merge_facts
 from user_code import (
     BROADCAST_PREFIX,
     CHECKSUM_BYTE_COUNT,
@@ -75,6 +77,20 @@ class PayloadFormat:
             / scale
             for name, scale in self.scales.items()
         }
+
+
+def list_payload_formats(run, tensors, version):
+    """Return the format of the version's sum, and then the earlier one if a migration began it."""
+    is_first = get_formula_format(run, version) != get_formula_format(run, version - 1)
+    numbers = [version, version - 1] if is_first else [version]
+    return [PayloadFormat(run, tensors, get_merge_facts(run, number)) for number in numbers]
+
+
+def encode_entry(formats, entry, payload):
+    """Return the bytes of `payload` in the one of `formats` that gives its digest, or in the first."""
+    encodings = [item.encode_payload(payload) or b"" for item in formats]
+    by_digest = {hashlib.sha256(data).hexdigest(): data for data in encodings}
+    return by_digest.get(entry["payload_digest"], encodings[0])
 
 
 def find_sentinels(initial):

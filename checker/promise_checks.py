@@ -6,9 +6,14 @@ from itertools import islice, pairwise
 
 import numpy as np
 from durability import check_copies_through_time
-from format_history import get_formula_format, get_merge_facts
+from format_history import get_merge_facts
 from inclusion import check_inclusion_waits
-from merge_formulas import FLAG_PREFIX, PayloadFormat, compute_buffer
+from merge_formulas import (
+    FLAG_PREFIX,
+    compute_buffer,
+    encode_entry,
+    list_payload_formats,
+)
 from safetensors.numpy import load_file
 from server_steps import ServerOptimizer
 from timeliness import check_commit_gaps, check_delivery, check_open_rounds
@@ -83,20 +88,17 @@ def check_merge_arithmetic(run):
     """P2, P4, docs: every version equals, bit for bit, the server step on its complete payloads."""
     optimizer, buffer_names = ServerOptimizer(len(run.relays)), run.info["buffer_names"]
     versions = {0: load_file(run.directory / "versions/000000.safetensors")}
-    initial_format = PayloadFormat(run, versions[0], get_merge_facts(run, 0))
     for manifest in run.manifests[1:]:
         number, entries, sums = manifest["version"], manifest["contributions"], {}
         facts = get_merge_facts(run, number)
-        payload_format = PayloadFormat(run, versions[0], facts)
-        # The round that was open at a migration has payloads of both formats.
-        is_mixed = get_formula_format(run, number) != get_formula_format(run, number - 1)
-        encoders = [payload_format, initial_format] if is_mixed else [payload_format]
+        formats = list_payload_formats(run, versions[0], number)
+        payload_format = formats[0]
         for entry in entries:
             payload = load_file(run.directory / f"payloads/{entry['id']}.safetensors")
             words = payload_format.compute_words(payload)
-            encodings = (encoder.encode_payload(payload) or b"" for encoder in encoders)
-            if entry["payload_digest"] not in (
-                hashlib.sha256(item).hexdigest() for item in encodings
+            if (
+                hashlib.sha256(encode_entry(formats, entry, payload)).hexdigest()
+                != entry["payload_digest"]
             ):
                 yield f"{entry['id']}: the saved payload does not match payload_digest"
             sums = {key: sums.get(key, 0) + entry["weight"] * value for key, value in words.items()}
@@ -237,10 +239,11 @@ def check_complete_uploads(run):
     parts = defaultdict(list)
     for row in run.events["upload_sent"]:
         parts[row["id"], row["payload_digest"]].append(row)
-    payload_format = PayloadFormat(run, load_file(run.directory / "versions/000000.safetensors"))
+    tensors = load_file(run.directory / "versions/000000.safetensors")
+    formats = [list_payload_formats(run, tensors, item["version"]) for item in run.manifests]
     for version, entry in run.entries:
         payload = load_file(run.directory / f"payloads/{entry['id']}.safetensors")
-        byte_count = len(payload_format.encode_payload(payload) or b"")
+        byte_count = len(encode_entry(formats[version], entry, payload))
         rows, end = parts[entry["id"], entry["payload_digest"]], 0
         for row in sorted(rows, key=lambda row: row["offset"]):
             if row["offset"] <= end and row["time_s"] <= run.manifests[version]["time_s"]:

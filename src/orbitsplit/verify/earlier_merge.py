@@ -1,6 +1,7 @@
 """The merge of formats 1 to 4, with which their versions are verified and their disks migrated."""
 
-from collections.abc import Collection, Sequence
+import itertools
+from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
 
@@ -41,6 +42,20 @@ class EarlierMerger(Merger):
             [segments.get(key, np.zeros(size, words.dtype)) for key, size in sizes]
         )
 
+    def convert_state(
+        self, state: bytes, target: Merger, version: int, load_version: Callable[[int], Tensors]
+    ) -> bytes:
+        """Return the `state` after `version` with the tensors that `target` needs and it lacks."""
+        stored, phase = parse_tensors(state), target.get_phase(version - 1)
+        added = self._rebuild_history(version, load_version)
+        if not phase.has_user_strategy():
+            added |= parse_tensors(phase.initial_state)
+        return state if added.keys() <= stored.keys() else format_tensors(added | stored)
+
+    def _rebuild_history(self, version: int, load_version: Callable[[int], Tensors]) -> Tensors:
+        """Return the buffers of the possible base versions, unless the state has them."""
+        return {}
+
 
 class _Revision1Merger(EarlierMerger):
     """A buffer has one word, and becomes its parent plus the mean change."""
@@ -48,6 +63,17 @@ class _Revision1Merger(EarlierMerger):
     @staticmethod
     def build_strategy(settings: Strategy) -> MergeStrategy:
         return build_earlier_strategy(settings, revision=1)
+
+    def _rebuild_history(self, version: int, load_version: Callable[[int], Tensors]) -> Tensors:
+        first_version = max(version - self._scenario.round.max_staleness_versions, 0)
+        numbers = range(first_version, version + 1) if self._buffer_names else ()
+        history = BufferHistory({})
+        for number, pair in enumerate(
+            itertools.pairwise(map(load_version, numbers)), first_version
+        ):
+            for name in self._buffer_names:
+                history.record_change(name, number, pair[0][name], pair[1][name])
+        return history.export_tensors(first_version)
 
     def _list_wide_names(self, tensors: Tensors, wide_buffer_names: Collection[str]) -> list[str]:
         return []
@@ -97,14 +123,3 @@ def build_earlier_merger(
     if release.format_version < 4:
         merger.select_format_3_codec()
     return merger
-
-
-def convert_state(state: bytes, merger: Merger) -> bytes:
-    """Return an earlier format's `state`, with the initial value of each tensor that it lacks.
-
-    `merger` is the current one of the same settings. The state of a user's strategy stays.
-    """
-    stored, initial = parse_tensors(state), parse_tensors(merger.initial_state)
-    if merger.has_user_strategy() or initial.keys() <= stored.keys():
-        return state
-    return format_tensors(initial | stored)

@@ -28,7 +28,7 @@ from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.units import to_microseconds
 from orbitsplit.user_code.run_inputs import RunGuard
-from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger, convert_state
+from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger
 from orbitsplit.verify.large_matrices import (
     MAX_RECOMPUTED_RANK,
     build_audit_strategy,
@@ -174,8 +174,14 @@ def _audit_versions(
         if state is None or merged_sum is None or manifest.version != expected_version:
             state = None
             continue
-        if manifest.version == mergers.first_current_version:
-            state = convert_state(state, mergers.current.get_phase(manifest.version - 2))
+        if mergers.earlier and manifest.version == mergers.first_current_version:
+            try:
+                state = mergers.earlier.convert_state(
+                    state, mergers.current, manifest.version - 1, records.run.load_version
+                )
+            except InputError:  # P1 reports the damaged version.
+                state = None
+                continue
         state = _recompute_version(
             records, check, phase, manifest, merged_sum, state, is_approximate
         )

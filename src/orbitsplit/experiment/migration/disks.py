@@ -6,7 +6,6 @@ one commit, and a value that has the current encoding stays, so a conversion can
 
 import contextlib
 from collections.abc import Callable
-from pathlib import Path
 
 import numpy as np
 import safetensors.numpy
@@ -15,6 +14,7 @@ from msgspec.structs import replace
 from orbitsplit.backends.node_disk import NodeDisk, read_snapshot
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.errors import JobError
+from orbitsplit.learning.layout import Tensors, parse_tensors
 from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.plugins.instances import PluginError
@@ -31,6 +31,7 @@ from orbitsplit.protocol.consensus.record import (
     encode,
     prefix_digest,
 )
+from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.stored import Reader, format_blob_key, read_blob, read_record
 from orbitsplit.records import layout
 from orbitsplit.records.disk_format import encode_disk
@@ -40,7 +41,7 @@ from orbitsplit.records.format_history import EarlierRelease
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.simulation.world import World
-from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger, convert_state
+from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger
 
 Stores = dict[str, bytes | None]  # None deletes the key.
 
@@ -56,7 +57,7 @@ def convert_disks(world: World, run: Run, release: EarlierRelease) -> int:
     earlier = build_earlier_merger(
         release, world.scenario, learner.initial_version, world.relays.count, learner.version_format
     )
-    converter = _Converter(earlier, learner.merger, write.record, disks, run.path)
+    converter = _Converter(earlier, learner.merger, write, disks, run)
     open_sum = np.frombuffer(write.blobs.get(write.record.round.open_sum_digest, b""), np.int64)
     if len(open_sum) not in (0, learner.merger.word_count):  # `verify` audits the original.
         content = safetensors.numpy.save({"sum": open_sum})
@@ -81,15 +82,16 @@ class _Converter:
         self,
         earlier: EarlierMerger,
         current: Merger,
-        highest_record: Record,
+        highest: Write,
         disks: list[Reader],
-        run_directory: Path,
+        run: Run,
     ) -> None:
         self._earlier, self._current, self._disks = earlier, current, disks
-        self._payload_directory = run_directory / layout.PAYLOAD_DIGEST_DIRECTORY
-        outcomes = decode_outcomes(highest_record.round.outcomes)
+        self._highest, self._run = highest, run
+        self._payload_directory = run.path / layout.PAYLOAD_DIGEST_DIRECTORY
+        outcomes = decode_outcomes(highest.record.round.outcomes)
         self._decided_bases = {outcome.relay: outcome.base_version for outcome in outcomes}
-        self._converted_blobs: dict[bytes, bytes] = {}  # by the digest of the original
+        self._converted_blobs: dict[tuple[bytes, int], bytes] = {}  # by digest and version
 
     def convert_values(self, read: Reader) -> Stores:
         """Return the changes of one disk."""
@@ -103,27 +105,39 @@ class _Converter:
         stores: Stores = {}
 
         def replace_blob(digest: bytes, convert: Callable[[bytes], bytes]) -> bytes:
-            if digest and digest not in self._converted_blobs:
+            key = digest, record.round.versions[-1].number
+            if digest and key not in self._converted_blobs:
                 copies = (read_blob(disk, digest) for disk in (read, *self._disks))
                 if original := next(filter(None, copies), None):
-                    self._converted_blobs[digest] = convert(original)
-            blob = self._converted_blobs.get(digest)
+                    self._converted_blobs[key] = convert(original)
+            blob = self._converted_blobs.get(key)
             if blob is None or (new_digest := compute_digest(blob)) == digest:
                 return digest
             stores.update({format_blob_key(digest): None, format_blob_key(new_digest): blob})
             return new_digest
 
-        phase = self._current.get_phase(record.round.versions[-1].number - 1)
         state = replace(
             record.round,
             state_digest=replace_blob(
-                record.round.state_digest, lambda blob: convert_state(blob, phase)
+                record.round.state_digest, lambda blob: self._convert_state(blob, record)
             ),
             open_sum_digest=replace_blob(record.round.open_sum_digest, self._convert_sum),
         )
         if stores:
             stores[RECORD_KEY] = prefix_digest(encode(replace(record, round=state)))
         return stores
+
+    def _convert_state(self, blob: bytes, record: Record) -> bytes:
+        infos = self._highest.record.round.versions  # `versions/` may lack the last ones.
+        files = {info.number: self._highest.blobs[info.digest] for info in infos}
+
+        def load_version(number: int) -> Tensors:
+            return (
+                parse_tensors(files[number]) if number in files else self._run.load_version(number)
+            )
+
+        version = min(record.round.versions[-1].number, infos[-1].number)
+        return self._earlier.convert_state(blob, self._current, version, load_version)
 
     def _convert_sum(self, blob: bytes) -> bytes:
         words = np.frombuffer(blob, np.int64)
