@@ -167,7 +167,7 @@ def test_pending_promises_nothing_so_the_relay_can_upload_again(tmp_path, monkey
             return
         discarded[header.relay] = header.payload_digest
         outcome = Outcome(header.relay, header.base_version, header.payload_digest, None, PENDING)
-        aggregator._network.send(gateway, m.Replies((m.OutcomeReply(outcome, 0, 0),)))
+        aggregator.round._network.send(gateway, m.Replies((m.OutcomeReply(outcome, 0, 0),)))
 
     monkeypatch.setattr(Aggregator, "handle_upload_part", discard_first_upload)
     trial = run_job(create_sparse_scenario(tmp_path), 1300)

@@ -54,7 +54,9 @@ def submit_with_two_lost_replicas(world, is_lost_message):
     constellation.run_for(2)
     node = constellation.get_aggregator()
     aggregator = get_satellite(constellation, node)._aggregator
-    slow, *lost = [item for item, _ in aggregator._replicator.record.members if item != node][:3]
+    slow, *lost = [item for item, _ in aggregator.leader.replicator.record.members if item != node][
+        :3
+    ]
     constellation.is_blocked = lambda source, destination, body: (
         source in lost
         or destination in lost
@@ -68,7 +70,7 @@ def submit_with_two_lost_replicas(world, is_lost_message):
 
 def test_slow_replica_does_not_block_the_replacement_of_two_lost_ones(world):
     constellation, aggregator, _, lost = submit_with_two_lost_replicas(world, lambda *_: False)
-    confirmed = aggregator.responder.confirmed
+    confirmed = aggregator.round.responder.confirmed
     assert confirmed.round.open_sum_digest
     assert not set(lost) & {member.satellite for member in confirmed.list_voters()}
     assert any(isinstance(body, m.Replies) for _, _, body in constellation.delivered)
@@ -77,9 +79,9 @@ def test_slow_replica_does_not_block_the_replacement_of_two_lost_ones(world):
 def test_witness_elects_no_candidate_that_lacks_the_confirmed_record(world):
     """The two replicas return, and form a quorum of the old set with the witness."""
     constellation, aggregator, slow, lost = submit_with_two_lost_replicas(
-        world, lambda body, aggregator: aggregator.responder.confirmed.old_members
+        world, lambda body, aggregator: aggregator.round.responder.confirmed.old_members
     )
-    confirmed, minority = aggregator.responder.confirmed, {slow, *lost}
+    confirmed, minority = aggregator.round.responder.confirmed, {slow, *lost}
     assert confirmed.old_members
     assert confirmed.round.open_sum_digest
     constellation.is_blocked = lambda source, destination, body: (
@@ -210,7 +212,7 @@ def test_replica_in_a_restart_loop_is_replaced(world):
     constellation = Constellation(world)
     constellation.run_for(2)
     node = constellation.get_aggregator()
-    replicator = get_satellite(constellation, node)._aggregator._replicator
+    replicator = get_satellite(constellation, node)._aggregator.leader.replicator
     victim = next(
         item for item, _ in replicator.record.members if item not in (node, replicator.successor)
     )

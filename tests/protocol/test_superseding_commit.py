@@ -19,8 +19,10 @@ def start_joint_write(world, is_readmission):
     constellation.run_for(2)
     node = constellation.get_aggregator()
     aggregator = constellation.nodes[node][1]._aggregator
-    excluded = (node, aggregator._replicator.successor)
-    victim = next(item for item, _ in aggregator._replicator.record.members if item not in excluded)
+    excluded = (node, aggregator.leader.replicator.successor)
+    victim = next(
+        item for item, _ in aggregator.leader.replicator.record.members if item not in excluded
+    )
     constellation.is_blocked = lambda source, destination, body: (
         (isinstance(body, m.Write) and body.record.old_members)
         or (not is_readmission and victim in (source, destination))
@@ -29,11 +31,11 @@ def start_joint_write(world, is_readmission):
         constellation.boot_node(victim)
     for _ in range(60):
         constellation.run_for(1)
-        if aggregator._replicator.record.old_members:
+        if aggregator.leader.replicator.record.old_members:
             break
-    joint = aggregator._replicator.record
+    joint = aggregator.leader.replicator.record
     assert joint.old_members
-    aggregator._schedule.get_close_us = lambda parent: 0
+    aggregator.round.schedule.get_close_us = lambda parent: 0
     constellation.queue.append((6, node, create_submission(world, 0, 0, 1)))
     constellation.run_for(1)
     return constellation, aggregator, joint
@@ -41,7 +43,7 @@ def start_joint_write(world, is_readmission):
 
 def test_superseding_commit_keeps_both_replica_sets(world):
     _, aggregator, joint = start_joint_write(world, is_readmission=False)
-    record = aggregator._replicator.record
+    record = aggregator.leader.replicator.record
     assert record.round.versions[-1].number == 1
     assert (record.members, record.old_members) == (joint.members, joint.old_members)
 

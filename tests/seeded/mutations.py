@@ -46,7 +46,7 @@ MUTATIONS = {
     "unconfirmed_version_is_served": (
         "protocol/aggregation/aggregator.py",
         "        self._report_write(record)\n        # Commit",
-        "        self._report_write(record)\n        self.responder.confirmed_blobs = self.responder.confirmed_blobs | self._replicator.blobs\n        self.responder.publish_version(record)\n        # Commit",
+        "        self._report_write(record)\n        self.round.responder.confirmed_blobs = self.round.responder.confirmed_blobs | leader.replicator.blobs\n        self.round.responder.publish_version(record)\n        # Commit",
     ),
     "joint_record_needs_one_quorum": (
         "protocol/consensus/record.py",
@@ -54,18 +54,18 @@ MUTATIONS = {
         "for members in (self.members,)",
     ),
     "no_write_back": (
-        "protocol/aggregation/aggregator.py",
-        "self._is_writing and self._replicator.has_quorum()",
-        "self._is_writing and (self.responder.confirmed is None or self._replicator.has_quorum())",
+        "protocol/consensus/leader.py",
+        "self.is_writing and self.replicator.has_quorum()",
+        "self.is_writing and (self.confirmed is None or self.replicator.has_quorum())",
     ),
     "no_joint_change": (
         "protocol/aggregation/aggregator.py",
-        "old_members=old_members,",
-        "old_members=(),",
+        "members=members, old_members=old_members",
+        "members=members, old_members=()",
     ),
     "superseding_commit_skips_joint_quorum": (
         "protocol/aggregation/aggregator.py",
-        "self._commit_round(record.old_members)",
+        "self._commit_round(leader.record.old_members)",
         "self._commit_round()",
     ),
     "candidate_ignores_witness": (
@@ -119,9 +119,9 @@ MUTATIONS = {
         "        self._nonce_us, self._confirmed_us = None, context.now_us\n        self._minimum_version = 0",
     ),
     "nonce_needs_no_write": (
-        "protocol/aggregation/aggregator.py",
-        "        self._is_dirty = True\n        self.responder.add_request(gateway, query)",
-        "        self.responder._release_replies({gateway: [self._ledger.answer_boot_query(query)]})",
+        "protocol/aggregation/round_coordinator.py",
+        "        self.is_dirty = True\n        self.responder.add_request(gateway, query)",
+        "        self.responder._release_replies({gateway: [self.ledger.answer_boot_query(query)]})",
     ),
     "sensor_accepts_unconfirmed_version": (
         "protocol/training/sensor.py",
@@ -136,7 +136,7 @@ MUTATIONS = {
     "hop_forwards_duplicates": ("protocol/network.py", "self._received.add(key)", "pass"),
     "stalled_aggregator_stays": (
         "protocol/aggregation/aggregator.py",
-        "if self.stall_detector.detect_stall():",
+        "if leader.stall_detector.detect_stall():",
         "if False:",
     ),
     "campaign_timeout_is_fixed": (
@@ -145,9 +145,9 @@ MUTATIONS = {
         "MAX_BACKOFF_FACTOR = 1",
     ),
     "handoff_overtakes_the_record": (
-        "protocol/aggregation/aggregator.py",
-        "if self._replicator.is_stored_by(successor):",
-        "if True:",
+        "protocol/aggregation/actions.py",
+        " and state.is_successor_current",
+        "",
     ),
 }
 

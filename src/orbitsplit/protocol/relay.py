@@ -31,6 +31,7 @@ from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
+from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us
@@ -291,10 +292,10 @@ class Relay:
         context, timing, header = self._context, self._context.timing, upload.header
         if upload.is_stale or upload.is_pending or header.defect or self.is_stopped:
             return False
-        overdue_us = upload.contribution.base_closed_us + 2 * timing.pass_window_us
+        deadline = RoundDeadline(upload.contribution.base_closed_us, timing.pass_window_us)
         byte_count = context.environment.relays.count * header.byte_count
         return (
-            context.now_us > overdue_us
+            deadline.is_overdue(context.now_us)
             and max(self._download.version, self._adoptable_version - 1) <= header.base_version
             and compute_transmission_us(byte_count, timing.crosslink_kbit_s) <= timing.tick_us // 2
         )
@@ -406,9 +407,9 @@ class Relay:
         environment, start_us = context.environment, uplink.start_us + window_us // 8
         kbit_s = min(downlink.kbit_s, environment.scenario.links.satellite_downlink_kbit_s)
         fetch_us = compute_transmission_us(environment.learner.version_byte_count, kbit_s)
-        overdue_us = upload.contribution.base_closed_us + 2 * window_us
         can_wait = (
-            overdue_us < context.now_us < self._estimate_stale_us(upload)
+            RoundDeadline(upload.contribution.base_closed_us, window_us).is_overdue(context.now_us)
+            and context.now_us < self._estimate_stale_us(upload)
             and start_us + fetch_us + window_us // 2 < downlink.end_us
         )
         return start_us if can_wait else 0

@@ -89,14 +89,14 @@ class Satellite:
                     self._gateway.restart_version_query()
                 else:
                     self._submitter.handle_redirection(source, message)
-                if aggregator and message.term > aggregator.term:
+                if aggregator and message.term > aggregator.leader.term:
                     self._step_down()
             case m.Submission() if aggregator:
                 aggregator.handle_submission(source, message)
             case m.UploadPart() if aggregator:
                 aggregator.handle_upload_part(source, message)
             case m.VersionQuery() if aggregator:
-                aggregator.responder.handle_version_query(source, message)
+                aggregator.round.responder.handle_version_query(source, message)
             case m.BootQuery() if aggregator:
                 aggregator.handle_boot_query(source, message)
             case m.ReplicaStatus() if aggregator:
@@ -108,10 +108,10 @@ class Satellite:
             case m.ManifestReply() if aggregator:
                 aggregator.handle_manifest_reply(source, message)
             case m.LinkTestReply() if aggregator:
-                aggregator.stall_detector.record_test_reply(source, message)
+                aggregator.leader.stall_detector.record_test_reply(source, message)
             case m.AggregatorQuery() if aggregator:
                 # A gateway searches for the aggregator when its requests go unanswered.
-                aggregator.stall_detector.start_link_test()
+                aggregator.leader.stall_detector.start_link_test()
                 self._submitter.redirect_sender(source)
             case m.Submission() | m.VersionQuery() | m.BootQuery() | m.AggregatorQuery():
                 self._submitter.redirect_sender(source)
@@ -206,12 +206,12 @@ class Satellite:
 
     def _read_blobs(self, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """An aggregator has its record's blobs in memory, whatever the state of its disk."""
-        in_memory = self._aggregator.responder.confirmed_blobs if self._aggregator else {}
+        in_memory = self._aggregator.round.responder.confirmed_blobs if self._aggregator else {}
         blobs = {digest: in_memory[digest] for digest in digests if digest in in_memory}
         return blobs | self._replica.read_blobs(digest for digest in digests if digest not in blobs)
 
     def _get_recorded_version(self, number: int) -> StoredVersion | None:
-        return self._aggregator.responder.get_version(number) if self._aggregator else None
+        return self._aggregator.round.responder.get_version(number) if self._aggregator else None
 
     def _follow_term(self, is_accepted: bool) -> None:
         """React to a message from the replica's current term, if it `is_accepted`."""
@@ -219,7 +219,7 @@ class Satellite:
             return
         if self._aggregator is None:
             self._election.restart_timeout()
-        elif self._aggregator.term < self._replica.current_term:
+        elif self._aggregator.leader.term < self._replica.current_term:
             self._step_down()
 
     def _become_aggregator(self, campaign: Campaign) -> None:

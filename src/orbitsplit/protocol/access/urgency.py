@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.budget import Booking, Request, WaitingRelay
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.timing import Timing
 from orbitsplit.units import compute_transmission_us
 
@@ -27,12 +28,11 @@ def is_download_on_time(context: NodeContext, closed_us: int, booking: Booking) 
 
 
 def is_upload_on_time(context: NodeContext, closed_us: int, booking: Booking) -> bool:
-    """Return whether it ends within 2W of the last close, and well before the end of the pass."""
+    """Return whether it ends before the round is overdue, and well before the end of the pass."""
     timing = context.timing
     margin_us = MARGIN_TICK_COUNT * timing.tick_us
-    return booking.end_us <= min(
-        closed_us + 2 * timing.pass_window_us, booking.pass_end_us - margin_us
-    )
+    is_overdue = RoundDeadline(closed_us, timing.pass_window_us).is_overdue(booking.end_us)
+    return not is_overdue and booking.end_us <= booking.pass_end_us - margin_us
 
 
 def choose_urgent_relay(

@@ -1,48 +1,31 @@
-"""The aggregator role: it merges contributions and writes the record, one write at a time.
+"""The aggregator role, which joins a term's leader to the round's coordinator.
 
-Only a commit, or a change of the replicas that block it, can supersede a write that is in progress.
-Nothing leaves it before a quorum has stored the record that implies it. `responder.py` holds
-the replies until then.
+It receives their messages and runs their timers. It decides when the round's state is written, and
+how a close and a handoff yield to each other. `actions.py` has the order of those decisions.
 """
 
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from orbitsplit.protocol.aggregation.assembly import UploadAssembler
-from orbitsplit.protocol.aggregation.closing import CloseSchedule
-from orbitsplit.protocol.aggregation.commit_rules import CommitRule
-from orbitsplit.protocol.aggregation.ledger import Ledger
-from orbitsplit.protocol.aggregation.responder import Responder
-from orbitsplit.protocol.aggregation.version_sender import VersionSender
-from orbitsplit.protocol.archive.index import ArchiveIndex
+from orbitsplit.protocol.aggregation.actions import Action, AggregatorState, choose_next_action
+from orbitsplit.protocol.aggregation.round_coordinator import RoundCoordinator
 from orbitsplit.protocol.consensus.election import Campaign
-from orbitsplit.protocol.consensus.membership import propose_members, replace_failed_members
-from orbitsplit.protocol.consensus.peers import PeerMonitor
-from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member, Record
-from orbitsplit.protocol.consensus.replication import Replicator
-from orbitsplit.protocol.consensus.stall import StallDetector
-from orbitsplit.protocol.consensus.succession import Succession, get_mechanism
+from orbitsplit.protocol.consensus.leader import TermLeader
+from orbitsplit.protocol.consensus.record import Member, Record
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
-    Announcement,
     ArchiveStatus,
     BootQuery,
-    Handoff,
     ManifestReply,
     ReplicaStatus,
-    Replies,
     Resignation,
-    Retire,
     Submission,
-    TermEnded,
     UploadPart,
     WitnessReply,
 )
 from orbitsplit.protocol.network import Network
-from orbitsplit.protocol.observations import CommitStarted, WriteObserved
-from orbitsplit.records.events import HandoffStarted, ReplicasChanged, TermStarted
+from orbitsplit.protocol.observations import WriteObserved
 from orbitsplit.units import NEVER_US
 
 
@@ -55,62 +38,16 @@ class Aggregator:
         resignation: Resignation | None,
         step_down: Callable[[], None],
     ) -> None:
-        environment, adopted = context.environment, campaign.record
-        self.term = campaign.prepare.term
         self._context = context
-        self._network = network
         self._step_down = step_down
-        self._cause = campaign.cause
-        self._started_us = self._last_tick_us = context.now_us
-        self._monitor = PeerMonitor(context, network)
-        self._ledger = Ledger(
-            adopted.round,
-            campaign.blobs,
-            environment.learner.merger,
-            environment.scenario.round.max_staleness_versions,
-            environment.relays,
-        )
-        self._replicator = Replicator(context, network, self._monitor, adopted)
-        if resignation:
-            self._monitor.suspect_slow(resignation.term.satellite)
-        if campaign.handoff:
-            self._monitor.inherit_suspects(campaign.handoff.suspects)
-        elif campaign.cause == "takeover":  # The predecessor was silent for a failure timeout.
-            self._monitor.suspect_satellite(adopted.term.satellite)
-            self._monitor.inherit_slow_satellites()
-        predecessor = campaign.handoff or resignation
-        self.stall_detector = StallDetector(
-            context,
-            network,
-            self._monitor,
-            self._replicator,
-            predecessor.stall_count if predecessor else 0,
-        )
-        self._archive = ArchiveIndex(context, network, self._monitor, adopted)
-        self._succession = Succession(context, self._monitor, campaign.handoff)
-        self._schedule = CloseSchedule(environment)
-        self._commit_rule = CommitRule(context, self._ledger, self._schedule)
-        if (handoff := campaign.handoff) and handoff.position == adopted.get_position():
-            self._schedule.inherit_close(self._ledger.get_latest(), handoff.close_us)
-        versions = VersionSender(context, network, self._monitor, self._replicator)
-        self.responder = Responder(
-            context, network, self._ledger, self._schedule, self._archive, versions
-        )
-        self._uploads = UploadAssembler(context)
-        self._uninformed_satellites = set(environment.node_table.routers)
-        self._is_writing = self._has_near_quorum = False
-        self._is_dirty = False  # the ledger, or a nonce, needs a write
-        self._write_started_us = self._next_write_us = 0
-        if self._succession.pass_end_us > context.now_us:
-            fallback_us = self._succession.get_fallback_us()
-            poll_us = fallback_us - 3 * context.timing.control_round_trip_us // 2
+        self._last_tick_us = context.now_us
+        self.leader = TermLeader(context, network, campaign, resignation)
+        self.round = RoundCoordinator(context, network, self.leader, campaign)
+        succession = self.leader.succession
+        if succession.pass_end_us > context.now_us:
+            poll_us = succession.get_fallback_us() - 3 * context.timing.control_round_trip_us // 2
             context.set_timer(self._poll_replicas, max(poll_us, context.now_us))
-        # The adopted record is written back under this term before anything else.
-        self._write_record(
-            replace(
-                adopted, term=self.term, sequence=0, anchor_region=self._succession.anchor_region
-            )
-        )
+        self._write_record(self.leader.create_first_record())
 
     def cancel_timers(self) -> None:
         self._context.cancel_timers(
@@ -124,536 +61,334 @@ class Aggregator:
 
     def handle_upload_part(self, gateway: int, part: UploadPart) -> None:
         header = part.header
-        if not self._ledger.needs_payload(header):
+        if not self.round.ledger.needs_payload(header):
             self.handle_submission(gateway, Submission(header))
             return
-        self._succession.record_upload_part(gateway, part)
-        is_new = self._uploads.lacks_bytes(part)
-        payload = self._uploads.add_part(gateway, part)
-        if is_new and self._needs_copies(gateway, is_complete=payload is not None):
-            self._copy_part(gateway, part)
+        self.leader.succession.record_upload_part(gateway, part)
+        payload = self.round.add_upload_part(gateway, part)
         if payload is not None:
             self.handle_submission(gateway, Submission(header, payload))
 
-    def _needs_copies(self, gateway: int, is_complete: bool) -> bool:
-        """A round needs one contribution, and an incomplete upload may have taken a whole pass.
-
-        Another gateway has a copy. That suffices unless a gap in coverage would delay a repeat.
-        """
-        context = self._context
-        if gateway == context.node:
-            return not (is_complete and self._ledger.manifest)
-        end_us = context.now_us + 2 * context.timing.pass_window_us
-        return not (
-            self._ledger.manifest
-            or context.environment.plan.is_coverage_continuous(context.now_us, end_us)
-        )
-
-    def _copy_part(self, gateway: int, part: UploadPart) -> None:
-        """Bring `part` to three satellites, which give it to the next term."""
-        node, successor = self._context.node, self._replicator.successor
-        members = [member.satellite for member in self._replicator.record.members]
-        preferred = members if successor is None else [successor, *members]
-        present = sorted({node, gateway})
-        holders = self._monitor.fill_domains(present, preferred, QUORUM_SIZE)[len(present) :]
-        for holder in holders:
-            self._uploads.add_holder(part.header, holder)
-        self._network.multicast(holders, part, "upload")
-
     def handle_submission(self, gateway: int, submission: Submission) -> None:
-        header = submission.header
-        if header.base_version > self._ledger.get_latest().number:
+        if submission.header.base_version > self.round.ledger.get_latest().number:
             # Only a later term can have committed that version.
             self._context.count_branch("deposed_aggregator_sees_later_base")
             self._step_down()
             return
-        if self._commit_rule.defer_submission(gateway, submission, self._is_rotation_urgent()):
-            self._context.count_branch("submission_deferred")
+        was_empty = not self.round.count_contributions()
+        if not self.round.accept_submission(gateway, submission, self._is_rotation_urgent()):
             return
-        if submission.payload is None and self._ledger.needs_payload(header):
-            self._network.send(gateway, Replies((self._uploads.find_missing(header),)))
-            return
-        was_empty = not self._ledger.manifest
-        self._apply_submission(gateway, submission)
-        if (was_empty and self._is_dirty) or self._commit_rule.is_round_complete():
+        if (was_empty and self.round.is_dirty) or self.round.commit_rule.is_round_complete():
             self._advance_round()
-        if not self._is_dirty and not self._is_writing:
-            self.responder.reply_immediately()
-
-    def _apply_submission(self, gateway: int, submission: Submission) -> None:
-        was_empty = not self._ledger.manifest
-        self._is_dirty |= self._ledger.apply_submission(submission)
-        for satellite in sorted({gateway, *self._uploads.remove_upload(submission.header)}):
-            self.responder.add_request(satellite, submission.header)
-        if was_empty and self._ledger.manifest:
-            self._schedule.record_first_merge(self._ledger.get_latest(), self._context.now_us)
+        if not self.round.is_dirty and not self.leader.is_writing:
+            self.round.responder.reply_immediately()
 
     def handle_boot_query(self, gateway: int, query: BootQuery) -> None:
-        # Only a write that begins now proves that this aggregator's latest version is the latest.
-        self._is_dirty = True
-        self.responder.add_request(gateway, query)
-        if not self._ledger.manifest:  # The round waits for a contribution, so not for a tick.
+        self.round.add_boot_query(gateway, query)
+        if not self.round.count_contributions():  # The round waits for one, so not for a tick.
             self._advance_round()
 
     def handle_replica_status(self, source: int, status: ReplicaStatus) -> None:
-        if status.current_term > self.term:
-            self._context.count_branch("stale_aggregator_rejected")
-            if not self._succession.is_offered_to(status.current_term.satellite):
-                self._announce_term_end()
+        if self.leader.accept_status(source, status):
+            self._continue_write()
+        else:
             self._step_down()
-            return
-        self._monitor.record_reply(source, status.incarnation)
-        self._replicator.handle_status(source, status)
-        self._continue_write()
 
     def handle_witness_reply(self, source: int, reply: WitnessReply) -> None:
-        self._monitor.record_reply(source, reply.incarnation)
-        self._replicator.handle_witness_reply(source, reply)
+        self.leader.handle_witness_reply(source, reply)
         self._continue_write()
 
     def _continue_write(self) -> None:
         context = self._context
         silence_us = context.now_us - self._last_tick_us
-        if self.responder.confirmed is None and silence_us > context.timing.failure_timeout_us:
+        if self.leader.confirmed is None and silence_us > context.timing.failure_timeout_us:
             # After a pause, old replies must not announce a term that has been replaced since.
             self._step_down()
             return
-        if self._is_writing and self._replicator.has_quorum():
+        if self.leader.can_confirm_write():
             self._confirm_write()
         self._advance_round()
 
     def handle_archive_status(self, source: int, status: ArchiveStatus) -> None:
-        was_backlogged = self._archive.is_backlogged(self._ledger.versions)
-        self._archive.handle_status(source, status)
-        if was_backlogged and not self._archive.is_backlogged(self._ledger.versions):
+        was_backlogged = self.round.is_archive_backlogged()
+        self.round.archive.handle_status(source, status)
+        if was_backlogged and not self.round.is_archive_backlogged():
             self._advance_round()
 
     def handle_manifest_reply(self, source: int, reply: ManifestReply) -> None:
-        if search := self.responder.lookup.handle_reply(source, reply):
+        if search := self.round.responder.lookup.handle_reply(source, reply):
             self.handle_submission(search.gateway, Submission(search.header))
 
     def handle_delayed_packet(self) -> None:
-        if self.stall_detector.detect_slow_links(self._is_overdue_round_empty()):
+        is_waiting = self.round.is_empty_and_overdue(self._context.now_us)
+        if self.leader.stall_detector.detect_slow_links(is_waiting):
             self._resign_term()
 
-    def _is_overdue_round_empty(self) -> bool:
-        """The first contribution's commit may then be due as soon as that can arrive."""
-        context, ledger = self._context, self._ledger
-        overdue_us = ledger.get_latest().closed_us + 2 * context.timing.pass_window_us
-        return not ledger.manifest and context.now_us > overdue_us
+    def _resign_term(self) -> None:
+        self.leader.announce_resignation()
+        self._step_down()
 
     def _handle_tick(self) -> None:
-        context, record = self._context, self._replicator.record
+        context, leader, archive = self._context, self.leader, self.round.archive
         self._last_tick_us = context.now_us
-        timeout_us = 2 * context.timing.failure_timeout_us
-        responsive = [
-            member
-            for member in record.list_voters()
-            if self._monitor.get_silence_us(member, self._started_us) < timeout_us
-        ]
-        if not record.has_quorum(responsive):
+        if not leader.has_responsive_quorum():
             context.count_branch("aggregator_lost_quorum")
-            self._announce_term_end()
+            leader.announce_term_end()
             self._step_down()
             return
-        if self.stall_detector.detect_stall():
+        if leader.stall_detector.detect_stall():
             self._resign_term()
             return
-        if confirmed := self.responder.confirmed:
-            self.stall_detector.detect_slow_holders(self._archive.find_lagging_holders(confirmed))
-            self._archive.poll_holders(confirmed)
-            self._announce_term(confirmed)
-            self.responder.supply_gateways(confirmed.round.versions[-1])
+        if confirmed := leader.confirmed:
+            leader.stall_detector.detect_slow_holders(archive.find_lagging_holders(confirmed))
+            archive.poll_holders(confirmed)
+            leader.announce_term(confirmed)
+            self.round.responder.supply_gateways(confirmed.round.versions[-1])
             self._test_link_rates()
-        has_new_holders = record.archive != self._archive.archive
-        if self._can_write_at_tick() and (self._is_dirty or has_new_holders):
-            self._write_changes(record.members)
+        has_new_holders = leader.record.archive != archive.archive
+        if self._can_write_at_tick() and (self.round.is_dirty or has_new_holders):
+            self._write_changes()
         else:
-            self._replicator.send_heartbeat()
+            leader.replicator.send_heartbeat()
             context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
             self._advance_round()
 
+    def _can_write_at_tick(self) -> bool:
+        """A handoff's last write is final, so that the successor can catch up with it."""
+        leader = self.leader
+        return not (
+            leader.is_writing
+            or leader.succession.has_flushed
+            or self._context.now_us < leader.next_write_us
+        )
+
     def _test_link_rates(self) -> None:
         """Repeat the test while a contribution can arrive. A tick or a new term starts it."""
-        context = self._context
-        end_us = context.now_us + 2 * context.timing.tick_us
-        if self._is_overdue_round_empty() and context.environment.plan.list_region_passes(
-            context.now_us, end_us
-        ):
-            self.stall_detector.start_rate_test()
-            context.set_timer(self._test_link_rates, context.now_us + context.timing.poll_us)
+        context, plan = self._context, self._context.environment.plan
+        now_us, end_us = context.now_us, context.now_us + 2 * context.timing.tick_us
+        if self.round.is_empty_and_overdue(now_us) and plan.list_region_passes(now_us, end_us):
+            self.leader.stall_detector.start_rate_test()
+            context.set_timer(self._test_link_rates, now_us + context.timing.poll_us)
 
     def _handle_overdue_write(self) -> None:
-        """With two replicas lost, a slow third one blocks the write, and so their replacement.
-
-        A joint record with the same state then supersedes it, for which a witness suffices.
-        """
-        context, replicator, record = self._context, self._replicator, self._replicator.record
-        if record.old_members:
-            replicator.request_witnesses()
-        elif members := replace_failed_members(
-            context.node, record.members, replicator.list_lagging(), self._monitor
-        ):
-            context.count_branch("replica_change_supersedes_write")
-            self._is_writing = False
-            joint_record = replace(record, members=members, old_members=record.members)
-            self._write_record(replace(joint_record, sequence=record.sequence + 1))
+        context = self._context
+        if joint_record := self.leader.replace_overdue_write():
+            self._write_record(joint_record)
         retry_us = context.now_us + context.timing.control_round_trip_us
         context.set_timer(self._handle_overdue_write, retry_us)
 
-    def _announce_term(self, confirmed: Record) -> None:
-        """Tell each satellite once. One in a planned partition is told when it has a route."""
-        if satellites := self._uninformed_satellites:
-            self._uninformed_satellites = self._network.find_unreachable(satellites)
-            replicas = tuple(member.satellite for member in confirmed.members)
-            self._network.multicast(
-                satellites - self._uninformed_satellites, Announcement(self.term, replicas)
-            )
-        self._monitor.announce_slow_satellites()
-
-    def _can_write_at_tick(self) -> bool:
-        """A handoff's last write is final, so that the successor can catch up with it."""
-        return not (
-            self._is_writing
-            or self._succession.has_flushed
-            or self._context.now_us < self._next_write_us
-        )
-
-    def _announce_term_end(self) -> None:
-        """The last write or heartbeat has restarted the failure timeout of each replica that got it."""
-        voters = self._replicator.record.list_voters()
-        self._network.multicast((member.satellite for member in voters), TermEnded(self.term))
-
-    def _resign_term(self) -> None:
-        self._context.count_branch("stalled_aggregator_resigns")
-        self._context.effects.cancels_writes = True  # They would delay its relays' uploads.
-        self._network.multicast(
-            (member.satellite for member in self._replicator.record.list_voters()),
-            Resignation(self.term, self.stall_detector.stall_count + 1),
-            "urgent",
-        )
-        self._step_down()
-
     def _advance_round(self) -> None:
         """Begin the write or handoff that cannot wait for the next tick, if there is one."""
-        context, record, succession = self._context, self._replicator.record, self._succession
-        if self._is_writing:
-            if self._can_supersede_write() and self._confirm_close():
-                context.count_branch("commit_supersedes_write")
-                self._is_writing = False
-                self._commit_round(record.old_members)  # No quorum may have the change yet.
-            return
-        has_restarted_member = self._has_restarted_voter()
-        if record.old_members and (has_restarted_member or context.now_us < self._get_close_us()):
-            self._write_changes(record.members)
-            return
-        succession.update_successor()
-        successor = succession.successor.satellite if succession.successor else None
-        self._replicator.successor = successor
-        if succession.is_offered():
-            self._offer_handoff()
-            return
-        if has_restarted_member:
-            # Until they are readmitted, one more loss can cost the quorum.
-            members = propose_members(context.node, None, record.members, self._monitor)
-            if members is not None and members != record.members:
-                self._write_changes(members, old_members=record.members)
-                return
-        ledger = self._ledger
-        # A rotation carries no open round, so it leaves the queue to the successor.
-        if self._has_handoff() or context.now_us < succession.get_handoff_us():
-            while queued := self._commit_rule.pop_submission():
-                self._apply_submission(*queued)
-        if self._confirm_close():
-            self._commit_round()  # This write also ends a change of replicas.
-            return
-        if record.old_members:
-            self._write_changes(record.members)
-            return
-        members = propose_members(context.node, successor, record.members, self._monitor)
-        if members == record.members and self._needs_near_quorum():
-            nearest = self._network.list_by_distance(preferred=dict(record.members))
-            members = propose_members(
-                context.node, successor, record.members, self._monitor, nearest
+        action = choose_next_action(self._get_state())
+        while not self._run_action(action):
+            action = choose_next_action(self._get_state(), action)
+
+    def _get_state(self) -> AggregatorState:
+        now_us, leader, succession = self._context.now_us, self.leader, self.leader.succession
+        if leader.is_writing:
+            return AggregatorState(
+                is_writing=True, can_supersede_write=leader.can_supersede_write()
             )
-            self._has_near_quorum = members is not None
-        if members is not None and members != record.members:
-            self._write_changes(members, old_members=record.members)
-            return
-        handoff_us = self._find_offer_us()
-        if context.now_us >= handoff_us and successor in dict(record.members):
-            has_flushed, succession.has_flushed = succession.has_flushed, True
-            # The gateways give the successor what this write would have held, if there is no time.
-            is_skipped = self._has_handoff() and self._would_delay_handoff(context.now_us)
-            if self._is_dirty and not has_flushed and not is_skipped:
-                self._write_changes(record.members)
-                return
-            if self._replicator.is_stored_by(successor):
+        is_changing, has_restarted = bool(leader.record.old_members), leader.has_restarted_voter()
+        successor, commit_rule = leader.get_successor(), self.round.commit_rule
+        is_due = now_us >= self._find_offer_us() and successor in dict(leader.record.members)
+        return AggregatorState(
+            is_changing_members=is_changing,
+            can_commit_end_change=(
+                is_changing and not has_restarted and now_us >= self._get_close_us()
+            ),
+            has_restarted_voter=has_restarted,
+            is_handoff_due=is_due,
+            has_flushed=succession.has_flushed,
+            is_successor_current=(
+                is_due and successor is not None and leader.replicator.is_stored_by(successor)
+            ),
+            is_handoff_offered=succession.is_offered(),
+            # A rotation carries no open round, so it leaves the queue to the successor.
+            can_apply_queue=commit_rule.has_queue() and not self._is_rotation_due(),
+            has_contribution=self.round.count_contributions() > 0,
+            can_commit_early=now_us >= self._get_early_commit_us(),
+            is_dirty=self.round.is_dirty,
+        )
+
+    def _run_action(self, action: Action) -> bool:
+        """Return whether `action` was final."""
+        leader, is_final = self.leader, True
+        match action:
+            case Action.SUPERSEDE_WRITE:
+                if self._confirm_close():
+                    self._context.count_branch("commit_supersedes_write")
+                    leader.abandon_write()
+                    # No quorum may have the change yet.
+                    self._commit_round(leader.record.old_members)
+            case Action.AWAIT_WRITE:
+                pass
+            case Action.UPDATE_SUCCESSOR:
+                leader.update_successor()
+                is_final = False
+            case Action.APPLY_QUEUE:
+                self.round.apply_queue()
+                is_final = False
+            case Action.READMIT_MEMBERS:
+                is_final = self._change_members(leader.propose_readmission())
+            case Action.CHANGE_MEMBERS:
+                is_final = self._change_members(leader.propose_replicas())
+            case Action.COMMIT_DUE_ROUND:
+                if is_final := self._confirm_close():
+                    self._commit_round()
+            case Action.COMMIT_COMPLETE_ROUND:
+                self._commit_round()
+            case Action.FLUSH_FOR_HANDOFF:
+                is_final = self._flush_for_handoff()
+            case Action.OFFER_HANDOFF | Action.REPEAT_OFFER:
                 self._offer_handoff()
-                return
-        # Rounds can be complete without pause, so a change of replicas or aggregator goes first.
-        is_complete = self._commit_rule.is_round_complete() and not succession.has_flushed
-        commit_us = max(self._next_write_us, self._get_backlog_close_us())
-        if is_complete and context.now_us >= commit_us:
-            self._commit_round()
-            return
-        if self._is_dirty and not ledger.manifest and not succession.has_flushed:
-            # The round waits for a contribution, and a relay cannot train before its reply.
-            self._write_changes(record.members)
-            return
-        context.set_timer(self._advance_round, self._get_close_us())
-        context.advance_timer(self._advance_round, self._commit_rule.get_release_us())
-        if is_complete:
-            context.advance_timer(self._advance_round, commit_us)
-        if handoff_us > context.now_us:
-            context.advance_timer(self._advance_round, handoff_us)
-        if members is None:  # repeat the probe
-            probe_us = context.now_us + context.timing.control_round_trip_us
-            context.advance_timer(self._advance_round, probe_us)
+            case (
+                Action.END_MEMBER_CHANGE
+                | Action.END_DEFERRED_MEMBER_CHANGE
+                | Action.WRITE_FOR_REPLIES
+            ):
+                self._write_changes()
+            case Action.SET_TIMER:
+                self._schedule_next_action()
+        return is_final
 
-    def _find_offer_us(self) -> int:
-        """Return when the handoff begins. It waits for an overdue round's first upload to end."""
-        succession, ledger = self._succession, self._ledger
-        handoff_us, end_us = succession.get_handoff_us(), succession.upload_end_us
-        overdue_us = ledger.get_latest().closed_us + 2 * self._context.timing.pass_window_us
-        is_awaited = not ledger.manifest and end_us > overdue_us
-        if is_awaited and not self._would_delay_handoff(end_us):
-            return max(handoff_us, end_us)
-        return handoff_us
-
-    def _needs_near_quorum(self) -> bool:
-        """The commit after a gap in coverage has no time for a round trip to distant replicas.
-
-        A term moves them once, before its handoff, and only if the blobs cost less than the hops.
-        """
-        now_us, timing = self._context.now_us, self._context.timing
-        start_us, end_us = now_us - timing.pass_window_us, self._succession.pass_end_us
-        return not (
-            self._has_near_quorum
-            or timing.write_us > 2 * timing.control_round_trip_us
-            or now_us + timing.handoff_lead_us >= self._succession.get_handoff_us()
-            or self._context.environment.plan.is_coverage_continuous(max(start_us, 0), end_us)
+    def _schedule_next_action(self) -> None:
+        context, offer_us = self._context, self._find_offer_us()
+        probe_us = context.now_us + context.timing.control_round_trip_us
+        action_us = min(
+            self._get_close_us(),
+            self.round.commit_rule.get_release_us(),
+            self._get_early_commit_us(),
+            offer_us if offer_us > context.now_us else NEVER_US,
+            probe_us if self.leader.is_awaiting_probe else NEVER_US,
         )
+        context.set_timer(self._advance_round, action_us)
 
-    def _can_supersede_write(self) -> bool:
-        """A commit need not wait for a write without a new version or a sum."""
-        record, confirmed = self._replicator.record, self.responder.confirmed
-        return (
-            confirmed is not None
-            and confirmed.round.versions[-1] == record.round.versions[-1]
-            and not record.round.open_sum_digest
-            and not self._has_restarted_voter()
-        )
-
-    def _has_restarted_voter(self) -> bool:
-        """During a readmission, the earlier incarnation is in `old_members`."""
-        return any(map(self._monitor.has_restarted, self._replicator.record.list_voters()))
-
-    def _confirm_close(self) -> bool:
-        """Return whether the close is due. The schedule may extend the round instead."""
-        now_us, ledger = self._context.now_us, self._ledger
-        if now_us >= self._get_close_us():
-            self._schedule.extend_round(
-                ledger.get_latest(), now_us, len(ledger.manifest), ledger.count_training_relays()
-            )
-        if now_us >= self._get_close_us() and self._commit_rule.has_timer():
-            parent = ledger.get_latest()
-            if due := ledger.reservations.list_due(parent.number, now_us, self._context.timing):
-                self._context.count_branch("close_postponed_for_reservation")
-                self._schedule.postpone_close(parent, now_us, max(item.finish_us for item in due))
-        return now_us >= self._get_close_us()
-
-    def _commit_round(self, old_members: tuple[Member, ...] = ()) -> None:
-        context = self._context
-        context.emit_observation(CommitStarted(context.now_us, context.node))
-        self._ledger.close_round(context.now_us)
-        self._write_changes(self._replicator.record.members, old_members)
-
-    def _has_handoff(self) -> bool:
-        phase = self._context.environment.get_phase(self._ledger.get_latest().number)
-        return phase.scenario.round.handoff
-
-    def _is_rotation_urgent(self) -> bool:
-        """Return whether the commit of a new contribution would make a due rotation late."""
-        now_us = self._context.now_us
-        if now_us < self._succession.get_handoff_us() or self._has_handoff():
-            return False
-        return self._would_delay_handoff(now_us + self._is_writing * self._context.timing.write_us)
+    def _change_members(self, members: tuple[Member, ...] | None) -> bool:
+        """Write a joint record if `members` is a different replica set. Return whether it is."""
+        current = self.leader.record.members
+        is_different = members is not None and members != current
+        if is_different:
+            self._write_changes(members, old_members=current)
+        return is_different
 
     def _get_close_us(self) -> int:
-        if not self._ledger.manifest:
+        """Return the open round's scheduled close, moved as the archive and the term's end require."""
+        if not self.round.count_contributions():
             return NEVER_US
-        context, parent = self._context, self._ledger.get_latest()
-        close_us = self._schedule.get_close_us(parent)
-        if self._commit_rule.has_timer():
-            close_us = max(close_us, self._get_backlog_close_us())
-        if not self._has_handoff() and not self._succession.has_flushed:
-            handoff_us = self._succession.get_handoff_us()
-            if handoff_us < close_us:
-                return self._schedule.get_forced_close_us(parent, context.now_us, handoff_us)
-        if self._has_handoff() and self._would_delay_handoff(max(close_us, context.now_us)):
+        context, succession = self._context, self.leader.succession
+        parent, close_us = self.round.ledger.get_latest(), self.round.get_scheduled_close_us()
+        if self.round.commit_rule.has_timer():
+            close_us = max(close_us, self.round.get_backlog_close_us())
+        if not self.round.has_handoff():
+            handoff_us = succession.get_handoff_us()
+            if handoff_us < close_us and not succession.has_flushed:
+                return self.round.schedule.get_forced_close_us(parent, context.now_us, handoff_us)
+        elif self.leader.would_delay_handoff(max(close_us, context.now_us)):
             # The successor closes the round, unless the round's own deadline comes first.
             return max(close_us, parent.closed_us + context.timing.max_round_us)
         return close_us
 
-    def _get_backlog_close_us(self) -> int:
-        """Return the earliest close that the archive allows, or 0.
+    def _get_early_commit_us(self) -> int:
+        """Return when the round commits because it is complete, or NEVER_US if not in this term."""
+        if self.leader.succession.has_flushed or not self.round.commit_rule.is_round_complete():
+            return NEVER_US
+        return max(self.leader.next_write_us, self.round.get_backlog_close_us())
 
-        Its copies yield to every commit's traffic, so a backlog limits the commits to one in W.
-        """
-        if not self._archive.is_backlogged(self._ledger.versions):
-            return 0
-        return self._ledger.get_latest().closed_us + self._context.timing.pass_window_us
+    def _confirm_close(self) -> bool:
+        """Return whether the close is due. The schedule may extend the round instead."""
+        now_us = self._context.now_us
+        for extend_round in (self.round.extend_for_training, self.round.extend_for_reservations):
+            if now_us < self._get_close_us():
+                return False
+            extend_round()
+        return now_us >= self._get_close_us()
 
-    def _would_delay_handoff(self, write_us: int) -> bool:
-        """Return whether a write begun at `write_us` leaves no time to hand off within the pass.
+    def _commit_round(self, old_members: tuple[Member, ...] = ()) -> None:
+        self.round.close_round()
+        self._write_changes(old_members=old_members)
 
-        A term that began over no region has W in which its writes go first.
-        """
-        succession, timing = self._succession, self._context.timing
-        if succession.successor is None:
-            return False
-        if succession.pass_end_us <= self._started_us:
-            return write_us > self._started_us + timing.pass_window_us
-        # A successor that lacks the last write must receive that one first.
-        write_count = 1 if self._replicator.is_stored_by(succession.successor.satellite) else 2
-        duration_us = write_count * timing.write_us + 2 * timing.control_round_trip_us
-        return write_us + duration_us > succession.pass_end_us
+    def _is_rotation_due(self) -> bool:
+        handoff_us = self.leader.succession.get_handoff_us()
+        return self._context.now_us >= handoff_us and not self.round.has_handoff()
+
+    def _is_rotation_urgent(self) -> bool:
+        """Return whether the commit of a new contribution would make a due rotation late."""
+        context, leader = self._context, self.leader
+        write_us = context.now_us + leader.is_writing * context.timing.write_us
+        return self._is_rotation_due() and leader.would_delay_handoff(write_us)
+
+    def _find_offer_us(self) -> int:
+        """Return when the handoff begins. It waits for an overdue round's first upload to end."""
+        succession = self.leader.succession
+        handoff_us, end_us = succession.get_handoff_us(), succession.upload_end_us
+        is_awaited = (
+            end_us > handoff_us
+            and self.round.is_empty_and_overdue(end_us)
+            and not self.leader.would_delay_handoff(end_us)
+        )
+        return end_us if is_awaited else handoff_us
+
+    def _flush_for_handoff(self) -> bool:
+        """Begin the term's last write, if it needs one. Return whether it does."""
+        leader, now_us = self.leader, self._context.now_us
+        leader.succession.has_flushed = True
+        # The gateways give the successor what this write would have held, if there is no time.
+        is_skipped = self.round.has_handoff() and leader.would_delay_handoff(now_us)
+        needs_write = self.round.is_dirty and not is_skipped
+        if needs_write:
+            self._write_changes()
+        return needs_write
 
     def _poll_replicas(self) -> None:
         """Find out which replicas could be the fallback, because the handoff has not ended."""
-        context, succession = self._context, self._succession
-        self._replicator.send_heartbeat()
+        context, succession = self._context, self.leader.succession
+        self.leader.replicator.send_heartbeat()
         context.set_timer(self._force_handoff, max(succession.get_fallback_us(), context.now_us))
 
     def _force_handoff(self) -> None:
-        """Offer the term to a replica that has the record, even during a write that is no commit."""
-        context, succession, replicator = self._context, self._succession, self._replicator
-        if context.now_us >= succession.pass_end_us:
+        context = self._context
+        if context.now_us >= self.leader.succession.pass_end_us:
             return
         context.set_timer(self._force_handoff, context.now_us + context.timing.slot_us)
-        record, confirmed, monitor = replicator.record, self.responder.confirmed, self._monitor
-        if confirmed is None or confirmed.round.versions[-1] != record.round.versions[-1]:
-            return
-        if self._ledger.manifest and not self._has_handoff():
-            return
-        ready = [
-            satellite
-            for satellite in self._network.list_by_distance()
-            if satellite in dict(record.members)
-            and replicator.is_stored_by(satellite)
-            and monitor.is_responsive(satellite)
-            and not monitor.is_suspected(satellite)
-        ]
-        if succession.choose_fallback(ready):
-            succession.has_flushed = True
+        can_transfer_round = self.round.has_handoff() or not self.round.count_contributions()
+        if can_transfer_round and self.leader.prepare_forced_handoff():
             self._offer_handoff()
 
     def _offer_handoff(self) -> None:
-        """Tell the successor to take over. It has the last record, so it needs no bulk transfer."""
-        context, succession, ledger = self._context, self._succession, self._ledger
-        successor = succession.successor
-        if successor is None:
-            return
-        mechanism = get_mechanism(context.environment, self._replicator.record)
-        if not succession.is_offered():
-            count = len(ledger.manifest)
-            context.emit_observation(
-                HandoffStarted(
-                    context.now_us,
-                    context.node,
-                    successor.satellite,
-                    succession.pass_end_us,
-                    count,
-                    mechanism,
-                )
-            )
-        if context.now_us >= succession.resend_us:
-            succession.record_offer()
-            handoff = Handoff(
-                self._replicator.record.get_position(),
-                successor.region,
-                successor.end_us,
-                self.stall_detector.stall_count,
-                self._schedule.get_close_us(ledger.get_latest()) if ledger.manifest else 0,
-                self._monitor.list_suspects(),
-            )
-            self._network.send(successor.satellite, handoff, mechanism)
-        context.set_timer(self._advance_round, succession.resend_us)
+        count = self.round.count_contributions()
+        self.leader.offer_handoff(count, self.round.get_scheduled_close_us() if count else 0)
+        self._context.set_timer(self._advance_round, self.leader.succession.resend_us)
 
     def _write_changes(
-        self, members: tuple[Member, ...], old_members: tuple[Member, ...] = ()
+        self, members: tuple[Member, ...] | None = None, old_members: tuple[Member, ...] = ()
     ) -> None:
-        previous, archive = self._replicator.record, self._archive
-        archive.add_shards(self._ledger.get_latest().number)
-        self._ledger.drop_versions(archive.count_archived(self._ledger.versions))
-        self._is_dirty = False
-        self.responder.prepare_replies()
-        self._write_record(
-            replace(
-                previous,
-                sequence=previous.sequence + 1,
-                members=members,
-                old_members=old_members,
-                round=self._ledger.export_state(),
-                archive=archive.archive,
-            )
-        )
+        """Write the round's state to `members`, or else to the current replicas."""
+        record = self.round.export_changes(self.leader.record)
+        members = members or record.members
+        self._write_record(replace(record, members=members, old_members=old_members))
 
     def _write_record(self, record: Record) -> None:
-        context = self._context
-        check_invariant(
-            record.term == self.term and not self._is_writing,
-            f"term {self.term} begins write {record.get_position()} during another, or for another term",
-        )
-        self._is_writing, self._write_started_us = True, context.now_us
-        self._replicator.start_write(record, self._ledger.retain_blobs(record.list_blob_digests()))
-        sent_us = max(context.now_us, self._replicator.queue_end_us)
+        context, leader = self._context, self.leader
+        leader.start_write(record, self.round.ledger.retain_blobs(record.list_blob_digests()))
+        sent_us = max(context.now_us, leader.replicator.queue_end_us)
         context.set_timer(self._handle_overdue_write, sent_us + context.timing.part_round_trip_us)
         self._report_write(record)
         # Commit rules and boot queries can cause a write within every tick, and repairs need ticks.
         is_recent = context.now_us <= self._last_tick_us + context.timing.tick_us
-        can_postpone = is_recent and self._commit_rule.has_timer()
+        can_postpone = is_recent and self.round.commit_rule.has_timer()
         set_timer = context.set_timer if can_postpone else context.advance_timer
         set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
 
     def _confirm_write(self) -> None:
-        context, record, responder = self._context, self._replicator.record, self.responder
-        previous, responder.confirmed = responder.confirmed, record
-        responder.confirmed_blobs = self._replicator.blobs
-        self._is_writing = False
-        context.cancel_timers(self._handle_overdue_write)
-        # Group commit: sums take at most half of the links' time, however large they are.
-        self._next_write_us = 2 * context.now_us - self._write_started_us
-        if previous:
-            _check_succeeding_version(previous, record)
-            if not set(previous.list_blob_digests()).issuperset(record.list_blob_digests()):
-                self.stall_detector.record_transfer(context.now_us - self._write_started_us)
-        self._report_write(record)
-        replicas = tuple(member.satellite for member in record.members)
+        leader = self.leader
+        previous = leader.confirm_write()
+        self._context.cancel_timers(self._handle_overdue_write)
+        self._report_write(leader.record)
+        leader.announce_write(previous)
         if previous is None:
-            succession = self._succession
-            context.emit_observation(
-                TermStarted(
-                    context.now_us,
-                    context.node,
-                    self._cause,
-                    succession.anchor_region,
-                    succession.pass_end_us,
-                )
-            )
-            self._announce_term(record)
             self._test_link_rates()
-        elif previous.old_members:
-            context.emit_observation(ReplicasChanged(context.now_us, list(replicas)))
-            retired = dict(previous.old_members).keys() - dict(record.list_voters()).keys()
-            self._network.multicast(retired, Retire(record.get_position()))
-        if previous is None or previous.round.versions[-1] != record.round.versions[-1]:
-            version = responder.publish_version(record)
-            self._archive.poll_holders(record, version if previous else None)
-        responder.release_prepared_replies()
-        if not self._is_dirty:
-            responder.reply_immediately()
+        self.round.publish_record(leader.record, leader.replicator.blobs)
 
     def _report_write(self, record: Record) -> None:
         latest = record.round.versions[-1]
@@ -661,23 +396,13 @@ class Aggregator:
             WriteObserved(
                 self._context.now_us,
                 record.get_position(),
-                not self._is_writing,
+                not self.leader.is_writing,
                 record.members,
                 record.old_members,
                 record.archive.shards,
                 latest.number,
-                len(self._ledger.manifest),
-                self._schedule.get_close_us(latest),
+                self.round.count_contributions(),
+                self.round.schedule.get_close_us(latest),
                 record.round.versions[0].number,
             )
         )
-
-
-def _check_succeeding_version(previous: Record, record: Record) -> None:
-    parent, latest = previous.round.versions[-1], record.round.versions[-1]
-    check_invariant(
-        latest == parent
-        or (latest.number, latest.parent_digest) == (parent.number + 1, parent.digest),
-        f"version {latest.number} of record {record.get_position()} is not a child of "
-        f"version {parent.number}",
-    )

@@ -23,6 +23,7 @@ from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.protocol.aggregation.long_rounds import compute_deadline_us
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import Environment
+from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.units import SECOND_US, round_up, to_microseconds, to_seconds
 
 SAMPLES_PER_PASS_WINDOW = 256
@@ -73,7 +74,7 @@ class CloseSchedule:
         """Return the close of the longest round that P4 allows."""
         if parent.number not in self._latest_closes_us:
             environment, closed_us = self._get_phase(parent), parent.closed_us
-            deadline_us = closed_us + 3 * environment.timing.pass_window_us
+            deadline_us = RoundDeadline(closed_us, environment.timing.pass_window_us).commit_us
             close_us = closed_us + environment.timing.max_round_us
             earliest_us = min(self.get_earliest_close_us(parent), close_us)
             forecast = _forecast_closes(environment, closed_us, deadline_us)
@@ -129,7 +130,7 @@ class CloseSchedule:
         environment = self._get_phase(parent)
         timing, closed_us = environment.timing, parent.closed_us
         if now_us < closed_us + timing.max_round_us:
-            deadline_us = closed_us + 3 * timing.pass_window_us
+            deadline_us = RoundDeadline(closed_us, timing.pass_window_us).commit_us
             forecast = _forecast_closes(environment, closed_us, deadline_us)
             # The upload may come earlier, and the round should then close soon.
             delay_us = min(max(finish_us - now_us, 0), timing.pass_window_us // 2)
@@ -153,7 +154,7 @@ def schedule_close(environment: Environment, closed_us: int) -> int:
     end_us = close_us + timing.round_us + timing.expected_training_us
     if environment.plan.is_coverage_continuous(closed_us, end_us):
         return close_us
-    deadline_us = closed_us + 3 * timing.pass_window_us
+    deadline_us = RoundDeadline(closed_us, timing.pass_window_us).commit_us
     forecast = _forecast_closes(environment, closed_us, deadline_us)
     # A round that has just opened cannot close before its first contribution.
     earliest_us = to_microseconds(min(forecast.merge_s[0], to_seconds(close_us)))
@@ -166,7 +167,8 @@ def schedule_late_close(environment: Environment, closed_us: int, merge_us: int)
     # After an outage, uploads arrive in a burst. One of them alone makes a poor version.
     close_us = merge_us + BURST_TICK_COUNT * timing.tick_us
     window_us = timing.pass_window_us
-    deadline_us = max(closed_us + 3 * window_us, merge_us + window_us)  # an open round's
+    # P4's rule 3
+    deadline_us = max(RoundDeadline(closed_us, window_us).commit_us, merge_us + window_us)
     forecast = _forecast_closes(environment, max(closed_us, merge_us - 4 * window_us), deadline_us)
     if forecast.deadline_s[0] < np.inf:
         deadline_us = min(deadline_us, to_microseconds(forecast.deadline_s[0]))
@@ -182,7 +184,7 @@ def schedule_extended_close(environment: Environment, closed_us: int, now_us: in
     )
     if is_training_short or max(now_us, trained_us) >= latest_us:
         return now_us
-    deadline_us = closed_us + 3 * timing.pass_window_us
+    deadline_us = RoundDeadline(closed_us, timing.pass_window_us).commit_us
     forecast = _forecast_closes(environment, closed_us, deadline_us)
     close_us = trained_us + 2 * BURST_TICK_COUNT * timing.tick_us  # the downloads, then the uploads
     return choose_close(environment, forecast, now_us, close_us, deadline_us)

@@ -40,6 +40,9 @@ class CommitRule:
     def has_timer(self) -> bool:
         return self._required_count is None
 
+    def has_queue(self) -> bool:
+        return bool(self._queue)
+
     def is_round_complete(self) -> bool:
         count = self._required_count
         return count is not None and len(self._ledger.manifest) >= count
