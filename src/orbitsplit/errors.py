@@ -7,6 +7,8 @@ import sysconfig
 import traceback
 from pathlib import Path
 
+_workspace_roots: list[str] = []
+
 
 class InputError(ValueError):
     """The user's input is invalid (exit status 2). The message names the file, key and value."""
@@ -21,7 +23,19 @@ def format_user_error(error: BaseException) -> str:
     text = f"{type(error).__name__}: {error}"
     for frame in reversed(traceback.extract_tb(error.__traceback__)):
         if is_user_file(Path(frame.filename)):
-            return f"{text} ({frame.filename}, line {frame.lineno}, in {frame.name})"
+            text += f" ({frame.filename}, line {frame.lineno}, in {frame.name})"
+            break
+    return restore_paths(text)
+
+
+def register_workspace_root(root: str) -> None:
+    _workspace_roots.append(root)
+
+
+def restore_paths(text: str) -> str:
+    """Return `text` with the paths of the user's files in place of those of a workspace's copies."""
+    for root in _workspace_roots:
+        text = text.replace(root, "")
     return text
 
 
@@ -29,7 +43,8 @@ def describe_failure(error: BaseException) -> str:
     """Return the message of an expected error, and the traceback of any other."""
     is_expected = isinstance(error, JobError | InputError | OSError)
     text = str(error) if is_expected else "".join(traceback.format_exception(error))
-    return text.encode(errors="backslashreplace").decode()  # A file's name need not be UTF-8.
+    # A file's name need not be UTF-8.
+    return restore_paths(text).encode(errors="backslashreplace").decode()
 
 
 def is_user_file(path: Path) -> bool:

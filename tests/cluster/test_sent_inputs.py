@@ -39,7 +39,8 @@ def test_worker_gets_every_file_that_a_factory_reads(cluster, tmp_path, monkeypa
         "gain.txt": "1.3",
         "sweep.toml": 'base = "scenario.toml"\ngrid.seed = [1]',
     }
-    study = write_study(tmp_path / "study", 'strategy.factory = "library.rules:Strategy"', files)
+    settings = 'strategy.factory = "library.rules:Strategy"\nfiles.external = ["../shared"]'
+    study = write_study(tmp_path / "study", settings, files)
     monkeypatch.chdir(study)
     expected = run_study(study).summary["final_digest"]
     stale_files = {"scales.py": "GAIN = 5", "local_settings.py": "OFFSET = 1", "gain.txt": "5"}
@@ -74,12 +75,11 @@ def test_linked_module_finds_the_files_beside_its_target(cluster, tmp_path):
 def test_edited_file_is_sent_with_its_recorded_content_or_not_at_all(tmp_path):
     from orbitsplit.experiment.cluster.inputs import read_input, relocate_inputs
 
-    source = format_strategy(gain="1")
-    write_study(tmp_path, 'strategy.factory = "strategy.py:Strategy"', {"strategy.py": source})
+    write_study(tmp_path, 'data.path = "calls.npz"', {"calls.npz": "first"})
     scenario = load_scenario(tmp_path / "scenario.toml")
     (file,) = relocate_inputs(scenario, describe_inputs(scenario)).files.values()
-    assert read_input(file, tmp_path) == source.encode()
-    write_files(tmp_path, {"strategy.py": format_strategy(gain="2")})
-    assert read_input(file, tmp_path) == source.encode()
-    with pytest.raises(InputError, match=r"strategy\.py is absent or has changed"):
+    assert read_input(file, tmp_path) == b"first"
+    write_files(tmp_path, {"calls.npz": "second"})
+    assert read_input(file, tmp_path) == b"first"
+    with pytest.raises(InputError, match=r"calls\.npz is absent or has changed"):
         read_input(file, tmp_path / "another-command")

@@ -4,6 +4,7 @@ import textwrap
 from pathlib import Path
 
 import orbitsplit
+from orbitsplit.user_code.snapshot import LISTED, read_inputs, read_snapshot
 
 TINY_SCENARIO = Path(__file__).parents[1] / "scenarios/tiny.toml"
 # The model's only free constant, `GAIN`, is in no `state_dict`.
@@ -81,3 +82,35 @@ def get_loss(run):
 
 def get_merge_result(verdict):
     return next(check.result for check in verdict.checks if check.promise == "P2")
+
+
+def extend_study(directory, name="run", max_versions=3, overrides=None, **options):
+    overrides = {"stop.max_versions": max_versions} | (overrides or {})
+    return run_study(directory, name, resume=True, overrides=overrides, **options)
+
+
+def sweep_study(directory, name="out", **options):
+    options = {"process_limit": 1, "report": False} | options
+    return orbitsplit.run_sweep(directory / "sweep.toml", directory / name, **options)
+
+
+def get_digest(run):
+    assert run.summary["status"] == "finished", run.summary["reason"]
+    return run.summary["final_digest"]
+
+
+def list_input_names(run):
+    """Return the names of the files that the job's factories have opened."""
+    inputs = read_inputs(Path(run), read_snapshot(Path(run)).record_id)
+    return sorted(Path(path).name for path, digest in inputs.items() if digest != LISTED)
+
+
+def list_artifacts(directory, pattern):
+    """`directory` is that of a run or of a sweep."""
+    return sorted(Path(directory).glob(f"**/artifacts/*/*/{pattern}"))
+
+
+def read_artifact_words(directory, pattern):
+    return [
+        word for path in list_artifacts(directory, pattern) for word in path.read_text().split()
+    ]

@@ -1,5 +1,6 @@
 """Code that is loaded by other means than `import`, and files whose names alone are read."""
 
+import json
 import subprocess
 import sys
 import zipfile
@@ -9,8 +10,11 @@ import pytest
 from tests.experiment.studies import (
     MODEL_SETTINGS,
     STRATEGY_SETTINGS,
+    extend_study,
     format_model,
     format_strategy,
+    get_digest,
+    get_loss,
     get_merge_result,
     run_study,
     write_files,
@@ -74,7 +78,8 @@ def test_zip_archive_on_the_search_path_is_an_input(tmp_path):
     assert get_gain(run) == 2
     write_archive(30)
     with pytest.raises(InputError, match=r"vendored\.zip"):
-        run.load_model()
+        extend_study(tmp_path)
+    assert get_gain(run) == 2
     assert get_gain(run_study(tmp_path, "second")) == 30
 
 
@@ -87,7 +92,8 @@ def test_shared_library_is_an_input(tmp_path):
     run = run_study(tmp_path)
     (tmp_path / "gain.so").write_bytes(library.read_bytes() + b"\0")
     with pytest.raises(InputError, match=r"gain\.so"):
-        run.load_model()
+        extend_study(tmp_path)
+    assert get_gain(run) == 2
 
 
 @pytest.mark.parametrize("kind", PROBES)
@@ -104,39 +110,32 @@ def test_equal_factories_that_find_different_files_are_different_jobs(tmp_path, 
         assert first != second
 
 
-def test_moved_file_that_a_strategy_names_by_its_former_path_gives_no_violation(tmp_path):
+def test_moved_external_file_that_a_strategy_names_by_its_former_path_gives_no_violation(tmp_path):
     source = format_strategy(gain=f"float(open('{tmp_path}/old/gain.txt').read())")
     files = {"strategy.py": source, "gain.txt": "2"}
-    run_study(study := write_study(tmp_path / "old", STRATEGY_SETTINGS, files))
+    study = write_study(tmp_path / "old", STRATEGY_SETTINGS, files)
+    assert get_digest(run_study(study, overrides={"files.external": [study / "gain.txt"]}))
     study = study.rename(tmp_path / "new")
     assert get_merge_result(verify_run(load_run(study / "run"))) == "partial"
 
 
-def test_new_file_that_a_model_counts_but_never_opens_is_named(tmp_path):
+def test_new_file_that_a_model_would_count_changes_no_evaluation(tmp_path):
     files = {"model.py": format_model(gain=PROBES["listing"]), "first.txt": ""}
     run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
     write_files(tmp_path, {"second.txt": ""})
-    command = [sys.executable, "-m", "orbitsplit", "evaluate", run.path]
-    assert subprocess.run(command, check=False).returncode == 2
+    command = [sys.executable, "-m", "orbitsplit", "evaluate", run.path, "--json"]
+    loss = json.loads(subprocess.check_output(command))["loss"]
+    assert loss == pytest.approx(get_loss(run), abs=1e-5)
+    assert get_gain(run) == 1
 
 
 @pytest.mark.parametrize("gain", [PROBES["listing"], "float(os.popen('sh read.sh').read())"])
-def test_job_is_not_extended_with_another_model(tmp_path, monkeypatch, gain):
-    monkeypatch.chdir(tmp_path)
+def test_job_is_not_extended_with_another_model(tmp_path, gain):
     files = {"model.py": format_model("import os", gain), "first.txt": "1"}
     run_study(write_study(tmp_path, MODEL_SETTINGS, files | {"read.sh": "cat *.txt"}))
+    expected = get_digest(run_study(tmp_path, "reference", overrides={"stop.max_versions": 3}))
     write_files(tmp_path, {"second.txt": "0"})
-    options = {"resume": True, "overrides": {"stop.max_versions": 3}}
-    with pytest.raises(InputError, match="another model"):
-        run_study(tmp_path, **options)
-    (tmp_path / "second.txt").unlink()
-    assert run_study(tmp_path, **options).summary["status"] == "finished"
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is within the tolerance")
-def test_small_effect_of_a_listing_is_refused(tmp_path):
-    files = {"model.py": format_model(gain=f"1 + {PROBES['listing']} / 1000")}
-    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
-    write_files(tmp_path, {"second.txt": ""})
-    with pytest.raises(InputError):
-        run.load_model()
+    if is_listed_by_python := "glob" in gain:
+        with pytest.raises(InputError, match=r"second\.txt"):
+            extend_study(tmp_path)
+    assert get_digest(extend_study(tmp_path, use_snapshot=is_listed_by_python)) == expected

@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
+from tests.experiment.studies import read_artifact_words
 
 import orbitsplit
 from orbitsplit.backends import watchdog
@@ -113,7 +114,7 @@ def test_job_of_a_sweep_equals_its_run(tmp_path, function, shares_workers):
     sweep = orbitsplit.run_sweep(
         path, tmp_path / "sweep", overrides=overrides, process_limit=16, report=False
     )
-    factory_pids = set(map(int, (tmp_path / "pids").read_text().split()))
+    factory_pids = set(map(int, read_artifact_words(sweep, "pids")))
     for index, job in enumerate(sweep.jobs):
         directory = tmp_path / f"sweep/jobs/seed-{index + 1}"
         scenario = orbitsplit.load_scenario(directory / "scenario.toml")

@@ -12,6 +12,7 @@ from tests.experiment.studies import (
     format_model,
     format_strategy,
     get_merge_result,
+    list_artifacts,
     run_study,
     write_study,
 )
@@ -107,15 +108,7 @@ def write_writing_study(directory, kind):
     return directory
 
 
-MAPPED_WRITE = pytest.mark.xfail(
-    strict=True, reason="a write through a plain array counts as an edit"
-)
-
-
-@pytest.mark.parametrize(
-    "kind",
-    [pytest.param(kind, marks=[MAPPED_WRITE] * (kind == "converted_mapping")) for kind in WRITERS],
-)
+@pytest.mark.parametrize("kind", WRITERS)
 def test_late_write_neither_stops_a_job_nor_its_extension(tmp_path, kind):
     study = write_writing_study(tmp_path, kind)
     for version_count in (5, 6):
@@ -126,28 +119,12 @@ def test_late_write_neither_stops_a_job_nor_its_extension(tmp_path, kind):
 
 
 @pytest.mark.parametrize("kind", ["cache", "history", "open_database"])
-def test_jobs_of_a_sweep_share_a_written_file(tmp_path, kind):
+def test_jobs_of_a_sweep_write_the_same_file(tmp_path, kind):
     study = write_writing_study(tmp_path, kind)
     orbitsplit.run_sweep(study / "sweep.toml", study / "out", process_limit=1, report=False)
     for seed in (1, 2):
         summary = orbitsplit.load_run(study / f"out/jobs/seed-{seed}").summary
         assert summary["status"] == "finished", summary["reason"]
-
-
-def test_database_is_announced_before_sqlite_creates_it(tmp_path):
-    """Another process may connect before the first row is inserted."""
-    header = f"""
-        import sqlite3
-
-        def create_database(version):
-            if version > 1:
-                sqlite3.connect("{tmp_path}/late.db")
-                assert b"late.db" in next(Path("{tmp_path}/run").rglob("written-paths")).read_bytes()
-            return 1
-        """
-    files = {"strategy.py": format_strategy(header, gain="create_database(summary.version)")}
-    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, files))
-    assert run.summary["status"] == "finished", run.summary["reason"]
 
 
 def test_layer_logs_to_a_mapped_array(tmp_path):
@@ -161,25 +138,24 @@ def test_layer_logs_to_a_mapped_array(tmp_path):
     files = {"model.py": format_model(header, "1", "count_pass()"), "counts.bin": "\0" * 8}
     run = run_study(write_study(tmp_path, MODEL_SETTINGS, files), process_limit=3)
     assert run.summary["status"] == "finished", run.summary["reason"]
-    assert any((tmp_path / "counts.bin").read_bytes())
+    assert any(list_artifacts(run, "counts.bin")[0].read_bytes())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each command lists its own writes")
-def test_concurrent_commands_share_a_late_cache(tmp_path):
+def test_concurrent_commands_write_the_same_cache(tmp_path):
     header = """
 import time
 
 def wait_for_cache(version):
     gain = read_cache(version, save_array, np.load)
-    if version == 2 and os.getenv("IS_DELAYED"):
-        os.makedirs(DIRECTORY / "waiting", exist_ok=True)
-        while not (DIRECTORY / "released").exists():
+    if version == 2 and os.getenv("GATE"):
+        os.makedirs(Path(os.environ["GATE"], "waiting"), exist_ok=True)
+        while not Path(os.environ["GATE"], "released").exists():
             time.sleep(0.05)
     return gain
 """
     files = {"strategy.py": format_strategy(HEADER + header, "wait_for_cache(summary.version)")}
     study = write_study(tmp_path, STRATEGY_SETTINGS, files)
-    command = ["env", "IS_DELAYED=1", sys.executable, "-m", "orbitsplit", "run", "scenario.toml"]
+    command = ["env", f"GATE={study}", sys.executable, "-m", "orbitsplit", "run", "scenario.toml"]
     options = ["--output=delayed", "--processes=1", "--set=stop.max_versions=3"]
     with subprocess.Popen(command + options, cwd=study) as process:
         try:

@@ -9,7 +9,6 @@ from tests.experiment.releases import read_file_states, resume_run, unpack_direc
 from tests.experiment.test_received_records import resume_job
 
 from orbitsplit.experiment.output_directory import is_locked, lock_directory
-from orbitsplit.records.opened_files import OpenedFile, log_opened_file
 
 
 def create_linked_copy(directory):
@@ -33,10 +32,8 @@ def test_cold_start_leaves_a_linked_copy_unchanged(tmp_path, name):
 def test_replay_leaves_a_linked_copy_unchanged(tmp_path):
     run_until_killed(directory := tmp_path / "run", 100)
     (directory / "metrics.csv").write_text("version,time_s\n")
-    (directory / "opened-files.jsonl").touch()
     states = read_file_states(backup := create_linked_copy(directory))
     resume_job(directory, [])
-    log_opened_file(directory, OpenedFile("model.factory", "labels.txt", "0"))
     assert list_changed_files(backup, states) == []
 
 

@@ -11,13 +11,14 @@ from tests.experiment.studies import (
     STRATEGY_SETTINGS,
     format_model,
     format_strategy,
+    get_digest,
+    list_artifacts,
     run_study,
     write_files,
     write_study,
 )
 
 from orbitsplit import InputError
-from orbitsplit.records.opened_files import WRITTEN, list_opened_files, read_input_digests
 
 HEADER = "import os, sqlite3, subprocess\nPATH = Path(__file__).with_name('gain.wav')\n"
 QUERY = "execute('select gain from gains').fetchone()[0]"
@@ -67,14 +68,10 @@ READERS = {
 }
 
 
-def list_recorded_files(run):
-    return {file.name: file.digest for file in list_opened_files(read_input_digests(run.path))}
-
-
 def format_edit(directory):
     """The shell's write stands for the user's. It happens once, after version 1."""
     command = (
-        f"cd {directory}; rm pending 2>&- && dd if=new.wav of=gain.wav conv=notrunc status=none"
+        f"cd {directory}; rm pending 2>&- && printf 2222 | dd of=gain.wav conv=notrunc status=none"
     )
     return (
         f"(os.path.exists('{directory}/run/versions/000001.json') and os.system('{command}') and 0)"
@@ -99,34 +96,25 @@ def test_file_that_is_read_natively_in_a_later_round_is_an_input(tmp_path, kind)
         (write_database, "sqlite3.connect(PATH)", f"HANDLE.{QUERY}"),
         (write_tensor, "torch.load(PATH, mmap=True)", "1"),
         (write_audio, "__import__('soundfile').SoundFile(PATH)", "1"),
+        (write_floats, "np.memmap(PATH, np.float32, 'r+')", "float(HANDLE[0])"),
+        (write_text, "os.open(PATH, os.O_RDONLY)", "float(os.pread(HANDLE, 1, 0))"),
         (write_text, "None", "(1 if self.training or not is_late() else float(PATH.read_text()))"),
     ],
-    ids=["sqlite", "mapped_tensor", "soundfile", "reopened"],
+    ids=["sqlite", "mapped_tensor", "soundfile", "mapped_array", "descriptor", "reopened"],
 )
-def test_edit_of_a_file_that_a_layer_still_reads_stops_the_job(
+def test_edit_of_a_file_that_a_layer_still_reads_does_not_reach_the_job(
     tmp_path, write_file, handle, factor
 ):
     header = f"{HEADER}HANDLE = {handle}\n"
     header += f"is_late = lambda: os.path.exists('{tmp_path}/run/versions/000000.json')\n"
     source = format_model(header, gain="1", factor=f"({factor} + {format_edit(tmp_path)})")
-    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source, "pending": ""})
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source})
     write_file(tmp_path / "gain.wav", 1)
-    write_file(tmp_path / "new.wav", 2)
-    summary = run_study(tmp_path, overrides={"stop.max_versions": 4}).summary
-    assert summary["status"] == "failed"
-    assert "gain.wav" in summary["reason"]
-
-
-def test_edit_of_a_file_that_a_model_has_closed_does_not_stop_the_job(tmp_path):
-    source = format_model(
-        HEADER, "float(PATH.read_text())", f"(self.gain + {format_edit(tmp_path)})"
-    )
-    files = {"model.py": source, "pending": "", "gain.wav": "1", "new.wav": "2"}
-    run = run_study(
-        write_study(tmp_path, MODEL_SETTINGS, files), overrides={"stop.max_versions": 4}
-    )
-    assert (tmp_path / "gain.wav").read_text() == "2"
-    assert run.summary["status"] == "finished"
+    options = {"overrides": {"stop.max_versions": 4}}
+    expected = get_digest(run_study(tmp_path, "reference", **options))
+    write_files(tmp_path, {"pending": ""})
+    assert get_digest(run_study(tmp_path, **options)) == expected
+    assert (tmp_path / "gain.wav").read_bytes().startswith(b"2222")
 
 
 @pytest.mark.parametrize(
@@ -138,26 +126,17 @@ def test_edit_of_a_file_that_a_model_has_closed_does_not_stop_the_job(tmp_path):
     ],
     ids=["shell", "sqlite", "soundfile"],
 )
-def test_log_that_is_written_natively_in_later_rounds_is_no_input(tmp_path, write_file, statement):
+def test_log_that_is_written_natively_in_later_rounds_is_an_artifact(
+    tmp_path, write_file, statement
+):
     source = format_strategy(HEADER, gain=f"(1 if summary.version < 2 else [{statement}, 1][1])")
     write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source})
     write_file(tmp_path / "gain.wav", 1)
+    content = (tmp_path / "gain.wav").read_bytes()
     run = run_study(tmp_path, overrides={"stop.max_versions": 4})
     assert run.summary["status"] == "finished"
-    assert list_recorded_files(run).get("gain.wav", WRITTEN) == WRITTEN
-
-
-def test_file_that_is_saved_during_two_traces_is_an_input(tmp_path):
-    header = f"""
-        import os
-        os.system("cd {tmp_path}; (rm first || rm second) 2>&- && echo 2 > gain.txt")
-        GAIN = float(Path(__file__).with_name("gain.txt").read_text())
-        """
-    files = {"model.py": format_model(header), "gain.txt": "1", "first": "", "second": ""}
-    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
-    write_files(tmp_path, {"gain.txt": "3"})
-    with pytest.raises(InputError, match=r"gain\.txt"):
-        run.load_model()
+    (artifact,) = list_artifacts(run, "gain.wav")
+    assert artifact.read_bytes() != content == (tmp_path / "gain.wav").read_bytes()
 
 
 def test_each_process_has_its_own_offset_in_an_open_file(tmp_path):

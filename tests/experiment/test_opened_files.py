@@ -1,6 +1,5 @@
 """A job's inputs are the files that its code reads, and each of its processes checks them."""
 
-import json
 import os
 
 import numpy as np
@@ -9,9 +8,12 @@ import safetensors.numpy
 from tests.experiment.studies import (
     MODEL_SETTINGS,
     STRATEGY_SETTINGS,
+    extend_study,
     format_model,
     format_strategy,
+    get_digest,
     get_merge_result,
+    list_input_names,
     run_study,
     write_files,
     write_study,
@@ -79,14 +81,18 @@ READERS = {
 
 
 @pytest.mark.parametrize("kind", READERS)
-def test_changed_file_is_named_and_gives_no_violation(tmp_path, kind):
+def test_changed_file_is_named_and_the_snapshot_continues(tmp_path, kind):
     source, files, edit = READERS[kind]
     run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source, **files}))
     assert get_merge_result(run.verdict) == "kept"
+    expected = get_digest(run_study(tmp_path, "reference", overrides=EXTENSION["overrides"]))
     write_files(tmp_path, edit)
-    with pytest.raises(InputError, match=r"gains?\.(txt|py)"):
+    with pytest.raises(InputError, match=r"gains?\.(txt|py).*--use-snapshot"):
         run_study(tmp_path, **EXTENSION)
-    assert get_merge_result(verify_run(run)) == "partial"
+    assert get_merge_result(verify_run(run)) == "kept"
+    assert get_digest(run_study(tmp_path, use_snapshot=True, **EXTENSION)) == expected
+    with pytest.raises(InputError, match=r"gains?\.(txt|py)"):
+        extend_study(tmp_path, max_versions=4)
 
 
 def test_file_that_native_code_opens_is_an_input(tmp_path):
@@ -99,7 +105,8 @@ def test_file_that_native_code_opens_is_an_input(tmp_path):
     run = run_study(tmp_path)
     safetensors.numpy.save_file({"gain": np.zeros(1)}, tmp_path / "gain.safetensors")
     with pytest.raises(InputError, match=r"gain\.safetensors"):
-        run.load_model()
+        extend_study(tmp_path)
+    assert run.load_model()[0][0].gain == 1
 
 
 def test_equal_factories_that_read_different_files_are_different_jobs(tmp_path):
@@ -112,7 +119,7 @@ def test_equal_factories_that_read_different_files_are_different_jobs(tmp_path):
         result = run_sweep(tmp_path / "sweep.toml", tmp_path / "out", process_limit=1, report=False)
         first, second, third = (job.summary for job in result.jobs)
         assert first["final_digest"] != second["final_digest"]
-        assert second == third  # a copy
+        assert second["final_digest"] == third["final_digest"]
         assert result.verdict.passed
 
 
@@ -137,7 +144,7 @@ def test_moved_study_forks_and_extends_although_its_code_writes_files(tmp_path):
     assert [get_merge_result(run.verdict) for run in runs] == ["kept"] * 3
 
 
-def test_file_that_is_edited_during_a_job_stops_it_until_it_is_restored(tmp_path):
+def test_file_that_is_edited_during_a_job_does_not_reach_it(tmp_path):
     # The shell's write is not the factory's own. It happens once, at the second commit.
     edit = f"summary.version == 2 and os.system('cd {tmp_path}; mv edited.txt gain.txt 2>&-') * 0"
     source = format_strategy(f"import os\nGAIN = {READ_GAIN}", gain=f"(({edit}) + GAIN)")
@@ -145,11 +152,8 @@ def test_file_that_is_edited_during_a_job_stops_it_until_it_is_restored(tmp_path
     options = {"overrides": {"stop.max_versions": 4}, "process_limit": 3}
     expected = run_study(study, "reference", **options).summary["final_digest"]
     write_files(study, {"edited.txt": "2"})
-    summary = run_study(study, **options).summary
-    assert summary["status"] == "failed"
-    assert "gain.txt" in summary["reason"]
-    write_files(study, {"gain.txt": "1"})
-    assert run_study(study, resume=True, **options).summary["final_digest"] == expected
+    assert get_digest(run_study(study, **options)) == expected
+    assert (study / "gain.txt").read_text() == "2"
 
 
 @pytest.mark.parametrize("kind", ["job", "check"])
@@ -198,19 +202,6 @@ def test_new_hard_link_does_not_undo_a_job(tmp_path):
     assert (result.jobs[0].get_status(), result.jobs[0].restart_reasons) == ("finished", [])
 
 
-def test_run_without_a_record_of_opened_files_extends_and_gains_one(tmp_path):
-    source, files, _ = READERS["computed import"]
-    run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source, **files}))
-    path = tmp_path / "run/inputs.json"
-    inputs = json.loads(path.read_text())
-    path.write_text(
-        json.dumps({key: inputs[key] for key in inputs if not key.startswith("opened")})
-    )
-    assert get_merge_result(verify_run(load_run(tmp_path / "run"))) == "kept"
-    assert run_study(tmp_path, **EXTENSION).summary["status"] == "finished"
-    assert f"opened(strategy.factory:{tmp_path}/gains.py)" in json.loads(path.read_text())
-
-
 def test_file_that_the_seed_chooses_is_an_input_of_that_job_alone(tmp_path):
     model = format_model(
         gain="float(Path(__file__).with_name(f'{torch.initial_seed()}.txt').read_text())"
@@ -224,12 +215,10 @@ def test_file_that_the_seed_chooses_is_an_input_of_that_job_alone(tmp_path):
 
 
 def test_file_that_a_subprocess_reads_is_an_input(tmp_path):
-    header = (
-        f"import subprocess\nGAIN = float(subprocess.check_output(['cat', '{tmp_path}/gain.txt']))"
-    )
+    header = "import subprocess\nGAIN = float(subprocess.check_output(['cat', 'gain.txt']))"
     files = {"strategy.py": format_strategy(header), "gain.txt": "1"}
     run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, files))
-    assert "gain.txt" in (run.path / "inputs.json").read_text()
+    assert "gain.txt" in list_input_names(run)
 
 
 def test_file_that_native_code_writes_is_no_input(tmp_path):
@@ -244,11 +233,13 @@ def test_file_that_native_code_writes_is_no_input(tmp_path):
     assert run.load_model()[0][0].gain == 2
 
 
-def test_optional_file_that_appears_during_a_job_stops_it(tmp_path):
+def test_optional_file_that_appears_during_a_job_does_not_reach_it(tmp_path):
     edit = f"summary.version == 2 and os.system('cd {tmp_path}; mv new.txt gain.txt 2>&-') * 0"
-    header = f"import os\nGAIN = {READ_GAIN} if os.path.exists('{tmp_path}/gain.txt') else 1"
+    header = f"import os\nGAIN = {READ_GAIN} if os.path.exists('gain.txt') else 1"
     source = format_strategy(header, gain=f"(({edit}) + GAIN)")
-    study = write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source, "new.txt": "2"})
-    summary = run_study(study, overrides={"stop.max_versions": 4}).summary
-    assert summary["status"] == "failed"
-    assert "gain.txt" in summary["reason"]
+    study = write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source})
+    options = {"overrides": {"stop.max_versions": 4}}
+    expected = get_digest(run_study(study, "reference", **options))
+    write_files(study, {"new.txt": "2"})
+    assert get_digest(run_study(study, **options)) == expected
+    assert (study / "gain.txt").exists()

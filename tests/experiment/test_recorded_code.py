@@ -1,7 +1,9 @@
-"""`load_model`, `evaluate` and `verify` run the code and files that a job has recorded, or none."""
+"""`load_model`, `evaluate` and `verify` run the code and files that a job has recorded."""
 
+import json
 import random
 import shutil
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,9 +22,10 @@ from tests.experiment.studies import (
     write_study,
 )
 
-from orbitsplit import InputError, evaluate_run, load_run, load_scenario
+from orbitsplit import evaluate_run, load_run, load_scenario
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
+from orbitsplit.records.files import hash_file
 from orbitsplit.verify import verify_run
 
 ARGUMENT_SETTINGS = f'{MODEL_SETTINGS}model.arguments.gain_path = "gain.txt"\n'
@@ -80,21 +83,28 @@ def test_loading_in_threads_leaves_the_callers_state(tmp_path):
         assert read_state() == state
 
 
-def test_file_of_an_argument_is_checked_and_found_in_a_moved_study(tmp_path):
+def test_file_of_an_argument_is_the_stored_one_in_an_edited_or_moved_study(tmp_path):
     run = run_study(write_study(tmp_path / "study", ARGUMENT_SETTINGS, ARGUMENT_FILES))
-    shutil.copytree(tmp_path / "study", tmp_path / "copy")
+    shutil.copytree(tmp_path / "study/run", tmp_path / "copy")
     write_files(tmp_path / "study", {"gain.txt": "3"})
-    with pytest.raises(InputError, match=r"gain_path at .*gain\.txt is absent or has changed"):
-        run.load_model()
+    assert run.load_model()[0][0].gain == 2
+    assert run.load_model(factory=f"{tmp_path}/study/model.py:create")[0][0].gain == 2
     shutil.rmtree(tmp_path / "study")
-    assert load_run(tmp_path / "copy/run").load_model()[0][0].gain == 2
+    command = [sys.executable, "-m", "orbitsplit", "evaluate", "copy", "--json"]
+    output = subprocess.check_output(command, cwd=tmp_path)
+    assert json.loads(output)["loss"] == pytest.approx(
+        get_loss(load_run(tmp_path / "copy")), abs=1e-5
+    )
 
 
 @pytest.mark.parametrize("name", ["strategy.py", "gains.py"])
-def test_edited_strategy_gives_no_violation_and_no_lasting_verdict(tmp_path, name):
+def test_lost_strategy_gives_no_violation_and_no_lasting_verdict(tmp_path, name):
     files = {"strategy.py": format_strategy("from gains import GAIN"), "gains.py": "GAIN = 1"}
     run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, files))
+    stored_path = run.path / "snapshot/files" / hash_file(tmp_path / name)
     write_files(tmp_path, {name: f"{files[name]}\nGAIN = 2"})
+    assert get_merge_result(verify_run(run)) == "kept"
+    shutil.copyfile(tmp_path / name, stored_path)
     assert get_merge_result(verify_run(run)) == "partial"
     save_verdict(run.path)
     write_files(tmp_path, files)

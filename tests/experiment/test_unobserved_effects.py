@@ -2,11 +2,11 @@
 
 import sys
 
-import numpy as np
 import pytest
 from tests.experiment.studies import (
     MODEL_SETTINGS,
     format_model,
+    list_input_names,
     run_study,
     write_files,
     write_study,
@@ -16,47 +16,6 @@ from tests.plugins.test_rare_effects import set_deadline
 from orbitsplit import load_scenario
 from orbitsplit.errors import JobError
 from orbitsplit.simulation.world import build_world
-
-
-@pytest.mark.parametrize("mode", ["r", "r+"])
-def test_mapped_file_that_is_edited_during_a_job_stops_it(tmp_path, mode):
-    # The shell's write stands for the user's. It happens once, after version 1.
-    edit = f"cd {tmp_path}; rm pending 2>&- && dd if=new.npy of=gain.npy conv=notrunc status=none"
-    header = f"""
-        import os
-        GAIN = np.load(Path(__file__).with_name("gain.npy"), mmap_mode="{mode}")
-
-        def read_gain():
-            if os.path.exists("{tmp_path}/run/versions/000001.json"):
-                os.system("{edit}")
-            return float(GAIN[0])
-        """
-    source = format_model(header, gain="1", factor="read_gain()")
-    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source, "pending": ""})
-    for name, gain in {"gain.npy": 1.0, "new.npy": 2.0}.items():
-        np.save(tmp_path / name, [gain])
-    summary = run_study(tmp_path, overrides={"stop.max_versions": 3}).summary
-    assert summary["status"] == "failed"
-    assert "gain.npy" in summary["reason"]
-    np.save(tmp_path / "gain.npy", [1.0])
-    options = {"overrides": {"stop.max_versions": 3}}
-    assert run_study(tmp_path, resume=True, **options).summary["status"] == "finished"
-
-
-def test_edit_of_a_file_that_a_layer_keeps_open_stops_the_job(tmp_path):
-    edit = f"cd {tmp_path}; rm pending 2>&- && echo 2 > gain.txt"
-    header = f"""
-        import os
-        DESCRIPTOR = os.open(Path(__file__).with_name("gain.txt"), os.O_RDONLY)
-
-        def read_gain():
-            if os.path.exists("{tmp_path}/run/versions/000001.json"):
-                os.system("{edit}")
-            return float(os.pread(DESCRIPTOR, 1, 0) or 2)
-        """
-    source = format_model(header, gain="1", factor="read_gain()")
-    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source, "pending": "", "gain.txt": "1"})
-    assert run_study(tmp_path, overrides={"stop.max_versions": 3}).summary["status"] == "failed"
 
 
 def test_unseeded_generator_in_later_evaluations_ends_the_job(tmp_path):
@@ -71,15 +30,12 @@ def test_unseeded_generator_in_later_evaluations_ends_the_job(tmp_path):
     assert run_study(tmp_path, overrides={"stop.max_versions": 10}).summary["status"] == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only arguments name its files")
 def test_file_that_a_subprocess_finds_by_itself_is_an_input(tmp_path):
-    header = f"""
-        import subprocess
-        GAIN = float(subprocess.check_output(["sh", "{tmp_path}/read.sh"]))
-        """
-    files = {"model.py": format_model(header), "gain.txt": "1"}
-    write_study(tmp_path, MODEL_SETTINGS, files | {"read.sh": f"cat {tmp_path}/gain.txt"})
-    assert "gain.txt" in (run_study(tmp_path).path / "inputs.json").read_text()
+    header = "import subprocess\nGAIN = float(subprocess.check_output(['./read.sh']))"
+    files = {"model.py": format_model(header), "gain.txt": "1", "unread.txt": ""}
+    write_study(tmp_path, MODEL_SETTINGS, files | {"read.sh": "#!/bin/sh\ncat gain.txt"})
+    (tmp_path / "read.sh").chmod(0o755)
+    assert list_input_names(run_study(tmp_path)) == ["gain.txt", "model.py", "read.sh"]
 
 
 LIBRARY = """

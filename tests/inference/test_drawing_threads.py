@@ -2,6 +2,7 @@
 
 import random
 import threading
+import types
 
 import numpy as np
 import pytest
@@ -56,13 +57,14 @@ def other_thread():
 )
 def test_other_thread_gets_no_value_twice(tmp_path, monkeypatch, has_constant):
     run, values = train_model(tmp_path, has_constant), []
-    watch_call = loading.watch_call
+    no_grad = torch.no_grad
 
-    def draw_and_watch(guard):
+    def draw_before_pass():
         values.extend((np.random.random(), random.random(), torch.rand(1).double().item()))
-        return watch_call(guard)
+        return no_grad()
 
-    monkeypatch.setattr(loading, "watch_call", draw_and_watch)
+    names = vars(torch) | {"no_grad": draw_before_pass}
+    monkeypatch.setattr(loading, "torch", types.SimpleNamespace(**names))
     for _ in range(2):
         evaluate_run(run)
     assert len(set(values)) == len(values) >= 6

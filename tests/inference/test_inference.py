@@ -1,6 +1,8 @@
 import csv
 import json
 import shutil
+import subprocess
+import sys
 import tracemalloc
 
 import numpy as np
@@ -193,10 +195,13 @@ def test_damaged_version_and_changed_factory_are_refused(trained_run, tmp_path):
     path = trained_run.path.parent / "model.py"
     if "factory" in run.settings["model"]:
         shutil.copy(path, tmp_path)
+        command = [sys.executable, "-m", "orbitsplit", "evaluate", run.path]
         path.write_text(path.read_text().replace("relu()", "tanh()"))
         try:
-            with pytest.raises(InputError, match=r"model\.py is absent or has changed"):
-                run.load_model()
+            shutil.rmtree(run.path / "snapshot/files")
+            with pytest.raises(subprocess.CalledProcessError) as error:
+                subprocess.check_output(command, stderr=subprocess.STDOUT, text=True)
+            assert "model.py, which is absent or has changed" in error.value.output
             metrics = evaluate_run(run, factory=f"{tmp_path / 'model.py'}:create")
         finally:
             shutil.copy(tmp_path / "model.py", path)

@@ -160,6 +160,7 @@ def test_mixup_follows_its_paper(run_example, write_plugin, repository_directory
                 return super().augment_batch(clips[order], targets[order], context)
     """
     overrides = {"training.algorithm_factory": write_plugin(source), "strategy.optimizer": "fedavg"}
+    overrides["files.external"] = [repository_directory / "examples"]
     replay = run_example("mixup", overrides | {"training.algorithm_arguments.alpha": 1})
 
     def compute_loss(vector, relay, seed):

@@ -77,7 +77,9 @@ def test_superseded_value_returns_to_its_default(write_file):
     path = write_file("derived.toml", 'base = "base.toml"\ndata.partition = "iid"')
     overrides = {"model.factory": FACTORY}
     scenario = load_scenario(path, overrides)
-    assert scenario == load_scenario(None, overrides | {"data.partition": "iid"})
+    assert scenario == load_scenario(
+        None, overrides | {"data.partition": "iid", "files.directory": path.parent}
+    )
     assert load_scenario(write_file("resolved.toml", format_scenario(scenario))) == scenario
 
 

@@ -24,6 +24,7 @@ MAX_FORKER_COUNT = 16
 CHILDREN_PER_FORKER = 8
 MAX_FORK_ATTEMPT_COUNT = 5
 SEND_INTERVAL_S = 0.001  # between attempts, at the limit of descriptors in transit
+_KEPT_TARGETS = ("/", "anon_inode:inotify")  # Every process reads its workspace's events.
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 ChildMain = Callable[[int, socket.socket], None]
@@ -230,7 +231,7 @@ def _close_descriptors(kept_descriptor: int) -> None:
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # the listing's own descriptor is closed by now
             target = os.readlink(f"/proc/self/fd/{descriptor}")
-            if descriptor <= 2 or descriptor == kept_descriptor or target.startswith("/"):
+            if descriptor <= 2 or descriptor == kept_descriptor or target.startswith(_KEPT_TARGETS):
                 continue
             if target.startswith("pipe:"):
                 with open(os.devnull, "r+b") as substitute:

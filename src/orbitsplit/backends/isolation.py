@@ -20,7 +20,7 @@ from orbitsplit.learning.models.portability import calls_user_code
 from orbitsplit.learning.process_settings import read_process_settings
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.simulation.world import World, build_world
-from orbitsplit.user_code.job_guard import check_reads
+from orbitsplit.user_code.input_check import check_reads
 
 
 @check_reads()

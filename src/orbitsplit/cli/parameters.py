@@ -25,3 +25,9 @@ Cluster = Annotated[str | None, typer.Option(metavar="ADDRESS", help="A Dask sch
 VerifyFlag = Annotated[bool, typer.Option(help="Check every promise when a job ends.")]
 ReportFlag = Annotated[bool, typer.Option(help="Write report.html at the end.")]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
+UseSnapshotFlag = Annotated[
+    bool,
+    typer.Option(
+        "--use-snapshot", help="Continue with the factories' stored files, even if yours differ."
+    ),
+]

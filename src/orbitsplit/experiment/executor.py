@@ -9,7 +9,6 @@ from orbitsplit.records.machine import MachineIdentity
 TaskKind = Literal[
     "contacts",
     "inputs",
-    "trace",
     "check",
     "plan",
     "job",
@@ -52,13 +51,13 @@ class Inspection(msgspec.Struct, frozen=True):
 class Task(msgspec.Struct, frozen=True, kw_only=True):
     """Work for one disposable process. Inputs and outputs are files, so messages stay small.
 
-    A task that builds a world checks the scenario's files against the inputs.json beside it.
+    A task that builds a world checks the scenario's files against the inputs.json beside it. It
+    runs any factories in the workspace whose plan is there too.
 
     | Kind | Reads in `directory` | Output |
     |---|---|---|
     | `contacts` | scenario.toml | the start of the contact plan, in `cache_directory` |
     | `inputs` | scenario.toml | none: later tasks find the data set loaded |
-    | `trace` | scenario.toml | opened-files.jsonl |
     | `check` | scenario.toml | `TaskResult.size`, `.disk_byte_count` and `.inspection` |
     | `plan` | scenario.toml | plan.json |
     | `job` | scenario.toml | the run directory, with a live status.json |

@@ -31,7 +31,9 @@ from orbitsplit.backends.transport import Connection, Poller, RequestStream
 from orbitsplit.errors import format_user_error
 from orbitsplit.experiment.capacity import Resources, count_standing_hosts
 from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.records.layout import WORKSPACE_PLAN_FILE
 from orbitsplit.system_limits import open_standard_streams
+from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
 
 
 class StartTask(msgspec.Struct, tag=True):
@@ -105,6 +107,7 @@ class ForkServer:
                 self._kill_group(pid)
             self._reap_groups()
             remove_orphaned_socket_directories()
+            remove_orphaned_workspaces()
 
     def _handle_request(self, header: memoryview, payload: memoryview) -> None:
         request = msgspec.msgpack.decode(
@@ -204,7 +207,11 @@ class ForkServer:
         child = self._children[pid]
         self._kill_group(pid)
         _reap_group(self._dying_groups.pop())
+        has_workspace = os.path.exists(f"{child.task.directory}/{WORKSPACE_PLAN_FILE}")
+        was_cancelled = child.result is not None
         child.connection.read_input()
+        if has_workspace and (was_cancelled or child.result is None):
+            remove_orphaned_workspaces()
         child.connection.close()
         del self._children[pid]
         result = child.result or self._tasks.create_failure(child.task, loss_reason, "lost")

@@ -17,61 +17,62 @@ from orbitsplit.records.file_digests import (
     hash_input,
     read_file_stamp,
 )
-from orbitsplit.records.opened_files import VERSION_KEY, WRITTEN, is_opened_key, list_opened_files
-from orbitsplit.scenario import Scenario, list_factories, list_input_files
-from orbitsplit.scenario.relocation import iterate_copies
+from orbitsplit.records.opened_files import VERSION_KEY, is_opened_key
+from orbitsplit.scenario import Scenario, list_factories
+from orbitsplit.scenario.files import list_code_files, list_data_files
 from orbitsplit.scenario.table_cache import cache_by_table
 from orbitsplit.user_code.imports import get_main_path, list_source_files
-from orbitsplit.user_code.input_guard import get_module_digests, is_new_import
+from orbitsplit.user_code.input_check import get_module_digests, is_new_import
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")
 LIMIT_KEYS = ("stop.max_versions", "stop.max_time_s", "stop.max_commit_gap_s", *TARGET_KEYS)
 
 
-def describe_inputs(scenario: Scenario) -> dict[str, str]:
-    """Return every setting by its dotted key, and the SHA-256 of every named file and module."""
+def describe_inputs(
+    scenario: Scenario, code_digests: dict[str, str] | None = None
+) -> dict[str, str]:
+    """Return every setting by its dotted key, and the SHA-256 of every named file and module.
+
+    `code_digests` takes the place of `describe_code`.
+    """
+    code_digests = describe_code(scenario) if code_digests is None else code_digests
     try:
-        files = list_input_files(scenario)
-        for key, source in list_factories(scenario).items():
-            main_path = get_main_path(source)
-            for name, path in list_source_files(source).items():
-                if path != main_path:
-                    files[f"{key}:{name}"] = path
+        files = list_data_files(scenario)
         digests = {f"sha256({name})": hash_input(path) for name, path in files.items()}
     except OSError as error:
         raise InputError(f"cannot read the input {error.filename}: {error.strerror}") from error
-    return describe_settings(scenario) | digests
+    return describe_settings(scenario) | digests | code_digests
 
 
-def add_opened_files(
-    current: Mapping[str, str], recorded: Mapping[str, str], run_directory: Path
-) -> dict[str, str]:
-    """Return `current` with the opened files that only `recorded` has, as they are now."""
-    inputs = {key: recorded[key] for key in recorded.keys() & {VERSION_KEY}}
-    known_files = {file._replace(path=file.name) for file in list_opened_files(current)}
-    for file in list_opened_files(recorded):
-        if file.factory_key not in current or file._replace(path=file.name) in known_files:
+def describe_code(scenario: Scenario) -> dict[str, str]:
+    """Return the SHA-256 of the factories' modules and arguments that exist."""
+    if not (factories := list_factories(scenario)):
+        return {}
+    files = list_code_files(scenario)
+    for key, source in factories.items():
+        try:
+            paths = list_source_files(source)
+        except FileNotFoundError:
             continue
-        factory_path = Path(json.loads(current[file.factory_key]).rpartition(":")[0])
-        directories = [factory_path.parent, run_directory]
-        path = next(iterate_copies(Path(file.path), file.digest, directories), Path(file.path))
-        if digest := WRITTEN if file.digest == WRITTEN else hash_if_readable(path):
-            inputs[file._replace(path=str(path)).key] = digest
-    return dict(current) | {key: inputs[key] for key in inputs if key not in current}
+        except OSError as error:
+            raise InputError(f"cannot read the input {error.filename}: {error.strerror}") from error
+        main_path = get_main_path(source)
+        files |= {f"{key}:{name}": path for name, path in paths.items() if path != main_path}
+    digests = {f"sha256({name})": hash_if_readable(path) for name, path in files.items()}
+    return {key: digest for key, digest in digests.items() if digest} | {VERSION_KEY: "1"}
 
 
-def list_factory_data(scenario: Scenario, inputs: Mapping[str, str]) -> set[Path]:
-    """Return the files that a factory may keep open or mapped, so that no check covers its reads."""
-    paths = {path for key, path in list_input_files(scenario).items() if "arguments." in key}
-    paths |= {Path(file.path) for file in list_opened_files(inputs) if file.digest != WRITTEN}
-    return {path for path in paths if path.suffix != ".py"}
+def list_code_digests(inputs: Mapping[str, str], key: str) -> dict[str, str]:
+    """Return the items of `describe_code` for the setting at the dotted `key`."""
+    prefixes = (f"sha256({key})", f"sha256({key}:")
+    return {name: digest for name, digest in inputs.items() if name.startswith(prefixes)}
 
 
-def read_input_stamps(scenario: Scenario, inputs: Mapping[str, str]) -> dict[Path, FileStamp]:
+def read_input_stamps(scenario: Scenario) -> dict[Path, FileStamp]:
     """Return what a write to each file changes, but a new hard link or mode does not."""
     stamps = {}
-    for path in {*list_input_files(scenario).values(), *list_factory_data(scenario, inputs)}:
+    for path in list_data_files(scenario).values():
         with contextlib.suppress(OSError):
             stamps[path] = read_file_stamp(path)._replace(change_time_ns=0)
     return stamps
@@ -91,34 +92,13 @@ def format_differences(recorded: Mapping[str, str], current: Mapping[str, str]) 
                     f"{key} was {recorded.get(key, 'absent')} "
                     f"and is now {current.get(key, 'absent')}"
                 )
-        elif file_key != key and recorded.get(key) != current.get(key):
+        elif file_key != key and "/." not in module and recorded.get(key) != current.get(key):
             file = f"the module {module}" if module else "the file"
             if key in recorded:
                 differences.append(f"{file} of {file_key} = {current.get(file_key)} has changed")
             elif module and is_new_import(module, get_module_digests(recorded, file_key), recorded):
                 differences.append(f"{file} of {file_key} = {current.get(file_key)} is new")
-    if VERSION_KEY in recorded and VERSION_KEY in current:
-        differences += _list_opened_differences(recorded, current)
     return "; ".join(differences[:MAX_LISTED_DIFFERENCE_COUNT])
-
-
-def _list_opened_differences(recorded: Mapping[str, str], current: Mapping[str, str]) -> list[str]:
-    """A file that was moved is known by its name and content."""
-    files = list_opened_files(recorded), list_opened_files(current)
-    contents = [{file._replace(path=file.name) for file in side} for side in files]
-    differences: dict[str, str] = {}
-    for side, other, other_contents, change in (
-        (files[0], current, contents[1], "is absent or has changed"),
-        (files[1], recorded, contents[0], "is new or has changed"),
-    ):
-        for file in side:
-            content = file._replace(path=file.name)
-            is_written = any(content._replace(digest=WRITTEN) in item for item in contents)
-            is_same = content in other_contents and other.get(file.key, file.digest) == file.digest
-            if not (is_written or is_same):
-                text = f"the file {file.path}, which {file.factory_key} reads, {change}"
-                differences.setdefault(file.key, text)
-    return list(differences.values())
 
 
 def is_report_key(key: str, inputs: Mapping[str, str]) -> bool:
@@ -128,14 +108,10 @@ def is_report_key(key: str, inputs: Mapping[str, str]) -> bool:
 
 def describe_training(inputs: Mapping[str, str]) -> dict[str, str]:
     """Return `inputs` without the files' paths, and without what only reports use."""
-    files = [file for file in list_opened_files(inputs) if file.digest != WRITTEN]
     return {
         key: _remove_path(inputs, key) or ""
         for key in inputs
         if not (is_report_key(key, inputs) or is_opened_key(key))
-    } | {
-        file._replace(path=f"{index}/{file.name}").key: file.digest
-        for index, file in enumerate(files)
     }
 
 
@@ -203,6 +179,7 @@ def describe_settings(scenario: Scenario) -> dict[str, str]:
 @cache_by_table
 def _list_settings(table: dict[str, Any]) -> Iterator[tuple[str, str]]:
     """The values are those that scenario.toml returns."""
+    table.pop("files", None)  # The hashes stand for it.
     return flatten_table(tomllib.loads(tomli_w.dumps(table)))
 
 

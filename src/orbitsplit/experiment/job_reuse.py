@@ -17,7 +17,6 @@ from orbitsplit.experiment.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
 from orbitsplit.records.layout import JOB_DIRECTORY
-from orbitsplit.records.opened_files import KEY_PREFIX
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import list_job_directories
 
@@ -54,22 +53,18 @@ def locate_stored_jobs(jobs: Sequence[ScheduledJob], sweep_directory: Path) -> N
 
 def find_duplicates(jobs: Sequence[ScheduledJob]) -> dict[str, ScheduledJob]:
     """Return, by the name of each new job that needs no training, the job that it will copy."""
-    originals: dict[tuple[Identity, frozenset[str]], ScheduledJob] = {}
+    originals: dict[tuple[Identity, str], ScheduledJob] = {}
     duplicates = {}
     for job in sorted(jobs, key=lambda job: not job.directory.exists()):
-        original = originals.setdefault((_identify_job(job.inputs, ()), job.searched_sources), job)
+        key = _identify_job(job.inputs, ()), job.snapshot.key if job.snapshot else ""
+        original = originals.setdefault(key, job)
         if original is not job and not job.directory.exists():
             duplicates[job.name] = original
     return duplicates
 
 
 def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory: Path) -> None:
-    """Create the directory of `duplicate` atomically. Nothing is shared, so either can continue.
-
-    If the original has opened further files, the duplicate's may differ, so it is left to be trained.
-    """
-    if _identify_job(original.inputs, ()) != _identify_job(duplicate.inputs, ()):
-        return
+    """Create the directory of `duplicate` atomically. Nothing is shared, so either can continue."""
     staged = staging_directory / f"copy-{duplicate.name}"
 
     def list_user_links(parent: str, names: list[str]) -> list[str]:
@@ -88,20 +83,11 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
 
 def _match_jobs(requested: Mapping[str, Inputs], stored: Mapping[str, Inputs]) -> dict[str, str]:
     """Return the stored job's name, by the name of the requested job that continues it."""
-    names: dict[str, str] = {}
-    # A stored job may have opened more files than a trace shows, or have no record of them.
-    for ignored_prefixes in (_FREE_PREFIXES, (*_FREE_PREFIXES, KEY_PREFIX)):
-        groups: dict[Identity, tuple[dict[str, Inputs], dict[str, Inputs]]] = {}
-        for index, (inputs_by_name, matched_names) in enumerate(
-            ((requested, set(names)), (stored, set(names.values())))
-        ):
-            for name, inputs in inputs_by_name.items():
-                if name not in matched_names:
-                    identity = _identify_job(inputs, ignored_prefixes)
-                    groups.setdefault(identity, ({}, {}))[index][name] = inputs
-        for group in groups.values():
-            names |= _match_limits(*group)
-    return names
+    groups: dict[Identity, tuple[dict[str, Inputs], dict[str, Inputs]]] = {}
+    for index, inputs_by_name in enumerate((requested, stored)):
+        for name, inputs in inputs_by_name.items():
+            groups.setdefault(_identify_job(inputs, _FREE_PREFIXES), ({}, {}))[index][name] = inputs
+    return dict(pair for group in groups.values() for pair in _match_limits(*group).items())
 
 
 def _match_limits(requested: dict[str, Inputs], stored: dict[str, Inputs]) -> dict[str, str]:

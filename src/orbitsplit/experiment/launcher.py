@@ -15,6 +15,7 @@ from orbitsplit.experiment.continuation.fork import (
     initialize_fork,
 )
 from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.migration.settings import (
     apply_kept_defaults,
@@ -31,7 +32,6 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.experiment.task_runner import require_completion, run_tasks
-from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.layout import (
     PLAN_FILE,
     RUN_FILE,
@@ -39,8 +39,10 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Overrides, Scenario
 from orbitsplit.scenario.exclusions import restore_ignored_keys
+from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.scenario.loading import StoredInputs, build_scenario, read_assignments
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
+from orbitsplit.user_code.task_workspace import write_plan
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
@@ -66,6 +68,7 @@ def run_job(
     resume: bool = False,
     fork: PathLike | None = None,
     at_version: int | None = None,
+    use_snapshot: bool = False,
     verify: bool = True,
     report: bool = True,
     cluster: str | None = None,
@@ -74,7 +77,8 @@ def run_job(
     """Run one job to its end. A job that fails is returned too: see `summary["status"]`.
 
     With `resume`, it continues the run in `output_directory`, or extends it to a raised stop limit.
-    With `fork`, it continues a copy of that run from its version `at_version`.
+    With `fork`, it continues a copy of that run from its version `at_version`. With `use_snapshot`,
+    either runs the factories' stored files, even if the study's differ.
 
     Raises InputError, leaving no new directory behind, if the scenario is invalid, if
     `output_directory` has content and `resume` is false, or if the resumed run's inputs differ.
@@ -85,7 +89,10 @@ def run_job(
     if resume or fork:
         with contextlib.suppress(InputError):  # The decision to continue reports it.
             stored_inputs = read_recorded_inputs(Path(fork or directory))
-    scenario = _resolve_scenario(scenario, overrides, stored_inputs.items())
+    if use_snapshot and not (resume or fork):
+        raise InputError("--use-snapshot needs --resume or --fork")
+    with accept_absent_code(use_snapshot):
+        scenario = _resolve_scenario(scenario, overrides, stored_inputs.items())
     check_process_limit(process_limit)
     if resume or fork:
         stored_directory = Path(fork or directory)
@@ -99,22 +106,25 @@ def run_job(
     source = None
     if fork is not None:
         source = Path(fork).absolute(), convert_version(at_version, "at_version")
-        scenario = create_fork_scenario(scenario, *source)
-    if resume:
-        scenario = inherit_forks(scenario, directory, has_source=source is not None)
     is_run = is_run_directory(directory)
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
-    with (
-        contextlib.closing(create_executor(cluster, verify)) as executor,
-        open_output_directory(
-            directory, lambda path: resume and is_run_directory(path), hint
-        ) as output,
-    ):
+    stored_directories = [source[0], directory] if source else [directory]
+    with contextlib.ExitStack() as stack:
+        store = SnapshotStore(stored_directories if use_snapshot else None)
+        stack.callback(store.close)
+        if source:
+            scenario = create_fork_scenario(scenario, *source, store)
+        if resume:
+            scenario = inherit_forks(scenario, directory, has_source=source is not None)
+        executor = stack.enter_context(contextlib.closing(create_executor(cluster, verify)))
+        output = stack.enter_context(
+            open_output_directory(directory, lambda path: resume and is_run_directory(path), hint)
+        )
         require_unlocked_sweep(directory)
         job = ScheduledJob(directory.name, scenario, directory)
-        trace_jobs(executor, [job], output.cache_directory, cluster is not None)
+        job.attach_snapshot(store.create_job_snapshot(scenario))
         if source:
-            initialize_fork(directory, scenario, job.inputs, *source)
+            initialize_fork(directory, scenario, job.inputs, *source, job.snapshot)
         scheduler = Scheduler(
             executor,
             [job],
@@ -151,12 +161,15 @@ def plan_scenarios(
     with (
         contextlib.closing(LocalExecutor()) as executor,
         tempfile.TemporaryDirectory(prefix="orbitsplit-plan-") as cache_directory,
+        contextlib.closing(SnapshotStore()) as store,
     ):
         tasks = {}
         for index, (name, scenario) in enumerate(scenarios.items()):
             directory = Path(cache_directory, f"plan-{index}")
             directory.mkdir()
             write_scenario(directory, scenario)
+            if snapshot := store.create_job_snapshot(scenario):
+                write_plan(directory, snapshot.create_plan(is_start=True))
             tasks[name] = Task(
                 kind="plan",
                 directory=str(directory),

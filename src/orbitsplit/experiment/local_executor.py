@@ -39,6 +39,7 @@ from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.layout import STATUS_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, open_standard_streams
+from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
 
 SERVER_ENVIRONMENT = {
     # Every process computes on one thread, which also makes forking safe.
@@ -122,6 +123,7 @@ class LocalExecutor:
             self._server.wait()
             self._pipe_writer.close()
             remove_orphaned_socket_directories()
+            remove_orphaned_workspaces()
 
     def _can_fit(self, task: Task, hosts_keys: Iterable[str]) -> bool:
         hosts = {key: self._hosts[key] for key in hosts_keys if key in self._hosts}

@@ -18,8 +18,10 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import sync_parent, write_atomically
 from orbitsplit.records.layout import (
+    ARTIFACT_DIRECTORY,
     CACHE_DIRECTORY,
     CHECKPOINT_DIRECTORY,
+    CODE_SNAPSHOT_DIRECTORY,
     FIGURE_DIRECTORY,
     FIGURE_FORMATS,
     FIGURE_NAMES,
@@ -36,6 +38,7 @@ from orbitsplit.records.layout import (
     SUMMARY_FILE,
     SWEEP_FILE,
     VERSION_DIRECTORY,
+    WORKSPACE_PLAN_FILE,
 )
 from orbitsplit.records.ownership import (
     get_temporary_target,
@@ -51,6 +54,7 @@ Content = TypeVar("Content")
 
 # The files of a run or a sweep that the launcher writes, and not a job.
 _LAUNCHER_NAMES = (INPUTS_FILE, SCENARIO_FILE, KEPT_DEFAULTS_FILE, SWEEP_FILE, RESULTS_FILE)
+_FACTORY_NAMES = (CODE_SNAPSHOT_DIRECTORY, ARTIFACT_DIRECTORY, WORKSPACE_PLAN_FILE)
 _EARLY_DIRECTORIES = (VERSION_DIRECTORY, CHECKPOINT_DIRECTORY)
 
 # `struct flock` for a write lock on the whole file. Open file description locks exclude other
@@ -168,6 +172,7 @@ def open_output_directory(
         except InputError:
             if output.is_disposable and not is_reopened:
                 _clear_run_directory(directory)
+                remove_entries(directory, _FACTORY_NAMES)
                 remove_entries(directory, (*_LAUNCHER_NAMES, CACHE_DIRECTORY, LOCK_FILE))
                 remove_empty_directories(created_paths)
             raise
@@ -199,6 +204,8 @@ def copy_settings(source: Path, target: Path) -> None:
     for name in (INPUTS_FILE, SCENARIO_FILE, KEPT_DEFAULTS_FILE):
         if (source / name).exists():
             shutil.copyfile(source / name, target / name)
+    if (snapshot := source / CODE_SNAPSHOT_DIRECTORY).exists():
+        shutil.copytree(snapshot, target / snapshot.name, dirs_exist_ok=True)
 
 
 def remove_temporary_files(directory: Path) -> None:

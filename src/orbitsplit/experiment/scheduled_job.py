@@ -17,6 +17,7 @@ from orbitsplit.experiment.executor import JobSize, TaskKind
 from orbitsplit.experiment.inputs import (
     describe_inputs,
 )
+from orbitsplit.experiment.job_snapshot import JobSnapshot
 from orbitsplit.experiment.output_directory import (
     write_scenario,
 )
@@ -24,6 +25,7 @@ from orbitsplit.records.layout import (
     INPUTS_FILE,
 )
 from orbitsplit.scenario import Scenario
+from orbitsplit.user_code.task_workspace import write_plan
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
@@ -49,11 +51,14 @@ class ScheduledJob:
     is_refused: bool = False  # Its process found the input invalid before anything was trained.
     start_progress: tuple[int, str] = (0, "")
     inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
-    # The factories that list or look for files, so that their directories can change a result
-    searched_sources: frozenset[str] = frozenset()
+    snapshot: JobSnapshot | None = None  # of a job with a factory
 
     def __post_init__(self) -> None:
-        self.inputs = describe_inputs(self.scenario)
+        self.inputs = describe_inputs(self.scenario, {})
+
+    def attach_snapshot(self, snapshot: JobSnapshot | None) -> None:
+        self.snapshot = snapshot
+        self.inputs |= snapshot.digests if snapshot else {}
 
     def get_status(self) -> str:
         """Return the summary's status, or `pending` or `running` before there is one."""
@@ -68,4 +73,6 @@ def create_task_directory(cache_directory: Path, kind: TaskKind, job: ScheduledJ
     directory = Path(tempfile.mkdtemp(prefix=f"{kind}-", dir=cache_directory))
     write_scenario(directory, job.scenario, sync=False)
     (directory / INPUTS_FILE).write_text(json.dumps(job.inputs))
+    if job.snapshot and kind != "contacts":
+        write_plan(directory, job.snapshot.create_plan(job.continuation.action == "start"))
     return directory

@@ -24,9 +24,6 @@ from orbitsplit.experiment.continuation.stored_job import (
 from orbitsplit.experiment.continuation.transaction import apply_continuation
 from orbitsplit.experiment.executor import Executor, Inspection, Task, TaskKind, TaskResult
 from orbitsplit.experiment.input_monitor import InputMonitor
-from orbitsplit.experiment.inputs import (
-    add_opened_files,
-)
 from orbitsplit.experiment.job_order import JobOrder
 from orbitsplit.experiment.output_directory import (
     is_locked,
@@ -103,8 +100,9 @@ class Scheduler:
                 raise InputError(f"{job.directory} is in use by another launcher")
             finish_installation(job.directory)
             job.stored = read_stored_job(job.directory)
-            self._input_monitors[job.name] = InputMonitor(job, self.cache_directory, self.is_sweep)
-            job.inputs = add_opened_files(job.inputs, job.stored.inputs or {}, job.directory)
+            self._input_monitors[job.name] = InputMonitor(job, self.is_sweep)
+            if job.snapshot:
+                job.snapshot.attach_stored_job(job.directory, job.stored, job.inputs)
             self._decide_continuation(job)
             if job.stored.summary and job.continuation.action in ("keep", "relabel"):
                 self._accept_summary(job, job.stored.summary)
@@ -220,7 +218,8 @@ class Scheduler:
         )
 
     def _create_request(self, job: ScheduledJob) -> Request:
-        return Request(job.inputs, self.is_sweep, self.has_cluster)
+        differences = job.snapshot.differences if job.snapshot else ""
+        return Request(job.inputs, self.is_sweep, self.has_cluster, differences)
 
     def _decide_continuation(self, job: ScheduledJob, inspection: Inspection | None = None) -> None:
         decision = decide_continuation(job.stored, self._create_request(job), inspection)
@@ -340,7 +339,8 @@ class Scheduler:
 
     def _prepare_attempt(self, job: ScheduledJob) -> None:
         apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
-        self._input_monitors[job.name].begin_attempt()
+        if job.snapshot:
+            job.snapshot.begin_attempt(job.directory, job.continuation.action == "start")
         job.state = "running"
         job.attempt_count += 1
         job.start_progress = measure_progress(job)

@@ -18,6 +18,7 @@ from orbitsplit.experiment.capacity import (
     measure_machine,
 )
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
+from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.migration.settings import apply_kept_defaults
 from orbitsplit.experiment.output_directory import (
@@ -31,13 +32,13 @@ from orbitsplit.experiment.result_table import ResultTable, format_rows
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, Scheduler
 from orbitsplit.experiment.task_runner import run_tasks
-from orbitsplit.experiment.tracing import trace_jobs
 from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
 from orbitsplit.records.run import check_format_version
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.exclusions import restore_ignored_keys
+from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.scenario.sweep import apply_sweep_overrides, read_sweep
 
 if TYPE_CHECKING:
@@ -91,6 +92,7 @@ def run_sweep(
     *,
     overrides: Overrides = (),
     process_limit: int | None = None,
+    use_snapshot: bool = False,
     verify: bool = True,
     report: bool = True,
     cluster: str | None = None,
@@ -101,7 +103,8 @@ def run_sweep(
     Raises InputError, leaving no new directory behind, if a job's scenario is invalid, or if
     `output_directory` holds anything but a sweep. An earlier sweep may gain jobs or keys, and its
     incomplete jobs may change. It cannot lose a job, or change the inputs of a complete one except
-    to raise a limit or target of `[stop]`, which extends that job.
+    to raise a limit or target of `[stop]`, which extends that job. With `use_snapshot`, all jobs run
+    the factories' files that the sweep has stored, even if the study's differ.
     """
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
@@ -113,13 +116,18 @@ def run_sweep(
         if os.path.isfile(directory / SWEEP_FILE):
             record = read_json(directory / SWEEP_FILE, SweepRecord)
             check_format_version(directory / SWEEP_FILE, record.format_version)
-        jobs = _load_jobs(sweep, overrides, directory, record)
+        with accept_absent_code(use_snapshot):
+            jobs = _load_jobs(sweep, overrides, directory, record)
         table = ResultTable(directory / RESULTS_FILE, jobs, progress_callback)
         output = stack.enter_context(
             open_output_directory(directory, _has_sweep_record, "; it is not a sweep")
         )
         cache_directory = output.cache_directory
-        trace_jobs(executor, jobs, cache_directory, cluster is not None)
+        stored_directories = [directory / JOB_DIRECTORY / name for name in record.jobs]
+        store = SnapshotStore(stored_directories if use_snapshot else None)
+        stack.callback(store.close)
+        for job in jobs:
+            job.attach_snapshot(store.create_job_snapshot(job.scenario))
         locate_stored_jobs(jobs, directory)
         originals = find_duplicates(jobs)
         record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}

@@ -3,8 +3,7 @@
 import contextlib
 import gc
 import importlib
-import os
-import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -26,10 +25,12 @@ from orbitsplit.errors import (
     OtherMachineError,
     ReplayDivergedError,
     RestartError,
+    restore_paths,
 )
 from orbitsplit.experiment.capacity import Resources, fit_process_count
 from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.continuation.inspection import inspect_job
+from orbitsplit.experiment.continuation.stored_job import list_record_paths
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.job_limits import (
@@ -48,14 +49,15 @@ from orbitsplit.experiment.remote_result import unpack_result
 from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
-from orbitsplit.records.layout import PLAN_FILE, SCENARIO_FILE
+from orbitsplit.records.layout import PLAN_FILE
 from orbitsplit.records.machine import record_machine
-from orbitsplit.scenario import Scenario, load_scenario
+from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.files import list_data_files
+from orbitsplit.scenario.loading import read_task_scenario
 from orbitsplit.simulation.placement import place_nodes
-from orbitsplit.simulation.world import World, build_world
-from orbitsplit.user_code.job_guard import complete_trace, guard_task
-from orbitsplit.user_code.mirror import enter_mirror
-from orbitsplit.user_code.native_readers import wrap_native_readers
+from orbitsplit.simulation.world import World
+from orbitsplit.user_code.input_check import check_task_inputs
+from orbitsplit.user_code.task_workspace import enter_workspace
 
 MAX_REASON_LENGTH = 4000
 FIGURE_LIST_FILE = "figures.json"
@@ -67,7 +69,7 @@ def preload_inputs(task: Task) -> None:
     """Load the data set, and PyTorch if the model needs it, so that forked tasks share them."""
     for name in PRELOADED_MODULES.get(task.kind, ()):
         importlib.import_module(name)
-    if task.kind not in ("inputs", "trace", "check", "job", "pool"):
+    if task.kind not in ("inputs", "check", "job", "pool"):
         return
     with contextlib.suppress(Exception):  # The task itself raises the error again.
         scenario = _load_task_scenario(task)
@@ -90,7 +92,8 @@ def run_hosts(task: Task, host_count: int, directory: Path) -> None:
     """Run the standing hosts of `task`, and of every other job with its `hosts_key`."""
     # On processes of its own, the job reports it.
     with contextlib.suppress(InputError, JobError, RestartError):
-        world = build_hosts_world(_load_guarded_scenario(task), Path(task.cache_directory))
+        with enter_workspace(Path(task.directory)):
+            world = build_hosts_world(_load_checked_scenario(task), Path(task.cache_directory))
         if not runs_user_code(world):
             run_standing_hosts(world, place_nodes(world, host_count), directory)
 
@@ -98,7 +101,8 @@ def run_hosts(task: Task, host_count: int, directory: Path) -> None:
 def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
     """Run `task` in this process, and convert an expected exception into a result."""
     try:
-        return _dispatch_task(task, machine, hosts_directory)
+        with _enter_task_workspace(task, hosts_directory):
+            return _dispatch_task(task, machine, hosts_directory)
     except InputError as error:
         return create_failure(task, str(error), "invalid_input")
     except ReplayDivergedError as error:
@@ -119,7 +123,7 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
 
 
 def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> TaskResult:
-    reason = reason[:MAX_REASON_LENGTH].encode(errors="backslashreplace").decode()
+    reason = restore_paths(reason)[:MAX_REASON_LENGTH].encode(errors="backslashreplace").decode()
     return TaskResult(task=task, outcome=outcome, reason=reason)
 
 
@@ -134,10 +138,8 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "contacts":
             scenario = _load_task_scenario(task)
             build_contact_plan(scenario, build_relays(scenario), Path(task.cache_directory))
-        case "trace":
-            _trace_factories(task)
         case "check":
-            world = build_isolated_world(_load_guarded_scenario(task), Path(task.cache_directory))
+            world = build_isolated_world(_load_checked_scenario(task), Path(task.cache_directory))
             check_training_duration(world)
             if not (task.resume or task.stored_directory):
                 check_new_job(world)
@@ -157,8 +159,6 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             _execute_job_task(task, machine, hosts_directory)
         case "verify":
             gc.disable()  # The rows live until the end, and scanning them takes a fifth of the time.
-            enter_mirror(directory)
-            wrap_native_readers()
             save_verdict(directory)
         case "pool":
             _serve_pool_task(task, machine)
@@ -191,23 +191,29 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
 
 
 def _load_task_scenario(task: Task) -> Scenario:
-    return load_scenario(Path(task.directory) / SCENARIO_FILE)
+    return read_task_scenario(Path(task.directory))
 
 
-def _load_guarded_scenario(task: Task, is_tracing: bool = False) -> Scenario:
-    """From now on, this process and its children read only the task's recorded inputs."""
-    scenario = _load_task_scenario(task)
-    guard_task(scenario, Path(task.directory), is_tracing, task.cache_directory)
+def _load_checked_scenario(task: Task) -> Scenario:
+    check_task_inputs(scenario := _load_task_scenario(task), Path(task.directory))
     return scenario
 
 
-def _trace_factories(task: Task) -> None:
-    """The job repeats whatever the user's code prints or raises here."""
-    with open(os.devnull, "w") as sink:
-        for stream in (sys.stdout, sys.stderr):
-            os.dup2(sink.fileno(), stream.fileno())
-    with complete_trace():
-        build_world(_load_guarded_scenario(task, is_tracing=True), Path(task.cache_directory))
+def _enter_task_workspace(
+    task: Task, hosts_directory: Path | None
+) -> contextlib.AbstractContextManager[None]:
+    def list_own_paths() -> Iterator[Path]:
+        yield from list_data_files(_load_task_scenario(task)).values()
+        yield from filter(None, [Path(task.cache_directory), hosts_directory])
+        if task.encoded_pool_access:
+            yield from _read_pool_access(task).credentials.list_files()
+        for directory in map(Path, filter(None, [task.directory, task.stored_directory])):
+            yield from list_record_paths(directory)
+
+    if task.kind not in ("check", "plan", "job", "pool", "verify"):
+        return contextlib.nullcontext()
+    keeps_files = task.kind in ("job", "pool")
+    return enter_workspace(Path(task.directory), list_own_paths(), keeps_files)
 
 
 def _read_pool_access(task: Task) -> PoolAccess:
@@ -215,7 +221,7 @@ def _read_pool_access(task: Task) -> PoolAccess:
 
 
 def _serve_pool_task(task: Task, machine: Resources) -> None:
-    world = build_isolated_world(_load_guarded_scenario(task), Path(task.cache_directory))
+    world = build_isolated_world(_load_checked_scenario(task), Path(task.cache_directory))
     host_count = fit_process_count(measure_job_size(world), task.process_limit, machine)
     size = choose_pool_size(machine.core_count, host_count, world.node_table.relay_count)
     serve_pool(world, size, _read_pool_access(task), Path(task.directory, POOL_ADDRESS_NAME))
@@ -236,7 +242,7 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
     if task.resume:
         restore_checkpoint_copy(Path(task.directory))
     execute_job(
-        _load_guarded_scenario(task),
+        _load_checked_scenario(task),
         Path(task.directory),
         choose_process_limit=choose_process_limit,
         resume=task.resume,

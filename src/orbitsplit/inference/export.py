@@ -80,13 +80,11 @@ def export_run(
     factory: str | None = None,
 ) -> list[Path]:
     """Write the ONNX files and `preprocessing.json` to a new directory, and return their paths."""
-    run, output_directory = load_run(run), Path(output_directory)
+    run, output_directory = load_run(Path(run).absolute()), Path(output_directory)
     classifier = load_classifier(run, version, factory)
     clips = select_clips(run, classifier)
-    with (
-        stage_output(output_directory, is_directory=True) as directory,
-        classifier.isolate_caller(),  # It also excludes other threads, as the exporter needs.
-    ):
+
+    def write_files() -> None:
         modules = _create_modules(classifier)
         activations = torch.from_numpy(compute_outputs(modules["front"], clips)[0])
         for name, inputs, tensor_names in (
@@ -106,6 +104,11 @@ def export_run(
         }
         text = json.dumps(description, indent=2, ensure_ascii=False)
         (directory / "preprocessing.json").write_text(text + "\n", encoding="utf-8")
+
+    with stage_output(output_directory, is_directory=True) as directory:
+        classifier.call_function(
+            write_files
+        )  # It also excludes other threads, as the exporter needs.
     return sorted(output_directory.iterdir())
 
 

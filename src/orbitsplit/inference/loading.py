@@ -4,10 +4,9 @@ import contextlib
 import copy
 import functools
 from collections.abc import Callable
-from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -33,19 +32,18 @@ from orbitsplit.learning.process_settings import (
 from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.records.file_digests import hash_if_readable
 from orbitsplit.records.layout import RUN_FILE, SCENARIO_FILE
-from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.relocation import iterate_copies
 from orbitsplit.scenario.sections.control import Runtime
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.learning import Model
-from orbitsplit.user_code.input_guard import watch_call
 from orbitsplit.user_code.module_copies import ModuleCopies
-from orbitsplit.user_code.run_inputs import RunGuard
+from orbitsplit.user_code.stored_code import StoredCode, open_stored_code, restore_named_files
 
 BATCH_SIZE = 64
 
+_Result = TypeVar("_Result")
 _Section = TypeVar("_Section", Data, Model)
 # A later load reuses the modules without executing their top level, but needs its effect.
 _factory_settings: dict[ModuleCopies, ProcessSettings] = {}
@@ -62,10 +60,16 @@ class Classifier:
     class_names: list[str]
     preprocessing: Preprocessing
     settings: ProcessSettings  # as the model's factory has left them
-    guard: RunGuard | None = None  # of the files that the user's model may keep open
+    code: StoredCode | None = None  # of the user's model
 
-    def isolate_caller(self) -> AbstractContextManager[None]:
-        return isolate_caller(self.settings, is_random=self.guard is not None)
+    def call_function(self, function: Callable[[], _Result]) -> _Result:
+        """Call `function`, which uses the model, as a job does. It excludes other threads' calls."""
+
+        def call_in_isolation() -> _Result:
+            with isolate_caller(self.settings, is_random=self.code is not None):
+                return function()
+
+        return self.code.call_function(call_in_isolation) if self.code else call_in_isolation()
 
     def standardize_clips(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         images = clips.astype(np.float32).reshape(-1, *self.input_shape)
@@ -74,15 +78,19 @@ class Classifier:
 
     def compute_logits(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         """Return N x classes for `clips` as a data set stores them."""
-        model, outputs = _add_seeding(self.model, self.cut) if self.guard else self.model, []
+        model, outputs = _add_seeding(self.model, self.cut) if self.code else self.model, []
+
+        def run_model(values: torch.Tensor) -> torch.Tensor:
+            with torch.no_grad():
+                return cast(torch.Tensor, model(values))
+
         # As in a job's evaluation, a last clip joins the previous batch.
         for batch in np.split(clips, range(BATCH_SIZE, len(clips) - 1, BATCH_SIZE)):
             images = torch.from_numpy(self.standardize_clips(batch))
             # A model's `squeeze()` would remove the axis of a single clip.
             values = images if len(images) > 1 else torch.cat([images, images])
             # With more threads, OpenMP spins after each operator (journal/command-speed.md).
-            with self.isolate_caller(), watch_call(self.guard), torch.no_grad():
-                outputs.append(model(values)[: len(images)])
+            outputs.append(self.call_function(functools.partial(run_model, values))[: len(images)])
         return torch.cat(outputs).numpy()
 
 
@@ -104,7 +112,7 @@ def load_classifier(
 ) -> Classifier:
     """`data_path` may be the moved data set of a run that stores no preprocessing."""
     version = resolve_version(run, version)
-    model, settings, guard = _build_model(run, version, factory)
+    model, settings, code = _build_model(run, version, factory)
     return Classifier(
         model,
         version,
@@ -113,7 +121,7 @@ def load_classifier(
         run.info["class_names"],
         load_preprocessing(run, data_path),
         settings,
-        guard,
+        code,
     )
 
 
@@ -132,21 +140,22 @@ def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequent
 
 def _build_model(
     run: Run, version: int, factory: str | None
-) -> tuple[nn.Sequential, ProcessSettings, RunGuard | None]:
+) -> tuple[nn.Sequential, ProcessSettings, StoredCode | None]:
     tensors, path = _load_checked_version(run, version), run.get_version_path(version)
     settings = _convert_section(run, "model", Model)
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
-    is_builtin = (factory or settings.factory) is None
-    with isolate_caller(is_random=not is_builtin):
+    with isolate_caller(is_random=False):
         from orbitsplit.learning.models import torch_model  # It changes the thread count.
 
-        if is_builtin:
+        if (factory or settings.factory) is None:
             children = list_children(settings, input_shape, class_count)
             model = torch_model.create_builtin_module(children, tensors)
             return model.eval(), ProcessSettings(), None
-        guard = _create_guard(run, settings, factory)
-        settings = guard.scenario.model
-        with guard.guard_factories():
+    code, run = _open_code(run, settings, factory), Run(run.path.absolute())
+    settings = code.scenario.model
+
+    def build_user_model() -> tuple[nn.Sequential, ProcessSettings]:
+        with isolate_caller():
             modules = torch_model.load_model_factory(settings, run.settings["seed"]).modules
             apply_process_settings(_factory_settings.setdefault(modules, read_process_settings()))
             model = rebuild_module(
@@ -157,14 +166,16 @@ def _build_model(
                 f"{run.path}: model.factory = {settings.factory!r}",
                 functools.partial(_compute_reference, run.path, factory) if factory else None,
             )
-        process_settings = _factory_settings[modules] = read_process_settings()
-    try:
-        load_state(model, tensors)
-    except RuntimeError as error:
-        raise InputError(
-            f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
-        ) from error
-    return model.eval(), process_settings, guard
+            process_settings = _factory_settings[modules] = read_process_settings()
+        try:
+            load_state(model, tensors)
+        except RuntimeError as error:
+            raise InputError(
+                f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
+            ) from error
+        return model.eval(), process_settings
+
+    return *code.call_function(build_user_model), code
 
 
 def _load_checked_version(run: Run, version: int) -> Tensors:
@@ -194,12 +205,11 @@ def _bind_factory(run: Run, settings: Model) -> Callable[[], nn.Sequential]:
 def _compute_reference(run_directory: Path, factory: str) -> list[float]:
     """Return the fingerprint of `factory`, in a disposable process."""
     run = Run(run_directory)
-    guard = _create_guard(run, _convert_section(run, "model", Model), factory)
-    with guard.guard_factories():
-        create_module = _bind_factory(run, guard.scenario.model)
-        input_shape = tuple(run.info["model"]["input_shape"])
-        run_first_pass(create_module(), input_shape)
-        return compute_fingerprint(create_module(), input_shape, _load_fingerprint_tensors(run))
+    code = _open_code(run, _convert_section(run, "model", Model), factory)
+    create_module = _bind_factory(run, code.scenario.model)
+    input_shape = tuple(run.info["model"]["input_shape"])
+    run_first_pass(create_module(), input_shape)
+    return compute_fingerprint(create_module(), input_shape, _load_fingerprint_tensors(run))
 
 
 def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing:
@@ -245,24 +255,18 @@ def _convert_section(run: Run, name: str, section: type[_Section]) -> _Section:
         raise InputError(f"{run.path / SCENARIO_FILE}: [{name}]: {error}") from error
 
 
-def _create_guard(run: Run, settings: Model, factory: str | None) -> RunGuard:
-    """Other code or files can fit the same weights, and would silently give other scores.
-
-    With another `factory`, only the files of `model.arguments` must be the run's.
-    """
-    inputs = read_input_digests(run.path)
-    if factory is not None:
-        inputs = {key: inputs[key] for key in inputs if key.startswith("sha256(model.arguments.")}
+def _open_code(run: Run, settings: Model, factory: str | None) -> StoredCode:
+    """Another `factory` runs in place, with the run's files of `model.arguments`."""
     scenario = Scenario(
         model=msgspec.structs.replace(settings, factory=factory or settings.factory)
     )
+    prefixes = ("model.arguments.",) if factory else ("model.arguments.", "model.factory")
+    arguments = scenario, run.path, lambda key: key.startswith(prefixes)
     try:
-        return RunGuard(
-            scenario,
-            run.path,
-            inputs,
-            lambda key: key.startswith(("model.factory", "model.arguments.")),
-        )
+        if factory:
+            return StoredCode(restore_named_files(*arguments))
+        with open_stored_code(*arguments, is_kept=True) as code:
+            return code
     except InputError as error:
         hint = ", or name the same model with --factory FILE.py:FUNCTION"
         raise InputError(

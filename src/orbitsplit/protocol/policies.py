@@ -16,7 +16,7 @@ from orbitsplit.learning.seeding import save_generators
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.base import Section
 from orbitsplit.user_code.factories import Factory, find_factory
-from orbitsplit.user_code.input_guard import watch_call
+from orbitsplit.user_code.workspace import watch_call
 
 SAMPLE_GROWTH = 1.25  # of the call count, between two checks of a policy by a new object
 

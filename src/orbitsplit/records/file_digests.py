@@ -10,7 +10,6 @@ from orbitsplit.records.files import hash_file
 
 # Two writes within this time can have equal time stamps, on the coarsest file systems.
 TIME_STAMP_RESOLUTION_NS = 2 * 10**9
-_CLOCK_REALTIME_COARSE = 5
 
 
 class FileStamp(NamedTuple):
@@ -29,20 +28,6 @@ def read_file_stamp(path: Path) -> FileStamp:
     return FileStamp(
         path, stat.st_dev, stat.st_ino, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns
     )
-
-
-def read_file_clock_ns() -> int:
-    """Return the time that a file would get now, which lags behind `time.time_ns`."""
-    return time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
-
-
-def is_changed_since(path: Path, start_ns: int) -> bool:
-    """A rename changes only the ctime, but so does a backup by hard links."""
-    with contextlib.suppress(OSError):
-        stat = path.stat()
-        time_ns = stat.st_ctime_ns if stat.st_nlink == 1 else stat.st_mtime_ns
-        return start_ns <= time_ns <= time.time_ns()
-    return False
 
 
 def hash_input(path: Path) -> str:

@@ -1,7 +1,9 @@
 """The files that a scenario names: input data and the user's factories."""
 
+import contextlib
+import contextvars
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -15,11 +17,23 @@ from orbitsplit.scenario.keys import (
     is_arguments_name,
     walk_values,
 )
-from orbitsplit.scenario.relocation import find_moved_file
+from orbitsplit.scenario.relocation import find_moved_directory, find_moved_file
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.table_cache import cache_by_table
 
 _FACTORY_FORMAT = 'expected "module:function" or "file.py:function"'
+_DIRECTORY_KEYS = (("files", "directory"), ("files", "external"))
+_needs_code_files = contextvars.ContextVar("needs_code_files", default=True)
+
+
+@contextlib.contextmanager
+def accept_absent_code(is_enabled: bool) -> Iterator[None]:
+    """Let a scenario name files of factories and arguments that only a stored snapshot has."""
+    token = _needs_code_files.set(not is_enabled)
+    try:
+        yield
+    finally:
+        _needs_code_files.reset(token)
 
 
 def resolve_path(path: str, directory: Path) -> Path:
@@ -34,6 +48,9 @@ def resolve_files(key: Key, value: object, directory: Path) -> Any:
         return [resolve_files((*key, index), item, directory) for index, item in enumerate(value)]
     if isinstance(value, dict):
         return {name: resolve_files((*key, name), item, directory) for name, item in value.items()}
+    if key[:2] in _DIRECTORY_KEYS and isinstance(value, str) and "\0" not in value:
+        path = Path(os.path.normpath(resolve_path(value, directory)))
+        return value and str(find_moved_directory(path, directory))
     if not isinstance(value, str) or not (_has_suffix(key, "path") or _has_suffix(key, "factory")):
         return value
     file = _get_file(key, value)
@@ -55,6 +72,8 @@ def check_files(scenario: Scenario) -> None:
             continue
         if not is_utf8_text(file):
             raise create_value_error(key, value, "the path is not valid UTF-8")
+        if not _needs_code_files.get() and is_code_key(format_key(key)):
+            continue
         if not os.path.isfile(file):
             cause = "not a regular file" if os.path.exists(file) else "no such file"
             raise create_value_error(key, value, cause)
@@ -74,6 +93,38 @@ def list_input_files(scenario: Scenario) -> dict[str, Path]:
         for key, value in _list_file_settings(scenario)
         if (file := _get_file(key, value))
     }
+
+
+def is_code_key(key: str) -> bool:
+    """Return whether the file at that dotted key is a factory's, so that a snapshot has it."""
+    return key.endswith("factory") or "arguments." in key
+
+
+def list_code_files(scenario: Scenario) -> dict[str, Path]:
+    return {key: path for key, path in list_input_files(scenario).items() if is_code_key(key)}
+
+
+def list_data_files(scenario: Scenario) -> dict[str, Path]:
+    """Return the files that the simulator itself reads, by dotted key."""
+    return {key: path for key, path in list_input_files(scenario).items() if not is_code_key(key)}
+
+
+@cache_by_table
+def list_argument_strings(table: dict[str, Any]) -> list[str]:
+    return [
+        value
+        for key, value in walk_values(table)
+        if isinstance(value, str) and any(map(is_arguments_name, key[:-1]))
+    ]
+
+
+def map_argument_paths(value: Any, convert_path: Callable[[str], str], name: str = "") -> Any:
+    """Return a factory's arguments with `convert_path` applied to each file."""
+    if isinstance(value, dict):
+        return {key: map_argument_paths(item, convert_path, key) for key, item in value.items()}
+    if isinstance(value, list):
+        return [map_argument_paths(item, convert_path) for item in value]
+    return convert_path(value) if isinstance(value, str) and _has_suffix((name,), "path") else value
 
 
 def list_factories(scenario: Scenario) -> dict[str, str]:

@@ -44,6 +44,7 @@ class KeyAssignment:
     value: Any
     layer: int = 0
     is_resolved: bool = False  # Its file is a run's scenario.toml.
+    is_implied: bool = False  # It applies only to a scenario with a factory.
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -88,6 +89,11 @@ def expand_bases(path: Path, table: dict[str, Any]) -> list[KeyAssignment]:
     """Return the assignments of the `base` chain of `path`, followed by those of its `table`."""
     assignments: list[KeyAssignment] = []
     chain = [path.resolve()]
+    # A run's own directory is no study. Its scenario.toml names that, from format 5 on.
+    study = KeyAssignment(
+        str(path), ("files", "directory"), str(path.parent.resolve()), -1, is_implied=True
+    )
+    defaults = [] if is_resolved_table(table) else [study]
     while True:
         settings = {name: value for name, value in table.items() if name != "base"}
         settings = _upgrade_settings(settings)
@@ -96,7 +102,7 @@ def expand_bases(path: Path, table: dict[str, Any]) -> list[KeyAssignment]:
             for assignment in create_assignments(str(path), settings, path.parent)
         ]
         if "base" not in table:
-            return assignments
+            return [*defaults, *assignments]
         base = table["base"]
         location = f"{path}: base = {format_value(base)}"
         if not isinstance(base, str) or "\0" in base:

@@ -3,17 +3,20 @@
 import functools
 import json
 import math
+import os
 import re
 from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Any
 
 import tomli_w
+from msgspec.structs import replace
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.layout import SCENARIO_FILE
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.exclusions import check_effects, reset_ignored_keys
-from orbitsplit.scenario.files import check_files
+from orbitsplit.scenario.files import check_files, list_data_files, list_factories, replace_files
 from orbitsplit.scenario.keys import Key, SettingError, format_key, has_prefix
 from orbitsplit.scenario.layers import (
     KeyAssignment,
@@ -36,6 +39,17 @@ def load_scenario(path: Path | str | None = None, overrides: Overrides = ()) -> 
     Raises InputError with the source, key and value of the first invalid setting.
     """
     return build_scenario(Scenario(), read_assignments(path, overrides))
+
+
+def read_task_scenario(task_directory: Path) -> Scenario:
+    """Return the scenario that the launcher has validated. On a worker, data files are relative."""
+    scenario = convert_scenario(read_toml(task_directory / SCENARIO_FILE))
+    paths = {
+        key: Path(os.path.abspath(task_directory / path))
+        for key, path in list_data_files(scenario).items()
+        if not path.is_absolute()
+    }
+    return replace_files(scenario, paths) if paths else scenario
 
 
 def read_assignments(path: Path | str | None, overrides: Overrides) -> list[KeyAssignment]:
@@ -69,6 +83,8 @@ def build_scenario(
         is_unedited = all(item.is_resolved for item in sources)
         return is_unedited or (format_key(key), json.dumps(value, default=str)) in stored_inputs
 
+    study_directory = next((item.value for item in assignments if item.is_implied), None)
+    assignments = [item for item in assignments if not item.is_implied]
     table = convert_to_toml(initial)
     for assignment in assignments:
         apply_assignment(table, assignment)
@@ -81,6 +97,8 @@ def build_scenario(
         validate_scenario(scenario)
     except SettingError as error:
         raise InputError(f"{_find_sources(error, assignments)}: {error}") from None
+    if study_directory and not scenario.files.directory and list_factories(scenario):
+        return replace(scenario, files=replace(scenario.files, directory=study_directory))
     return scenario
 
 

@@ -1,5 +1,6 @@
 """Finds the input files of a job that was moved together with them."""
 
+import json
 import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -30,3 +31,18 @@ def find_moved_file(path: Path, key: str, run_directory: Path) -> Path:
         return path
     digest = read_input_digests(run_directory).get(f"sha256({key})")
     return next(iterate_copies(path, digest, [run_directory]), path)
+
+
+def find_moved_directory(directory: Path, run_directory: Path) -> Path:
+    """Return `directory`, or if it is gone, the one to which a recorded file in it has moved."""
+    inputs = {} if os.path.exists(directory) else read_input_digests(run_directory)
+    for key in (key for key in inputs if f"sha256({key})" in inputs):
+        value = json.loads(inputs[key])
+        path = Path(value.rpartition(":")[0] if key.endswith("factory") else value)
+        moved, suffix = (
+            str(find_moved_file(path, key, run_directory)),
+            str(path)[len(str(directory)) :],
+        )
+        if path.is_relative_to(directory) and moved != str(path) and moved.endswith(suffix):
+            return Path(moved.removesuffix(suffix))
+    return directory

@@ -10,6 +10,7 @@ from orbitsplit.scenario.sections.base import Section
 from orbitsplit.scenario.sections.control import Fault, Recording, Runtime, Stop
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.energy import Energy
+from orbitsplit.scenario.sections.files import Files
 from orbitsplit.scenario.sections.learning import Model, Strategy, Training
 from orbitsplit.scenario.sections.network import Admission, Links, Round
 from orbitsplit.scenario.sections.sensors import Mobility, SensorTraits
@@ -60,6 +61,7 @@ class Scenario(Section):
     record: Recording = Recording()
     runtime: Runtime = Runtime()
     energy: Energy = Energy()
+    files: Files = Files()
     faults: tuple[Fault, ...] = ()
     before_fork: tuple[BeforeFork, ...] = ()
 

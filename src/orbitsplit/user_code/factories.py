@@ -10,15 +10,16 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from orbitsplit.errors import InputError, format_user_error
-from orbitsplit.scenario.files import get_factory_source
+from orbitsplit.errors import InputError, format_user_error, restore_paths
+from orbitsplit.scenario.files import get_factory_source, map_argument_paths
 from orbitsplit.scenario.keys import format_suggestion, format_value
 from orbitsplit.scenario.sections.base import Section
+from orbitsplit.user_code.audit import install_audit_hook
 from orbitsplit.user_code.clocks import PausedClock, reads_clock
-from orbitsplit.user_code.input_guard import InputGuard, get_guard
 from orbitsplit.user_code.log_handlers import remove_duplicate_handlers
 from orbitsplit.user_code.module_copies import ModuleCopies, load_shared_copies
-from orbitsplit.user_code.sources import Sources, reuse_sources
+from orbitsplit.user_code.sources import load_sources
+from orbitsplit.user_code.workspace import get_workspace, watch_call
 
 _KEYWORD_KINDS = (inspect.Parameter.POSITIONAL_OR_KEYWORD, inspect.Parameter.KEYWORD_ONLY)
 # By the name of an annotation: the TOML types that fit it, and their description.
@@ -61,7 +62,8 @@ class Factory:
         self._specification, self._arguments = specification, dict(arguments or {})
         self._arguments_key = key.removesuffix("factory") + "arguments"
         self._call_key = repr((specification, self._arguments, seed))
-        self._guard = get_guard()
+        if workspace := get_workspace():
+            self._arguments = map_argument_paths(self._arguments, workspace.locate_path)
         self.modules = _load_modules(specification, self._call_key)
         self._function = _get_function(self.modules, specification)
         self._check_arguments(positional_count)
@@ -83,23 +85,18 @@ class Factory:
             return self._call_function(copies, ())
 
     def _call_function(self, copies: ModuleCopies, values: tuple[object, ...]) -> Any:
-        if self._guard:
-            self._guard.check_data_files(self.key)
-            self._guard.start_call()
-        try:
-            with copies.activate(is_constructing=True):
-                function = getattr(copies.load_main(), self._specification.rpartition(":")[2])
-                return function(*values, **copy.deepcopy(self._arguments))
-        except (Exception, SystemExit) as error:
-            arguments = [*map(str, values), *(f"{k}={v!r}" for k, v in self._arguments.items())]
-            call = f"with {' and '.join(arguments)}" if arguments else "without arguments"
-            raise InputError(
-                f"{self.description} failed when called {call}: {format_user_error(error)}"
-            ) from error
-        finally:
-            if self._guard:
-                self._guard.finish_call()
-                _limit_threads(self._guard)
+        with _enclose_user_code():
+            try:
+                with copies.activate(is_constructing=True):
+                    function = getattr(copies.load_main(), self._specification.rpartition(":")[2])
+                    return function(*values, **copy.deepcopy(self._arguments))
+            except (Exception, SystemExit) as error:
+                keywords = (f"{name}={value!r}" for name, value in self._arguments.items())
+                arguments = restore_paths(" and ".join([*map(str, values), *keywords]))
+                call = f"with {arguments}" if arguments else "without arguments"
+                raise InputError(
+                    f"{self.description} failed when called {call}: {format_user_error(error)}"
+                ) from error
 
     def _check_arguments(self, positional_count: int) -> None:
         try:
@@ -153,27 +150,29 @@ def _get_function(modules: ModuleCopies, specification: str) -> Callable[..., An
 
 def _load_modules(specification: str, call_key: str) -> ModuleCopies:
     """Execute the factory's top level once for each process and version of its files."""
-    source, guard = get_factory_source(specification), get_guard()
-    try:
-        sources = guard.load_sources(source) if guard else reuse_sources(Sources(source), None)
-        modules = load_shared_copies(sources, call_key)
-    except (Exception, SystemExit) as error:
-        raise InputError(
-            f"factory {specification!r}: importing {source} raised {format_user_error(error)}"
-        ) from error
-    finally:
-        if guard:
-            guard.finish_call()
-    _limit_threads(guard)
-    return modules
+    source = get_factory_source(specification)
+    install_audit_hook()
+    with _enclose_user_code():
+        try:
+            return load_shared_copies(load_sources(source), call_key)
+        except (Exception, SystemExit) as error:
+            raise InputError(
+                f"factory {specification!r}: importing {source} raised {format_user_error(error)}"
+            ) from error
 
 
-def _limit_threads(guard: InputGuard | None) -> None:
+@contextlib.contextmanager
+def _enclose_user_code() -> Iterator[None]:
     """Undo the user's thread count, because OpenMP's threads do not survive a fork."""
-    if torch := sys.modules.get("torch"):
-        torch._C.set_num_threads(1)
-        if guard and guard.owns_process:  # Each new object runs its file's top level again.
-            vars(torch)["set_num_threads"] = _ignore_thread_count
+    try:
+        with watch_call():
+            yield
+    finally:
+        if torch := sys.modules.get("torch"):
+            torch._C.set_num_threads(1)
+            workspace = get_workspace()
+            if workspace and workspace.owns_process:  # Each new object runs the top level again.
+                vars(torch)["set_num_threads"] = _ignore_thread_count
 
 
 def _ignore_thread_count(thread_count: int) -> None:

@@ -21,9 +21,9 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from orbitsplit.errors import InputError, JobError, RestartError, is_user_file
+from orbitsplit.user_code.artifacts import is_copy
 from orbitsplit.user_code.clocks import substitute_module
 from orbitsplit.user_code.imports import SHARED_NAMES, Location, find_top_level_module
-from orbitsplit.user_code.mirror import fetch_module, redirect_path
 from orbitsplit.user_code.sources import MODULE_PREFIX, Sources
 
 _OWNER_NAME = "__module_copies__"  # in the copies' builtins
@@ -193,7 +193,6 @@ class ModuleCopies:
                 and location.file
                 and location != find_top_level_module(name, sys.path, None)
             ):
-                self._report_binary_module(location)
                 return PathFinder.find_spec(name, self._get_search_path())
             return None
         library = find_top_level_module(top_name, sys.path, None)
@@ -206,10 +205,6 @@ class ModuleCopies:
         if location.directories is not None:
             specification.submodule_search_locations = list(location.directories)
         return specification
-
-    def _report_binary_module(self, location: Location) -> None:
-        if location.file and location.file.suffix != ".py" and not location.directories:
-            self.sources.observer.handle_open(self.sources, str(location.file), False)
 
     def _take_added_directories(self) -> None:
         """Make those private that the code has added to `sys.path` through a library, like `site`.
@@ -248,19 +243,24 @@ class ModuleCopies:
             self._shared_path = self._shared_path and list(sys.path)
 
     def _prepare_import(self, name: str) -> None:
-        """On a worker, the launcher may have a module that was not sent."""
+        """In a workspace, a module that the snapshot lacks is absent, whatever `sys.path` has."""
         self._take_added_directories()
         top_name = name.removeprefix(self._prefix).partition(".")[0]
-        if top_name not in SHARED_NAMES and top_name not in self.sources.requested_names:
-            location = self._locate(top_name)[0]
-            is_installed = location and not location.is_user_module()
-            if not is_installed and fetch_module(top_name, self._get_search_path()):
-                self.sources.forget_absence(top_name)
-            self.sources.requested_names.add(top_name)
+        if self.sources.workspace and top_name not in SHARED_NAMES:
+            is_known = top_name in self._proxies["sys"].modules or self._locate(top_name)[0]
+            location = None if is_known else find_top_level_module(top_name, sys.path, None)
+            if location and location.is_user_module():
+                raise ModuleNotFoundError(f"No module named {top_name!r}", name=top_name)
 
     def _get_search_path(self) -> list[str]:
-        entries = map(os.path.abspath, self._proxies["sys"].path)
-        return list(map(redirect_path, entries))
+        """The snapshot has the modules of a directory that the code adds by its absolute path."""
+        entries, workspace = self._proxies["sys"].path, self.sources.workspace
+        entries = list(map(os.path.abspath, entries))
+        copies = map(workspace.locate_path, entries) if workspace else entries
+        return [
+            entry if entry in self.sources.search_path or not is_copy(copy) else copy
+            for entry, copy in zip(entries, copies, strict=True)
+        ]
 
     def _owns_module(self, name: str) -> bool:
         top_name = name.removeprefix(self._prefix).partition(".")[0]
@@ -287,7 +287,6 @@ class ModuleCopies:
             (None, True) if self._prefix + name in self.modules else self._locate(name)
         )
         if location and not is_source:  # an extension module, or bytecode
-            self._report_binary_module(location)
             module = _load_binary_module(self._prefix + name, location)
             self._bind_module(name, module)
             return module

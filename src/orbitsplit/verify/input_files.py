@@ -5,9 +5,9 @@ import logging
 from collections.abc import Iterator
 from pathlib import Path
 
-from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.scenario import Scenario
-from orbitsplit.user_code.run_inputs import RunGuard
+from orbitsplit.scenario.files import is_code_key
+from orbitsplit.user_code.stored_code import locate_named_files
 
 
 @contextlib.contextmanager
@@ -18,12 +18,11 @@ def locate_input_files(
 
     Raise InputError if one of those files has changed or is missing.
     """
-    located = RunGuard(
+    located = locate_named_files(
         scenario,
         run_directory,
-        read_input_digests(run_directory),
-        lambda key: key.startswith(key_prefixes) and key.endswith("path"),
-    ).scenario
+        lambda key: key.startswith(key_prefixes) and not is_code_key(key),
+    )
     previous_level = logging.root.manager.disable
     logging.disable(logging.WARNING)  # The job has already warned about these files.
     try:

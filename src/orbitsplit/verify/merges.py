@@ -23,11 +23,10 @@ from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AUDIT_DIRECTORY, MIGRATED_SUM_FILE
-from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.units import to_microseconds
-from orbitsplit.user_code.run_inputs import RunGuard
+from orbitsplit.user_code.stored_code import open_stored_code
 from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger
 from orbitsplit.verify.large_matrices import (
     MAX_RECOMPUTED_RANK,
@@ -113,14 +112,14 @@ def _audit_with_recorded_code(
         check.omissions.append(f"{_UNMERGED_OMISSION} only `verify` executes the job's plug-ins")
         return _audit_versions(records, check, None, manifests, is_approximate=False)
     earlier_state = copy.deepcopy(vars(check))
-    try:
+
+    def audit_with_plugins() -> tuple[int, int]:
         with isolate_caller():
-            inputs = read_input_digests(records.run.path)
-            guard = RunGuard(records.scenario, records.run.path, inputs, _MERGE_KEY.match)
-            with guard.guard_factories():
-                counts = _audit_merges(records, check, manifests, guard.scenario, is_exact)
-        guard.raise_failure()
-        return counts
+            return _audit_merges(records, check, manifests, code.scenario, is_exact)
+
+    try:
+        with open_stored_code(records.scenario, records.run.path, _MERGE_KEY.match) as code:
+            return code.call_function(audit_with_plugins)
     except InputError as error:
         vars(check).update(earlier_state)
         check.omissions.append(f"{UNLOADED_CODE_OMISSION} ({error})")

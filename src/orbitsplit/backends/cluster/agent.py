@@ -8,6 +8,7 @@ import contextlib
 import gc
 import os
 import resource
+import shutil
 import socket
 import sys
 from functools import partial
@@ -31,11 +32,11 @@ from orbitsplit.backends.watchdog import Watchdog
 from orbitsplit.backends.workers.pool import PoolSettings, WorkerPool
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.records.layout import NODE_DIRECTORY
-from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario.loading import read_task_scenario
 from orbitsplit.simulation.placement import create_placement
 from orbitsplit.system_limits import count_cores
-from orbitsplit.user_code.job_guard import guard_task
-from orbitsplit.user_code.mirror_recovery import remove_with_mirrors
+from orbitsplit.user_code.input_check import check_task_inputs
+from orbitsplit.user_code.task_workspace import enter_workspace, read_plan
 
 ROOT_TIMEOUT_S = 600.0
 INHERITED_NAME = "inherited"
@@ -59,8 +60,8 @@ class Agent:
         for name in ("cache", NODE_DIRECTORY, INHERITED_NAME):
             (directory / name).mkdir()
         self._inherit_attempts()
-        scenario = load_scenario(Path(settings.scenario_path))
-        guard_task(scenario, Path(settings.scenario_path).parent)
+        scenario = read_task_scenario(Path(settings.scenario_path).parent)
+        check_task_inputs(scenario, Path(settings.scenario_path).parent)
         self._world = build_isolated_world(scenario, directory / "cache")
         self._world.prepare_until(0)
         self._reachability = Reachability(scenario.runtime.hang_timeout_s)
@@ -118,9 +119,9 @@ class Agent:
                 return self._read_source_disks(request.run_ids)
             case frames.ReplaceDisks():
                 unpack_files(directory / NODE_DIRECTORY, request.archive, sync=True)
-                remove_with_mirrors(directory / INHERITED_NAME)
+                shutil.rmtree(directory / INHERITED_NAME, ignore_errors=True)
             case frames.RemoveFiles():
-                remove_with_mirrors(directory)
+                shutil.rmtree(directory, ignore_errors=True)
                 with contextlib.suppress(OSError):  # another agent here may still use them
                     directory.parent.rmdir()
                     directory.parent.parent.rmdir()
@@ -178,7 +179,14 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))  # for `Reachability`
     with open(create_table_file(), "rb") as table_file:
         StepTimes.current = StepTimes(table_file.fileno())
-    with socket.socket(fileno=settings.listener_descriptor) as listener:
+    task_directory = Path(settings.scenario_path).parent
+    own_paths = [Path(settings.directory).parents[2], *settings.credentials.list_files()]
+    with (
+        socket.socket(fileno=settings.listener_descriptor) as listener,
+        enter_workspace(task_directory, own_paths, keeps_files=True),
+    ):
+        if plan := read_plan(task_directory):  # Unlike the disks, it must not outlast the command.
+            shutil.rmtree(plan.stores[-1])
         agent = Agent(settings, listener)
         listener.settimeout(ROOT_TIMEOUT_S)
         root = wire.accept_root(listener, settings.credentials)

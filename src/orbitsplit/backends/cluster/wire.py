@@ -9,6 +9,7 @@ import select
 import socket
 import time
 from collections.abc import Generator
+from pathlib import Path
 
 import msgspec
 
@@ -28,6 +29,10 @@ UNREACHABLE_ERRORS = frozenset(
 class Credentials(msgspec.Struct, frozen=True):
     secret: bytes
     tls: TlsSettings | None = None
+
+    def list_files(self) -> list[Path]:
+        values = (self.tls.authority, self.tls.certificate, self.tls.key) if self.tls else ()
+        return [Path(value) for value in values if value and os.path.exists(value)]
 
 
 def configure_stream(stream: socket.socket) -> socket.socket:

@@ -8,12 +8,18 @@ from typing import Any
 import distributed
 import msgspec
 
-from orbitsplit.experiment.cluster.inputs import RelocatedInputs, read_input, relocate_inputs
+from orbitsplit.experiment.cluster.inputs import (
+    add_snapshot,
+    read_input,
+    relocate_inputs,
+)
+from orbitsplit.experiment.cluster.outboxes import OutboxCollector
 from orbitsplit.experiment.cluster.workers import LATE_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.executor import Task
 from orbitsplit.records.layout import SCENARIO_FILE
 from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.scenario import Scenario
+from orbitsplit.user_code.task_workspace import read_plan
 
 TRANSFER_TIMEOUT_S = 600.0
 MIN_LOSS_TIMEOUT_S = 2 * LATE_TIMEOUT_S
@@ -29,9 +35,8 @@ class WorkerCalls:
         self._client = client
         self._workers = workers
         self.poll_interval_s = SWEEP_POLL_INTERVAL_S  # between the calls of `should_wait`
-        self.cache_directory: Path | None = None  # of the command, once it has sent a task's inputs
+        self.outboxes = OutboxCollector(workers, self.call_function)
         self._scattered: dict[tuple[str, str], Any] = {}  # by worker and SHA-256
-        self._relocated: dict[tuple[bytes, str], RelocatedInputs] = {}
         self._scatter_locks: dict[str, threading.Lock] = {}
 
     def is_lost(self, worker: str, task: Task) -> bool:
@@ -48,13 +53,17 @@ class WorkerCalls:
 
         Raise InputError if the content that the job has recorded for a file is no longer available.
         """
-        directory, self.cache_directory = Path(task.directory), Path(task.cache_directory)
+        directory = Path(task.directory)
         text, inputs = (directory / SCENARIO_FILE).read_bytes(), read_input_digests(directory)
-        key = (text, repr(sorted(inputs.items())))
-        if key not in self._relocated:  # Later attempts then need none of the modules on disk.
-            # The launcher has validated it, and `load_scenario` takes three times as long.
-            self._relocated[key] = relocate_inputs(msgspec.toml.decode(text, type=Scenario), inputs)
-        scenario_text, files, descriptions = self._relocated[key]
+        # The launcher has validated it, and `load_scenario` takes three times as long.
+        scenario = msgspec.toml.decode(text, type=Scenario)
+        relocated = relocate_inputs(scenario, inputs)
+        if plan := read_plan(directory):
+            relocated = add_snapshot(relocated, plan)
+        if plan and plan.destination:  # A sweep's job has no pools or agents.
+            interval_s = None if task.is_in_sweep else scenario.runtime.checkpoint_interval_s
+            self.outboxes.add_outbox(worker, directory, list(map(Path, plan.stores)), interval_s)
+        scenario_text, files, descriptions = relocated
         with self._scatter_locks.setdefault(worker, threading.Lock()):
             for file in files.values():
                 future = self._scattered.get((worker, file.digest))
@@ -63,16 +72,6 @@ class WorkerCalls:
                     self._scattered[worker, file.digest] = self.send_bytes(worker, content)
         futures = {name: self._scattered[worker, file.digest] for name, file in files.items()}
         return scenario_text, futures | descriptions
-
-    def list_code_directories(self) -> set[Path]:
-        """Return those of the modules that were sent, and the working directory if there are any."""
-        directories = {
-            file.path.parent
-            for inputs in list(self._relocated.values())
-            for file in inputs.files.values()
-            if file.key.endswith("factory") and file.path.suffix == ".py"
-        }
-        return directories and directories | {Path.cwd()}
 
     def call_function(
         self, worker: str, should_wait: Callable[[], bool], function: Any, *arguments: object

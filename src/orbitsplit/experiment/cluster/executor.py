@@ -7,7 +7,6 @@ import contextlib
 import threading
 import time
 from collections import deque
-from pathlib import Path
 
 import distributed
 import msgspec
@@ -19,7 +18,6 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.balance import WorkerSpeeds, adjust_machines
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
-from orbitsplit.experiment.cluster.file_server import FileServer
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.spanning import SpanningJob
@@ -46,7 +44,6 @@ class ClusterExecutor:
         self._lost_machine_count = 0
         self._workers = WorkerTable(self._client)
         self._calls = WorkerCalls(self._client, self._workers)
-        self._file_server = FileServer(self._workers, self._calls)
         self._matcher = WorkerMatcher(self._workers)
         self._speeds = WorkerSpeeds()
         self._preload_task: Task | None = None
@@ -68,7 +65,6 @@ class ClusterExecutor:
             self._spanning = self._spanning or SpanningJob(
                 self._client, self._workers, self._calls, task
             )
-            self._file_server.job_directory = Path(task.directory)
             started = self._spanning.prepare_local_task(task)
         if task.kind == "job" and (task.is_in_sweep or not started):
             self._start_remote_job(task)
@@ -120,8 +116,8 @@ class ClusterExecutor:
         if self._spanning:
             self._spanning.close()
         self._local.close()
-        if self._client.status == "running" and self._calls.list_code_directories():
-            self._workers.recover_files()
+        if self._client.status == "running":
+            self._calls.outboxes.close()
         self._client.close()
 
     def _preload_workers(self) -> None:
@@ -199,7 +195,6 @@ class ClusterExecutor:
     def _convert_local_result(self, result: TaskResult) -> TaskResult:
         """Return the result of the task that the scheduler started."""
         if remote := self._unpacking_results.pop(result.task, None):
-            self._file_server.log_opened_files()
             source = remote if result.outcome == "completed" else result
             return msgspec.structs.replace(
                 source, task=remote.task, has_current_verdict=result.has_current_verdict

@@ -1,30 +1,36 @@
-"""The files that travel with a job: those of its record of inputs, with the recorded content."""
+"""The files that travel with a job: its data files with the recorded content, and its snapshot."""
 
 import contextlib
+import functools
 import hashlib
 import json
 import os
-from collections.abc import Iterator, Mapping
+import threading
+import zipfile
+from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
-from orbitsplit.errors import InputError, is_user_file
-from orbitsplit.records.files import write_once
-from orbitsplit.records.layout import INPUTS_FILE, MIRROR_FILE
-from orbitsplit.records.opened_files import WRITTEN, list_opened_files
-from orbitsplit.scenario import Scenario, format_scenario, list_factories, list_input_files
-from orbitsplit.scenario.files import replace_files
-from orbitsplit.user_code.imports import get_main_path, list_import_directories, list_source_files
-from orbitsplit.user_code.input_guard import format_change
-from orbitsplit.user_code.mirror import Mirror
+from orbitsplit.errors import InputError
+from orbitsplit.records.files import hash_file, write_once
+from orbitsplit.records.layout import INPUTS_FILE, WORKSPACE_PLAN_FILE
+from orbitsplit.scenario import Scenario, format_scenario
+from orbitsplit.scenario.files import list_data_files, replace_files
+from orbitsplit.user_code.input_check import format_change
+from orbitsplit.user_code.snapshot import encode_json
+from orbitsplit.user_code.workspace import WorkspacePlan
 
-MAX_RETAINED_BYTE_COUNT = 256 << 20  # of one file
+MAX_RETAINED_BYTE_COUNT = 256 << 20  # of one data file
+MAX_BUNDLED_BYTE_COUNT = 1 << 20  # A snapshot's files up to this size travel in one ZIP file.
+WORKER_STORE = "../inputs/snapshot"  # relative to a task's directory
+
+_bundle_lock = threading.Lock()
 
 
 class InputFile(NamedTuple):
-    key: str
+    key: str  # empty for a file of the command's store
     path: Path
     digest: str
 
@@ -38,50 +44,40 @@ class RelocatedInputs(NamedTuple):
 
 
 def relocate_inputs(scenario: Scenario, inputs: Mapping[str, str]) -> RelocatedInputs:
-    """A worker keeps a file under its path, so each directory's name derives from its content."""
-    files: dict[str, InputFile] = {}
-    paths: dict[str, Path] = {}
-    factory_files: list[InputFile] = []
-    for key, path in list_input_files(scenario).items():
-        path = (get_main_path(str(path)) if key.endswith("factory") else None) or path
+    """Jobs share a data file, so that a fork server loads it once. Its path derives from its content."""
+    files, paths = {}, {}
+    for key, path in list_data_files(scenario).items():
         file = InputFile(key, path, inputs[f"sha256({key})"])
-        if key.endswith("factory") or "arguments." in key:
-            factory_files.append(file)
-        else:  # Jobs with different factories share it, so that a fork server loads it once.
-            paths[key] = Path(f"../inputs/{file.digest[:32]}/{path.name}")
-            files[str(paths[key])] = file
+        paths[key] = Path(f"../inputs/{file.digest[:32]}/{path.name}")
+        files[str(paths[key])] = file
     descriptions = {INPUTS_FILE: json.dumps(inputs).encode()}
-    if list_factories(scenario):
-        modules, roots = _list_modules(scenario, inputs)
-        opened_files = [
-            InputFile(file.factory_key, Path(os.path.abspath(file.path)), file.digest)
-            for file in list_opened_files(inputs)
-            if file.digest != WRITTEN
-        ]
-        found_files = [*modules, *opened_files]
-        links = {link: target for file in found_files for link, target in _iterate_links(file.path)}
-        # A worker loads the scenario before it creates the links.
-        mirrored = {file.path.resolve(): file for file in found_files}
-        mirrored |= {file.path: file for file in factory_files}
-        identity = repr(
-            (sorted((str(path), file.digest) for path, file in mirrored.items()), links)
-        )
-        root = f"../inputs/{hashlib.sha256(identity.encode()).hexdigest()[:32]}"
-        files |= {f"{root}{path}": file for path, file in mirrored.items()}
-        paths |= {file.key: Path(f"{root}{file.path}") for file in factory_files}
-        directories = [
-            entry
-            for entry in dict.fromkeys([*list_import_directories(), *roots])
-            if any(file.path.is_relative_to(entry) for file in (*factory_files, *found_files))
-        ]
-        written_paths = [
-            os.path.abspath(file.path)
-            for file in list_opened_files(inputs)
-            if file.digest == WRITTEN
-        ]
-        mirror = Mirror(root, os.getcwd(), directories, links, written_paths)
-        descriptions[MIRROR_FILE] = msgspec.json.encode(mirror)
     return RelocatedInputs(format_scenario(replace_files(scenario, paths)), files, descriptions)
+
+
+def add_snapshot(inputs: RelocatedInputs, plan: WorkspacePlan) -> RelocatedInputs:
+    """The worker's plan has the name of the job's outbox as its destination."""
+    store = Path(plan.stores[0])
+    names = set(os.listdir(store))
+    entries = {entry for entry in plan.snapshot.files.values() if entry.sha256 in names}
+    bundled = frozenset(
+        item.sha256 for item in entries if item.byte_count <= MAX_BUNDLED_BYTE_COUNT
+    )
+    digests = {entry.sha256 for entry in entries} - bundled
+    with _bundle_lock:
+        digests.add(bundle_digest := _create_bundle(store, bundled))
+    files = {f"{WORKER_STORE}/{name}": InputFile("", store / name, name) for name in digests}
+    plan = replace(
+        plan,
+        stores=[f"{WORKER_STORE}/{bundle_digest}", WORKER_STORE],
+        destination=plan.destination and get_outbox_name(Path(plan.destination)),
+        is_outbox=True,
+    )
+    descriptions = inputs.descriptions | {WORKSPACE_PLAN_FILE: encode_json(plan)}
+    return RelocatedInputs(inputs.scenario_text, inputs.files | files, descriptions)
+
+
+def get_outbox_name(run_directory: Path) -> str:
+    return hashlib.sha256(os.fsencode(run_directory.resolve())).hexdigest()[:32]
 
 
 def read_input(file: InputFile, cache_directory: Path) -> bytes:
@@ -93,34 +89,17 @@ def read_input(file: InputFile, cache_directory: Path) -> bytes:
         except OSError:
             continue
         if hashlib.sha256(content).hexdigest() == file.digest:
-            if path != copy_path and len(content) <= MAX_RETAINED_BYTE_COUNT:
+            if file.key and path != copy_path and len(content) <= MAX_RETAINED_BYTE_COUNT:
                 with contextlib.suppress(OSError):
                     write_once(copy_path, content)
             return content
-    raise InputError(format_change(file.key, file.path))
+    raise InputError(format_change(file.key or "the snapshot", file.path))
 
 
-def _iterate_links(path: Path) -> Iterator[tuple[str, str]]:
-    """Yield each symbolic link on the way to `path`, with its final target."""
-    for prefix in (*path.parents, path):
-        if prefix.is_symlink():
-            yield str(prefix.parent.resolve() / prefix.name), str(prefix.resolve())
-
-
-def _list_modules(
-    scenario: Scenario, inputs: Mapping[str, str]
-) -> tuple[list[InputFile], list[str]]:
-    """Return the user's modules, and the directories of those that only an installer's finder has."""
-    modules, roots = [], []
-    for key, source in list_factories(scenario).items():
-        try:
-            paths = list_source_files(source)
-        except OSError as error:
-            raise InputError(format_change(key, Path(error.filename))) from error
-        main_path = get_main_path(source)
-        for name, path in paths.items():
-            if (digest := inputs.get(f"sha256({key}:{name})")) and is_user_file(path):
-                modules.append(InputFile(key, path, digest))
-                if not main_path or path.parents[name.count("/")] != main_path.parent:
-                    roots.append(str(path.parents[name.count("/")]))
-    return modules, roots
+@functools.lru_cache(maxsize=256)
+def _create_bundle(store: Path, digests: frozenset[str]) -> str:
+    """Add a ZIP file of those files to `store`, and return its SHA-256."""
+    with zipfile.ZipFile(path := store / "bundle", "w") as bundle:
+        for digest in sorted(digests):
+            bundle.writestr(zipfile.ZipInfo(digest), (store / digest).read_bytes())
+    return path.replace(store / hash_file(path)).name

@@ -166,6 +166,9 @@ class RemoteJob:
             calls.send_bytes(worker, archive) if resume else archive,
         )
         _write_part(archive_directory, first_part)
+        calls.outboxes.collect_outbox(
+            worker, self._directory, lambda: not attempt.is_ended, is_last=self._pools is None
+        )
         self._receive_parts(attempt, archive_directory, part_names)
         return msgspec.msgpack.decode(encoded_result, type=TaskResult)
 
@@ -222,6 +225,8 @@ class RemoteJob:
             msgspec.msgpack.encode(byte_counts),
         )
         update = msgspec.msgpack.decode(encoded, type=CheckpointUpdate | None)
+        outboxes = self._calls.outboxes
+        outboxes.collect_outbox(attempt.worker, self._directory, lambda: not attempt.is_ended)
         with self._lock, _report_storage_error("the job's checkpoint cannot be stored"):
             if update and not (attempt.is_ended or self.result):
                 self._checkpoint.save_update(attempt_id, byte_counts, update)

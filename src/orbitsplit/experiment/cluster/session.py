@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import shutil
 import threading
 import time
 import uuid
@@ -14,7 +15,6 @@ from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import lock_directory
-from orbitsplit.user_code.mirror_recovery import remove_with_mirrors
 
 DIRECTORY_PREFIX = "session-"
 POLL_INTERVAL_S = 0.05
@@ -27,7 +27,6 @@ class Session:
 
     def __init__(self, parent_directory: Path) -> None:
         self.directory = parent_directory / f"{DIRECTORY_PREFIX}{uuid.uuid4().hex}"
-        self.request_directory = self.directory / "file-requests"
         self.input_lock = threading.Lock()
         self.is_closed = False
         self._requests: queue.SimpleQueue[tuple[Task, Future[TaskResult] | None]] = (
@@ -38,7 +37,7 @@ class Session:
         self._stack = contextlib.ExitStack()
         try:
             with _directory_lock:
-                self.request_directory.mkdir(parents=True)
+                self.directory.mkdir(parents=True)
                 self._stack.enter_context(lock_directory(self.directory))
         except OSError as error:
             raise ScratchError(str(error)) from error
@@ -55,7 +54,7 @@ class Session:
     def serve_tasks(self, should_continue: Callable[[], bool]) -> None:
         """Run the submitted tasks. On return they are all killed, and their files deleted."""
         with self._stack:
-            self._stack.callback(remove_with_mirrors, self.directory)
+            self._stack.callback(shutil.rmtree, self.directory, ignore_errors=True)
             self._stack.callback(setattr, self, "is_closed", True)
             while self._requests.empty():  # A job that spans machines submits none.
                 if not should_continue():
@@ -90,4 +89,4 @@ def remove_orphaned_sessions(parent_directory: Path) -> None:
     with _directory_lock:
         for directory in parent_directory.glob(f"{DIRECTORY_PREFIX}*"):
             with contextlib.suppress(InputError, OSError), lock_directory(directory):
-                remove_with_mirrors(directory)
+                shutil.rmtree(directory, ignore_errors=True)

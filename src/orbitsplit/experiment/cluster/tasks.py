@@ -1,8 +1,6 @@
 """What a Dask worker runs. Inputs arrive as bytes, because no file system is shared."""
 
-import contextlib
 import errno
-import math
 import os
 import shutil
 import statistics
@@ -40,31 +38,23 @@ from orbitsplit.records.layout import (
     DIVERGENCE_FILE,
     MACHINE_FILE,
     METRICS_FILE,
-    MIRROR_FILE,
     SCENARIO_FILE,
     STATUS_FILE,
     SUMMARY_FILE,
+    WORKSPACE_PLAN_FILE,
     find_last_checkpoint,
 )
 from orbitsplit.records.machine import read_machine_record
 from orbitsplit.records.run import Run
-from orbitsplit.user_code.file_requests import (
-    PENDING_SUFFIX,
-    UNCHANGED_TIME_NS,
-    MirrorEntry,
-    has_content,
-    store_reply,
-)
-from orbitsplit.user_code.mirror import Mirror
-from orbitsplit.user_code.mirror_recovery import recover_files, remove_with_mirrors
+from orbitsplit.user_code.snapshot import encode_json
+from orbitsplit.user_code.task_workspace import decode_plan
 
 HEARTBEAT_TOPIC = "orbitsplit-heartbeat"
 HEARTBEAT_INTERVAL_S = 0.5
 PROGRESS_TOPIC = "orbitsplit-progress"
 PROGRESS_INTERVAL_S = 2.0
 POOL_TOPIC = "orbitsplit-pool"
-FILE_TOPIC = "orbitsplit-file"
-FILE_REQUEST_INTERVAL_S = 2.0  # after which an unanswered request is published again
+OUTBOX_DIRECTORY = "outboxes"
 SESSION_POLL_INTERVAL_S = 0.01
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
 PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE, MACHINE_FILE)
@@ -106,7 +96,7 @@ def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
     scratch_directory = _get_scratch_directory()
     remove_orphaned_sessions(scratch_directory)
     for name in set(os.listdir(scratch_directory)).intersection(ended_run_ids):
-        remove_with_mirrors(scratch_directory / name)
+        shutil.rmtree(scratch_directory / name, ignore_errors=True)
     loop_time_s = statistics.median(
         timeit.repeat("sorted(map(str, range(10_000)))", number=5, repeat=7)
     )
@@ -122,19 +112,12 @@ def serve_session(session_id: str) -> None:
     """
     distributed.secede()
     worker, sent_s = distributed.get_worker(), 0.0
-    published_s: dict[Path, float] = {}  # by file request
 
     def should_continue() -> bool:
         nonlocal sent_s
         if time.monotonic() - sent_s >= HEARTBEAT_INTERVAL_S:
             sent_s = time.monotonic()
             worker.log_event(HEARTBEAT_TOPIC, worker.address)
-        for path in session.request_directory.glob(f"*{PENDING_SUFFIX}"):
-            if time.monotonic() - published_s.get(path, -math.inf) >= FILE_REQUEST_INTERVAL_S:
-                published_s[path] = time.monotonic()
-                with contextlib.suppress(FileNotFoundError):  # It has just been answered.
-                    event = (session_id, worker.address, path.name, path.read_bytes())
-                    worker.log_event(FILE_TOPIC, event)
         return not _is_cancelled()
 
     key = (worker.address, session_id)
@@ -150,6 +133,9 @@ def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | N
     if not address.startswith(("tls://", "wss://")):
         return None
     settings, max_version = security.get_tls_config_for_role(role), security.tls_max_version
+    for name in ("ca_file", "cert", "key"):  # A task may run in another working directory.
+        if settings[name] and os.path.exists(settings[name]):
+            settings[name] = os.path.abspath(settings[name])
     return TlsSettings(
         settings["ca_file"],
         settings["cert"],
@@ -167,7 +153,7 @@ def preload_inputs(
     session = _wait_for_session(session_id)
     directory = session.directory / f"preload-{uuid.uuid4().hex}"
     with session.input_lock:
-        _write_inputs(session, directory, scenario_text, inputs)
+        _write_inputs(directory, scenario_text, inputs)
     task = _relocate_task(msgspec.msgpack.decode(encoded_task, type=Task), session, directory, b"")
     _run_task(session, task, lambda: None)
 
@@ -188,7 +174,7 @@ def run_remote_job(
     other_parts: list[list[str]] = []
     try:
         with session.input_lock:
-            _write_inputs(session, directory, scenario_text, inputs)
+            _write_inputs(directory, scenario_text, inputs)
         unpack_files(directory, msgspec.msgpack.decode(start_archive, type=Archive))
         result = _run_task(session, task, partial(publish_progress, is_computed=False))
         if result.outcome == "lost" and (directory / DIVERGENCE_FILE).exists():  # the cold start
@@ -245,7 +231,7 @@ def run_pool(
             worker.log_event(POOL_TOPIC, (session_id, worker.address, address))
 
     with session.input_lock:
-        _write_inputs(session, directory, scenario_text, inputs)
+        _write_inputs(directory, scenario_text, inputs)
     return msgspec.msgpack.encode(_run_task(session, task, publish_address, interval_s=0))
 
 
@@ -253,17 +239,8 @@ def write_pool_list(session_id: str, content: bytes) -> None:
     write_atomically(_wait_for_session(session_id).directory / POOL_LIST_NAME, content)
 
 
-def store_requested_files(session_id: str, request_name: str, encoded_entries: bytes) -> None:
-    session = _wait_for_session(session_id)
-    entries = msgspec.msgpack.decode(encoded_entries, type=list[MirrorEntry])
-    with session.input_lock:
-        store_reply(session.request_directory / request_name, entries)
-
-
-def recover_session_files(session_id: str) -> None:
-    """It does not wait, because a session that has ended has recovered its files."""
-    if session := _sessions.get((distributed.get_worker().address, session_id)):
-        recover_files(session.directory / "inputs")
+def get_outbox(name: str) -> Path:
+    return _get_scratch_directory() / OUTBOX_DIRECTORY / name
 
 
 def read_checkpoint(session_id: str, attempt_id: str, encoded_byte_counts: bytes) -> bytes:
@@ -288,7 +265,8 @@ def start_agent(
 
     worker = distributed.get_worker()
     directory = _get_scratch_directory() / run_id / attempt_id / uuid.uuid4().hex
-    _write_inputs(_wait_for_session(session_id), directory / "scenario", scenario_text, inputs)
+    _wait_for_session(session_id)
+    _write_inputs(directory / "scenario", scenario_text, inputs)
     with wire.create_listener(worker.ip) as listener:
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", "orbitsplit.backends.cluster.agent"],
@@ -421,17 +399,14 @@ def _get_scratch_directory() -> Path:
     return prepare_scratch_directory(Path(distributed.get_worker().local_directory).parent)
 
 
-def _write_inputs(
-    session: Session, directory: Path, scenario_text: str, inputs: dict[str, bytes]
-) -> None:
+def _write_inputs(directory: Path, scenario_text: str, inputs: dict[str, bytes]) -> None:
     """`inputs` has the files by the relative paths that `scenario_text` names."""
-    if MIRROR_FILE in inputs:
-        mirror = msgspec.json.decode(inputs[MIRROR_FILE], type=Mirror)
-        mirror.request_directory = str(session.request_directory)
-        inputs = inputs | {MIRROR_FILE: msgspec.json.encode(mirror)}
+    if WORKSPACE_PLAN_FILE in inputs:
+        plan = decode_plan(inputs[WORKSPACE_PLAN_FILE])
+        plan.destination = plan.destination and str(get_outbox(plan.destination))
+        inputs = inputs | {WORKSPACE_PLAN_FILE: encode_json(plan)}
     for name, content in {**inputs, SCENARIO_FILE: scenario_text.encode()}.items():
         path = Path(os.path.normpath(directory / name))
-        if not has_content(str(path)):  # jobs share an input, so that a fork server loads it once
+        if not path.exists():  # jobs share an input, so that a fork server loads it once
             path.parent.mkdir(parents=True, exist_ok=True)
             write_atomically(path, content)
-            os.utime(path, ns=(UNCHANGED_TIME_NS,) * 2)

@@ -6,7 +6,6 @@ import math
 import time
 import uuid
 from collections.abc import Callable
-from functools import partial
 from typing import Any
 
 import distributed
@@ -118,12 +117,6 @@ class WorkerTable:
         self.update_workers(0)
         # `fire_and_forget` never releases a task that ended first, whose worker then cannot retire.
         _wait_for_futures([self._submit_probe(worker) for worker in self.list_timely_workers()])
-
-    def recover_files(self) -> None:
-        """Precede the command's end. A session does it too, but ends only after the command."""
-        submit = partial(self._client.submit, tasks.recover_session_files, pure=False)
-        workers = [worker for worker in self.list_timely_workers() if worker in self._sessions]
-        _wait_for_futures([submit(self.session_id, workers=[worker]) for worker in workers])
 
     def wait_for_workers(self, straggler_timeout_s: float = LATE_TIMEOUT_S) -> list[str]:
         """Wait for one worker, and for the others until `straggler_timeout_s` after the first ever."""

@@ -25,6 +25,7 @@ class Request:
     inputs: Mapping[str, str]  # from `describe_inputs`
     is_in_sweep: bool = False
     has_cluster: bool = False
+    file_differences: str = ""  # between the study and what the job's factories have read
 
 
 @dataclass(frozen=True)
@@ -75,10 +76,13 @@ def decide_continuation(
     recorded = dict(stored.inputs)
     if int(request.inputs[_VERSION_LIMIT_KEY]) >= stored.version_count:
         recorded[_VERSION_LIMIT_KEY] = request.inputs[_VERSION_LIMIT_KEY]  # It may fall this far.
-    if conflicts := format_conflicts(recorded, request.inputs):
+    if conflicts := format_conflicts(recorded, request.inputs) or request.file_differences:
         if is_replaceable:
             return Continuation("start")
-        return Refusal(f"was started with other settings or input files: {conflicts}")
+        reason = f"was started with other settings or input files: {conflicts}"
+        if request.file_differences and stored.has_snapshot:
+            return Refusal(reason, "Restore them, continue with the stored ones (--use-snapshot)")
+        return Refusal(reason)
     stop_keys = {_KEYS_BY_STOP_REASON.get(stored.stop_reason or "")}
     # A target that stays out of reach changes nothing. A removed one changes the status.
     if (stored.summary or {}).get("reached_target", True) or not has_target(request.inputs):

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.rewind import Rewind, write_rewind
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
-from orbitsplit.experiment.inputs import add_opened_files, describe_inputs, require_same_inputs
+from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.job_snapshot import JobSnapshot, SnapshotStore
 from orbitsplit.experiment.migration.settings import (
     read_kept_defaults,
     read_recorded_inputs,
@@ -38,7 +39,9 @@ from orbitsplit.units import to_microseconds
 FREE_TABLES = ("stop", "record", "energy")  # no version depends on them, except on batteries
 
 
-def create_fork_scenario(scenario: Scenario, source_path: Path, version: int) -> Scenario:
+def create_fork_scenario(
+    scenario: Scenario, source_path: Path, version: int, store: SnapshotStore
+) -> Scenario:
     """Return `scenario` with the source's settings up to `version`, or raise InputError."""
     source = load_run(source_path)
     _check_version(source, version, scenario)
@@ -48,15 +51,21 @@ def create_fork_scenario(scenario: Scenario, source_path: Path, version: int) ->
         del tables["energy"]
     tables["round"] = replace(scenario.round, handoff=original.round.handoff)
     recorded = read_recorded_inputs(source.path)
-    current = describe_inputs(replace(scenario, **tables, before_fork=original.before_fork))
+    unchanged = replace(scenario, **tables, before_fork=original.before_fork)
+    snapshot = store.create_job_snapshot(unchanged)
     require_same_inputs(
         recorded,
-        add_opened_files(current, recorded, source.path),
+        describe_inputs(unchanged, snapshot.digests if snapshot else {}),
         f"--fork {source.path}",
         "A fork can change [training], [strategy], [[faults]], [admission], round.handoff, "
         "[stop], [record], [runtime] and, without deplete_batteries, [energy], but no file that "
         "the run has read.",
     )
+    if snapshot and snapshot.compare_files(source.path, recorded) and snapshot.differences:
+        raise InputError(
+            f"--fork {source.path} was started with other input files: {snapshot.differences}. "
+            "Restore them, or continue with the stored ones (--use-snapshot)."
+        )
     scenario = _keep_fixed_point_bits(scenario, original)
     forks = original.before_fork
     if not _has_same_settings(scenario, original):
@@ -88,7 +97,12 @@ def inherit_forks(scenario: Scenario, run_directory: Path, has_source: bool) -> 
 
 
 def initialize_fork(
-    directory: Path, scenario: Scenario, inputs: Mapping[str, str], source_path: Path, version: int
+    directory: Path,
+    scenario: Scenario,
+    inputs: Mapping[str, str],
+    source_path: Path,
+    version: int,
+    snapshot: JobSnapshot | None,
 ) -> None:
     """Make `directory` look like the source, had it been interrupted at `version`.
 
@@ -99,6 +113,8 @@ def initialize_fork(
     source = Run(source_path)
     initialize_run_directory(directory, scenario, inputs)
     write_kept_defaults(directory, read_kept_defaults(source_path))
+    if snapshot:
+        snapshot.write_fork_record(directory, source.path)
     names = []
     for number in range(version + 1):
         stem = format_version_stem(number)

@@ -76,9 +76,3 @@ def count_seen_versions(run: Run) -> int:
         with contextlib.suppress(InputError):  # The verdict and a replay report a damaged log.
             numbers += run.read_adoptions()
     return max(numbers, default=-1) + 1
-
-
-def create_undo_rewind(run_directory: Path) -> Rewind:
-    """Return the rewind that discards every version that the job's next attempt will add."""
-    times_us = read_kept_commit_times_us(Run(run_directory), read_rewind(run_directory))
-    return Rewind(max(times_us.values(), default=-1) + 1, max(times_us, default=-1) + 1)

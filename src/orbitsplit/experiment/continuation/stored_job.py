@@ -1,7 +1,7 @@
 """Reads what the decision to continue a job depends on. It writes nothing."""
 
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -15,8 +15,9 @@ from orbitsplit.experiment.continuation.rewind import (
 )
 from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table, is_report_key
 from orbitsplit.experiment.migration.settings import read_recorded_inputs
-from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.experiment.output_directory import list_sweep_directories, read_json
 from orbitsplit.records import layout
+from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import COMPLETE_STATUSES, Run, check_format_version
 from orbitsplit.records.watermark import Watermark, fit_watermark
 
@@ -39,6 +40,7 @@ class StoredJob:
     rewind: Rewind | None = None
     has_disks_on_cluster: bool = False
     needs_migration: bool = False  # an earlier release ran it last
+    has_snapshot: bool = False
 
 
 class _ContinuedRun(Run):
@@ -73,6 +75,7 @@ def read_stored_job(directory: Path) -> StoredJob:
         summary=summary,
         stop_reason=stop_reason,
         rewind=read_rewind(directory),
+        has_snapshot=(directory / layout.SNAPSHOT_MANIFEST_FILE).exists(),
         has_disks_on_cluster=(directory / layout.CLUSTER_AGENTS_FILE).exists(),
         needs_migration=run.format_history.needs_migration(),
     )
@@ -83,6 +86,19 @@ def _read_format_version(run: Run) -> int | None:
     with contextlib.suppress(InputError):
         return run.info.get("format_version")
     return None
+
+
+def list_record_paths(directory: Path) -> Iterator[Path]:
+    """Yield the trees that hold the records from which the job continues, whatever its links."""
+    rewind = read_rewind(directory)
+    for root in [directory, *([Path(rewind.fork_source)] if rewind and rewind.fork_source else [])]:
+        entries = list_entries(root)
+        paths = (root / name for name in (*entries.own, *entries.shared_directories))
+        yield from (root, *filter(Path.is_symlink, paths))
+        yield from (
+            root / name for name in (layout.ARTIFACT_DIRECTORY, layout.CODE_SNAPSHOT_DIRECTORY)
+        )
+        yield from (path / layout.SWEEP_FILE for path in list_sweep_directories(root))
 
 
 def is_label_key(key: str, inputs: Mapping[str, str]) -> bool:

@@ -23,7 +23,6 @@ from orbitsplit.records.files import (
     format_version_stem,
     sync_directory,
     sync_tree,
-    unshare_files,
     write_atomically,
 )
 from orbitsplit.records.ownership import list_entries, remove_entries, remove_own_entries
@@ -53,7 +52,6 @@ def apply_continuation(
             remove_own_entries(
                 directory, layout.CHECKPOINT_DIRECTORY, [layout.CHECKPOINT_COPY_DIRECTORY]
             )
-        unshare_files([directory / layout.OPENED_FILE_LOG])
         lower_watermark(directory)
         _keep_replay_failure(directory)
         for name in _END_FILES:

@@ -18,6 +18,7 @@ from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.simulation.checkpoint import save_simulation
 from orbitsplit.simulation.main_loop import Simulation
+from orbitsplit.user_code.workspace import save_current_artifacts
 
 # After an interruption another is likely, and after an incomplete checkpoint one is overdue.
 SHORT_INTERVAL_FRACTION = 0.125
@@ -123,6 +124,7 @@ class Checkpointer:
 
     def _commit_checkpoint(self, checkpoint: Checkpoint, stream: socket.socket) -> None:
         try:
+            save_current_artifacts()  # A resumed job does not write them again.
             self._store.commit_checkpoint(checkpoint)
         except OSError as error:
             stream.sendall(str(error).encode(errors="replace"))

@@ -34,7 +34,8 @@ from orbitsplit.scenario.schema import convert_to_toml
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_seconds
-from orbitsplit.user_code.input_guard import get_guard
+from orbitsplit.user_code.input_check import get_checked_digest
+from orbitsplit.user_code.workspace import get_workspace
 
 SUMMARIZED_METRICS = ("accuracy", "macro_recall", "macro_average_precision", "macro_auroc")
 RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safetensors")
@@ -45,10 +46,9 @@ def describe_provenance(world: World) -> dict[str, Any]:
     for package in RECORDED_PACKAGES:
         with contextlib.suppress(importlib.metadata.PackageNotFoundError):
             packages[package] = importlib.metadata.version(package)
-    guard = get_guard()  # A file may have changed since the world was built from it.
-    recorded = guard.inputs if guard else {}
+    # A file may have changed since the world was built from it.
     hashes = {
-        key: recorded.get(f"sha256({key})") or hash_input(path)
+        key: get_checked_digest(key) or hash_input(path)
         for key, path in list_input_files(world.scenario).items()
     }
     return {
@@ -193,6 +193,11 @@ def summarize_job(
         "status": "failed" if failure else "finished" if is_finished else "target_not_reached",
         "reason": failure or (stopped.reason if stopped else None),
         "reached_target": target_version is not None,
+        **(
+            {"external_files": workspace.snapshot.external}
+            if (workspace := get_workspace())
+            else {}
+        ),
         "target_version": target_version,
         "target_time_s": None if target_version is None else versions[target_version]["time_s"],
         "version_count": final_version or 0,

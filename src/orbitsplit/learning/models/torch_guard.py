@@ -30,7 +30,7 @@ from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
 from orbitsplit.learning.models.torch_state import list_names
 from orbitsplit.learning.seeding import save_generators
 from orbitsplit.user_code.clocks import CLOCK_NAMES, PausedClock
-from orbitsplit.user_code.input_guard import watch_call
+from orbitsplit.user_code.workspace import watch_call
 
 STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
 REPETITION_PERIOD = 16  # A half's seed advances by an odd number, so one step in 16 is repeated.

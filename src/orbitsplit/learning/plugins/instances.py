@@ -34,8 +34,8 @@ from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario import Scenario
 from orbitsplit.user_code.factories import Factory, find_factory
-from orbitsplit.user_code.input_guard import watch_call
 from orbitsplit.user_code.module_copies import ModuleCopies
+from orbitsplit.user_code.workspace import watch_call
 
 Result = TypeVar("Result")
 # No result may exceed this multiple of the float32 values that it derives from, plus a constant.

@@ -1,0 +1,172 @@
+"""Moves a job's artifacts and the names of its inputs from a worker's outbox to its run directory.
+
+A worker deletes a batch only after the launcher has synced it. An outbox outlives its session, so a
+later command for the same run directory collects the rest.
+"""
+
+import contextlib
+import logging
+import os
+import shutil
+import tempfile
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+from typing import IO, Any, NamedTuple
+
+from orbitsplit.errors import JobError
+from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.inputs import get_outbox_name
+from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.records.layout import ARTIFACT_DIRECTORY, SNAPSHOT_INPUT_LOG
+from orbitsplit.records.ownership import remove_empty_directories
+from orbitsplit.user_code import artifacts
+from orbitsplit.user_code.snapshot import decode_inputs, record_inputs
+
+MAX_REPLY_BYTE_COUNT = 32 << 20
+MIN_INTERVAL_S = 1.0
+POLL_INTERVAL_S = 0.1
+
+_logger = logging.getLogger(__name__)
+
+
+class Position(NamedTuple):
+    batch_name: str = ""
+    file_name: bytes = b""  # relative to the run directory
+    offset: int = 0
+
+
+class Chunk(NamedTuple):
+    position: Position
+    content: bytes
+    is_last: bool  # of its file
+
+
+def read_chunks(outbox_name: str, start: Position) -> tuple[list[Chunk], Position | None]:
+    """On a worker: return the outbox's content from `start`, and the start of the rest, if any."""
+    outbox, chunks, free_byte_count = tasks.get_outbox(outbox_name), [], MAX_REPLY_BYTE_COUNT
+    if start == Position():  # Pools and agents have no checkpoints, and end by being killed.
+        artifacts.save_running_artifacts(outbox)
+        artifacts.remove_orphaned_workspaces()
+    for batch in sorted(outbox.glob("[!.]*")):
+        with contextlib.suppress(FileNotFoundError):  # Another worker here has delivered it.
+            paths = filter(Path.is_file, batch.rglob("*") if batch.name >= start.batch_name else ())
+            for name in sorted(os.fsencode(path.relative_to(batch)) for path in paths):
+                if (batch.name, name) < start[:2]:
+                    continue
+                position = max(start, Position(batch.name, name))
+                with (batch / os.fsdecode(name)).open("rb") as stream:
+                    stream.seek(position.offset)
+                    content = stream.read(free_byte_count)
+                free_byte_count -= len(content)
+                chunks.append(Chunk(position, content, is_last=free_byte_count > 0))
+                if not free_byte_count:
+                    return chunks, position._replace(offset=position.offset + len(content))
+    return chunks, None
+
+
+def delete_batches(outbox_name: str, batch_names: list[str], is_last: bool) -> None:
+    outbox = tasks.get_outbox(outbox_name)
+    for name in batch_names:
+        shutil.rmtree(outbox / name, ignore_errors=True)
+    remove_empty_directories([outbox] if is_last else [])
+
+
+class OutboxCollector:
+    """Any thread may call its methods, except `close`."""
+
+    def __init__(self, workers: WorkerTable, call_function: Callable[..., Any]) -> None:
+        self._workers, self._call_function = workers, call_function
+        self._stores: dict[tuple[str, Path], list[Path]] = {}  # by worker and run directory
+        self._batch_names: dict[Path, str] = {}  # from which each artifact was last installed
+        self._lock = threading.Lock()
+        self._is_closed = threading.Event()
+
+    def add_outbox(
+        self, worker: str, directory: Path, stores: list[Path], interval_s: float | None
+    ) -> None:
+        """With `interval_s`, a thread collects it periodically."""
+
+        def collect_periodically() -> None:
+            while not self._is_closed.wait(max(interval_s or 0, MIN_INTERVAL_S)):
+                with contextlib.suppress(JobError):  # `close` reports it.
+                    self._collect_if_timely(worker, directory)
+
+        with self._lock:
+            if (worker, directory) not in self._stores and interval_s is not None:
+                threading.Thread(target=collect_periodically, daemon=True).start()
+            self._stores[worker, directory] = stores
+
+    def collect_outbox(
+        self, worker: str, directory: Path, should_wait: Callable[[], bool], is_last: bool = False
+    ) -> None:
+        """Raise one of `WORKER_LOSS_ERRORS`, or JobError if the launcher cannot store a file."""
+        if (stores := self._stores.get((worker, directory))) is None:
+            return
+        outbox_name, batch_names = get_outbox_name(directory), set()
+        position: Position | None = Position()
+        with tempfile.SpooledTemporaryFile(MAX_REPLY_BYTE_COUNT, dir=str(directory)) as stream:
+            while position is not None:
+                arguments = (read_chunks, outbox_name, position)
+                chunks, position = self._call_function(worker, should_wait, *arguments)
+                try:
+                    for chunk in chunks:
+                        batch_names.add(chunk.position.batch_name)
+                        self._store_chunk(chunk, stream, directory, stores)
+                except OSError as error:
+                    raise JobError(f"the job's artifacts cannot be stored: {error}") from error
+        if batch_names or is_last:
+            self._call_function(
+                worker, should_wait, delete_batches, outbox_name, list(batch_names), is_last
+            )
+        if is_last:
+            self._stores.pop((worker, directory), None)
+
+    def close(self) -> None:
+        """Collect every outbox that may have content."""
+        self._is_closed.set()
+        with ThreadPoolExecutor() as threads:
+            futures = {
+                threads.submit(self._collect_if_timely, *key): key for key in list(self._stores)
+            }
+            while wait(futures, POLL_INTERVAL_S).not_done:
+                with contextlib.suppress(JobError):
+                    self._workers.update_workers()
+        for future, (worker, directory) in futures.items():
+            if future.exception() or not future.result():
+                cause = future.exception() or "it does not answer"
+                _logger.warning("worker %s may keep artifacts of %s: %s", worker, directory, cause)
+
+    def _collect_if_timely(self, worker: str, directory: Path) -> bool:
+        def is_timely() -> bool:
+            return worker in self._workers.list_timely_workers()
+
+        with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):
+            if is_timely():
+                self.collect_outbox(worker, directory, is_timely, self._is_closed.is_set())
+                return True
+        return False
+
+    def _store_chunk(
+        self, chunk: Chunk, stream: IO[bytes], directory: Path, stores: list[Path]
+    ) -> None:
+        """`stream` has the earlier chunks of the file."""
+        batch_name, name = chunk.position.batch_name, os.fsdecode(chunk.position.file_name)
+        stream.seek(chunk.position.offset)
+        stream.write(chunk.content)
+        if not chunk.is_last:
+            return
+        stream.truncate()
+        stream.seek(0)
+        with self._lock:
+            if name == SNAPSHOT_INPUT_LOG:
+                for record_id, inputs in decode_inputs(stream.read()):
+                    record_inputs(directory, record_id, inputs, stores)
+            elif not name.startswith(f"{ARTIFACT_DIRECTORY}/") or ".." in name.split("/"):
+                raise JobError(
+                    f"the artifact {name!r} lies outside {directory / ARTIFACT_DIRECTORY}"
+                )
+            elif batch_name > self._batch_names.get(directory / name, ""):
+                artifacts.install_file(stream, directory / name)
+                self._batch_names[directory / name] = batch_name

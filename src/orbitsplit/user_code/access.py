@@ -1,0 +1,69 @@
+"""Which paths outside a workspace the factories' code may read."""
+
+import os
+import site
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+
+from orbitsplit.user_code.imports import list_library_directories
+
+_SYSTEM_DIRECTORIES = (
+    *("/bin", "/sbin", "/lib", "/lib32", "/lib64", "/usr", "/opt", "/etc", "/proc", "/sys", "/dev"),
+    *("/run", "/var/run", "/var/cache", "/var/lib", "/nix", "/gnu", "/snap", "/cvmfs"),
+)
+_REMOVABLE_MEDIA_DIRECTORY = "/run/media"
+_HOME_ENTRIES = (
+    *(".cache", ".config", ".local", ".fonts", ".fontconfig", ".fonts.conf", ".matplotlib"),
+    *(".keras", ".torch", ".triton", ".nv", ".gitconfig", ".terminfo"),
+)
+# Their values are paths of programs, or of libraries' caches and settings.
+_PATH_VARIABLES = (
+    *("PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", "SSL_CERT_FILE", "SSL_CERT_DIR", "MPLCONFIGDIR"),
+    *("XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "HF_HOME", "HF_HUB_CACHE"),
+    *("TORCH_HOME", "TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "NUMBA_CACHE_DIR"),
+    *("REQUESTS_CA_BUNDLE", "PYTHONPYCACHEPREFIX"),
+)
+
+
+def list_software_paths() -> list[str]:
+    """Return the trees of the system, of installed software, and of its caches and settings."""
+    package_directory, home = Path(__file__).parents[1], Path(os.path.expanduser("~"))
+    paths = [*_SYSTEM_DIRECTORIES, sys.prefix, sys.base_prefix, site.getusersitepackages()]
+    paths += [*list_library_directories(), os.path.realpath(sys.executable)]
+    paths += map(str, [package_directory, *package_directory.parent.glob("*.egg-info")])
+    if customization_file := getattr(sys.modules.get("sitecustomize"), "__file__", None):
+        paths.append(os.path.dirname(customization_file))
+    paths += (str(home / name) for name in _HOME_ENTRIES)
+    for name in _PATH_VARIABLES:
+        for path in map(Path, filter(os.path.isabs, os.environ.get(name, "").split(os.pathsep))):
+            siblings = ("lib", "lib64", "libexec", "share") if path.name == "bin" else ()
+            paths += [str(path), *(str(path.with_name(sibling)) for sibling in siblings)]
+    return paths
+
+
+class ReadPolicy:
+    """The rule of a path's nearest ancestor applies, because a study may be under /usr or /opt."""
+
+    def __init__(self, study_directory: str, other_paths: Iterable[str]) -> None:
+        self._rules: dict[str, bool] = {}
+        self._permit_paths(list_software_paths())
+        self._rules |= {study_directory: False, _REMOVABLE_MEDIA_DIRECTORY: False}
+        self._permit_paths(other_paths)
+
+    def _permit_paths(self, paths: Iterable[str]) -> None:
+        for path in paths:
+            self._rules[path] = self._rules[os.path.realpath(path)] = True
+
+    def list_permitted_paths(self) -> list[str]:
+        return [path for path, is_permitted in self._rules.items() if is_permitted]
+
+    def is_permitted(self, path: str) -> bool:
+        """Libraries look for hidden settings in many places, and accept their absence."""
+        is_probe = "/." in path and not os.path.lexists(path)
+        return self._find_rule(path) or is_probe or self._find_rule(os.path.realpath(path))
+
+    def _find_rule(self, path: str) -> bool:
+        while path not in self._rules and path != os.path.dirname(path):
+            path = os.path.dirname(path)
+        return self._rules.get(path, False)

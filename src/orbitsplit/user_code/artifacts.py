@@ -1,0 +1,202 @@
+"""Saves the files that the factories' code has created or changed in a workspace.
+
+All state is in the workspace's private directory, so any process can save those of a killed task.
+On a cluster's worker they go to an *outbox*, in batches that never change once they are visible.
+"""
+
+import contextlib
+import fcntl
+import hashlib
+import io
+import json
+import os
+import shutil
+import stat
+import time
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO
+
+import msgspec
+
+from orbitsplit.records.file_digests import TIME_STAMP_RESOLUTION_NS
+from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.layout import ARTIFACT_DIRECTORY
+from orbitsplit.records.private_directory import list_private_directories, remove_orphans
+from orbitsplit.user_code.snapshot import STORE_KIND, copy_content, encode_json
+
+WORKSPACE_KIND = "workspace"
+ROOT_NAME = "root"  # in a workspace's directory: the copy of the launcher's `/`
+# The modification times in a new workspace, which any write changes. ZIP has none before 1980.
+COPY_TIME_NS = 946_684_800 * 10**9
+PLACEHOLDER_TIME_NS = COPY_TIME_NS - 86_400 * 10**9
+OUTSIDE_NAME = "_outside"  # the artifacts from outside `files.directory`, by their absolute paths
+LINK_SUFFIX = ".symlink"  # of an artifact that holds the target of a symbolic link
+_STATE_NAME = "artifacts.json"
+
+Stamp = tuple[int, int, int]
+
+
+class ArtifactState(msgspec.Struct):
+    destination: str  # a run directory or an outbox
+    is_outbox: bool
+    name: str  # ATTEMPT/MACHINE
+    study_directory: str
+    links: list[str]  # that the workspace has from its start
+    # By path: the stamp, unless a later write could leave it equal, and the SHA-256.
+    known_files: dict[str, tuple[Stamp | None, str]] = {}
+
+
+def get_stamp(status: os.stat_result) -> Stamp:
+    return status.st_ino, status.st_mtime_ns, status.st_ctime_ns
+
+
+def is_placeholder(path: str | Path) -> bool:
+    """It opens nothing, which would fail the job."""
+    with contextlib.suppress(OSError):
+        return os.lstat(path).st_mtime_ns == PLACEHOLDER_TIME_NS
+    return False
+
+
+def is_copy(path: str) -> bool:
+    return os.path.exists(path) and not is_placeholder(path)
+
+
+def choose_attempt_number(run_directory: Path) -> int:
+    names = [path.name for path in run_directory.glob(f"{ARTIFACT_DIRECTORY}/*")]
+    return max(map(int, filter(str.isdecimal, names)), default=0) + 1
+
+
+def read_state(workspace_directory: Path) -> ArtifactState | None:
+    """Return None if the workspace's task keeps no files."""
+    with contextlib.suppress(FileNotFoundError, ValueError):  # A power loss can empty the file.
+        content = json.loads((workspace_directory / _STATE_NAME).read_bytes())
+        return msgspec.convert(content, ArtifactState)
+    return None
+
+
+def write_state(workspace_directory: Path, state: ArtifactState) -> None:
+    write_atomically(workspace_directory / _STATE_NAME, encode_json(state))
+
+
+def save_artifacts(workspace_directory: Path, destination: Path | None = None) -> None:
+    """Copy and sync what has changed since the last call, unless it has another `destination`."""
+    with (workspace_directory / "lock").open("ab") as lock, contextlib.ExitStack() as stack:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        state, output_directory = read_state(workspace_directory), None
+        if not state or destination not in (None, Path(state.destination)):
+            return
+        if not state.is_outbox and not os.path.isdir(state.destination):  # The run was deleted.
+            return
+        root, known_files = str(workspace_directory / ROOT_NAME), dict(state.known_files)
+        for path, status in _iterate_files(root, ""):
+            stamp, digest = known_files.get(path, (None, ""))
+            if stamp == get_stamp(status) or (stat.S_ISLNK(status.st_mode) and path in state.links):
+                continue
+            is_recent = time.time_ns() - status.st_ctime_ns < TIME_STAMP_RESOLUTION_NS
+            try:
+                stream, suffix = _open_content(root + path, status)
+            except FileNotFoundError:
+                continue
+            with stream:
+                if not digest or hashlib.file_digest(stream, "sha256").hexdigest() != digest:
+                    stream.seek(0)
+                    output_directory = output_directory or stack.enter_context(_open_output(state))
+                    name = _get_artifact_name(path + suffix, state.study_directory)
+                    digest = install_file(stream, output_directory / name)
+            state.known_files[path] = None if is_recent else get_stamp(status), digest
+        stack.close()
+        if state.known_files != known_files:
+            write_state(workspace_directory, state)
+
+
+def save_running_artifacts(destination: Path) -> None:
+    for directory in list_private_directories(WORKSPACE_KIND):
+        with contextlib.suppress(FileNotFoundError):  # Its task has saved them and ended.
+            save_artifacts(directory, destination)
+
+
+def remove_orphaned_workspaces() -> None:
+    """Save the artifacts of killed tasks, and delete their and killed commands' private files."""
+    remove_orphans(WORKSPACE_KIND, save_artifacts)
+    remove_orphans(STORE_KIND)
+
+
+def install_file(stream: IO[bytes], path: Path) -> str:
+    """Replace `path` atomically, so that it survives a power loss. Return its SHA-256."""
+    _create_directory(path.parent)
+    temporary_path = path.with_name(f".{uuid.uuid4().hex}.tmp")
+    try:
+        digest = copy_content(stream, temporary_path, sync=True)
+        if path.is_dir():
+            _move_aside(path)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    sync_directory(path.parent)
+    return digest
+
+
+@contextlib.contextmanager
+def open_batch(outbox: Path) -> Iterator[Path]:
+    """Yield a directory for files by their paths in the run directory. Batches sort by their age."""
+    staging = outbox / f".{uuid.uuid4().hex}"
+    try:
+        yield staging
+        staging.rename(outbox / f"{time.time_ns():020d}{staging.name}")
+        sync_directory(outbox)
+    finally:
+        shutil.rmtree(staging, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def _open_output(state: ArtifactState) -> Iterator[Path]:
+    destination = Path(state.destination)
+    with (open_batch if state.is_outbox else contextlib.nullcontext)(destination) as directory:
+        yield directory / ARTIFACT_DIRECTORY / state.name
+
+
+def _create_directory(path: Path) -> None:
+    if not path.is_dir():
+        _create_directory(path.parent)
+        if path.is_file():
+            _move_aside(path)
+        path.mkdir(exist_ok=True)
+        sync_directory(path.parent)
+
+
+def _move_aside(path: Path) -> None:
+    """The code has replaced a saved file by a directory, or the reverse."""
+    path.rename(f"{path}.replaced-{uuid.uuid4().hex[:6]}")
+
+
+def _get_artifact_name(path: str, study_directory: str) -> Path:
+    is_inside = Path(path).is_relative_to(study_directory)
+    return Path(path).relative_to(study_directory) if is_inside else Path(OUTSIDE_NAME + path)
+
+
+def _open_content(path: str, status: os.stat_result) -> tuple[io.BytesIO | io.BufferedReader, str]:
+    if stat.S_ISLNK(status.st_mode):
+        return io.BytesIO(os.fsencode(os.readlink(path))), LINK_SUFFIX
+    if not status.st_mode & stat.S_IRUSR:
+        os.chmod(path, status.st_mode | stat.S_IRUSR)
+    return open(path, "rb"), ""
+
+
+def _iterate_files(root: str, directory: str) -> Iterator[tuple[str, os.stat_result]]:
+    """The code may delete any entry meanwhile."""
+    names = []
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        names = os.listdir(root + directory)
+    for path in (f"{directory}/{name}" for name in names if name != "__pycache__"):
+        try:
+            status = os.lstat(root + path)
+        except (FileNotFoundError, NotADirectoryError):
+            continue
+        if status.st_mtime_ns == PLACEHOLDER_TIME_NS:
+            continue
+        if stat.S_ISDIR(status.st_mode):
+            yield from _iterate_files(root, path)
+        elif stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
+            yield path, status

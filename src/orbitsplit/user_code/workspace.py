@@ -1,0 +1,291 @@
+"""A writable copy of a snapshot, in which the factories' code runs (docs/extending.md#your-files).
+
+The launcher's file `/PATH` is at `ROOT/PATH`, so all relative paths between the files still hold.
+"""
+
+import contextlib
+import errno
+import io
+import itertools
+import mmap
+import os
+import socket
+import threading
+import uuid
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.errors import InputError, register_workspace_root
+from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG
+from orbitsplit.records.private_directory import PrivateDirectory
+from orbitsplit.user_code import artifacts
+from orbitsplit.user_code.access import ReadPolicy
+from orbitsplit.user_code.imports import list_library_directories
+from orbitsplit.user_code.kernel import OpenWatcher
+from orbitsplit.user_code.selection import OUTSIDE_REASON
+from orbitsplit.user_code.snapshot import (
+    LISTED,
+    WILDCARD,
+    Snapshot,
+    encode_inputs,
+    open_store,
+    record_inputs,
+    restore_file,
+)
+
+_CHANGE_REASON = "is absent or has changed since the job's snapshot, which has only its SHA-256"
+_MAX_DENIAL_BYTE_COUNT = 8192
+
+
+class WorkspacePlan(msgspec.Struct, kw_only=True):
+    snapshot: Snapshot
+    stores: list[str]  # directories or ZIP files
+    destination: str = (
+        ""  # of the inputs and artifacts, if they are kept: a run directory or outbox
+    )
+    is_outbox: bool = False
+    attempt_number: int = 0
+
+
+class _Current(threading.local):
+    """A task sets the attribute of the class, and a use of a stored run that of its thread."""
+
+    workspace: "Workspace | None" = None
+    absent_file: str | None = None  # for lack of which a call of the user's code has failed
+
+
+_current = _Current()
+
+
+class Workspace:
+    def __init__(
+        self,
+        plan: WorkspacePlan,
+        find_copies: Callable[[str, str], Iterable[Path]] = lambda path, digest: (),
+    ) -> None:
+        """`find_copies` gives further sources of a file. One without any gets a placeholder."""
+        self.snapshot = snapshot = plan.snapshot
+        self._plan = plan
+        self._private_directory = PrivateDirectory(artifacts.WORKSPACE_KIND)
+        self.directory = self._private_directory.path
+        self.root = str(self.directory / artifacts.ROOT_NAME)
+        *copies, working_directory = map(self.locate_path, snapshot.import_directories)
+        self.import_directories = [*copies, *list_library_directories(), working_directory]
+        self.policy: ReadPolicy | None = None  # for the paths outside it
+        self.destination = ""  # of its artifacts
+        self._omitted = {
+            path: reason
+            for path, reason in snapshot.omitted.items()
+            if path.rstrip("/") not in snapshot.external
+        }
+        self._stamps: dict[str, tuple[artifacts.Stamp | None, str]] = {}
+        self._denial = mmap.mmap(-1, _MAX_DENIAL_BYTE_COUNT)  # Forked children share it.
+        self._unlisted_directories = set(snapshot.directories)
+        try:
+            self._create_entries(find_copies)
+        except BaseException:
+            self._private_directory.close()
+            raise
+        self._listing_reasons = {
+            os.path.dirname(path): reason
+            for path, reason in self._omitted.items()
+            if os.path.basename(path)[:1] in ("", WILDCARD)
+        }
+        self._watcher = OpenWatcher(map(self.locate_path, [*self._omitted, *self._stamps]))
+        register_workspace_root(self.root)
+        if plan.destination:
+            self.keep_artifacts(plan.destination, plan.attempt_number)
+
+    @property
+    def owns_process(self) -> bool:
+        return _Current.workspace is self
+
+    @property
+    def denial(self) -> str:
+        """The message of the first refused access, in any process of the task."""
+        return os.fsdecode(self._denial[:].rstrip(b"\0")) if self._denial[0] else ""
+
+    def locate_path(self, path: str) -> str:
+        """Return the copy of the launcher's absolute `path`."""
+        return self.root + os.path.normpath(os.path.join("/", path)).rstrip("/")
+
+    def locate_source(self, source: str) -> str:
+        """Like `locate_path`, for a factory's `file.py` or `module`."""
+        return self.locate_path(source) if source.endswith(".py") else source
+
+    def keep_artifacts(self, destination: str, attempt_number: int) -> None:
+        """A machine can have several workspaces of one attempt, so its name gets a suffix."""
+        name = f"{attempt_number}/{socket.gethostname()}-{uuid.uuid4().hex[:6]}"
+        study, links = self.snapshot.directory, [*self.snapshot.links, *self.snapshot.external]
+        previous = artifacts.read_state(self.directory)
+        known_files = previous.known_files if previous else self._stamps
+        state = artifacts.ArtifactState(
+            destination, self._plan.is_outbox, name, study, links, known_files
+        )
+        artifacts.write_state(self.directory, state)
+        self.destination = destination
+
+    def check_open(self, path: str, flags: int) -> None:
+        """Raise PermissionError unless the code may open the absolute `path` with those flags."""
+        is_read = flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_PATH
+        if (name := self._find_name(path)) is None:
+            if is_read and self.policy and not self.policy.is_permitted(path):
+                self._deny_access(path, OUTSIDE_REASON)
+        elif name in self._omitted and artifacts.is_placeholder(path):
+            if not flags & os.O_CREAT or (is_read and not flags & os.O_TRUNC):
+                self._deny_access(name, self._omitted[name])
+            self._watcher.ignore_path(path)  # The code replaces it, or appends to a log.
+            os.utime(path)
+        elif not flags & os.O_CREAT and (reason := self._find_absence_reason(name)):
+            self._deny_access(name, reason)
+
+    def check_listing(self, path: str) -> None:
+        """Like `check_open`, for the names of a directory."""
+        if (name := self._find_name(path)) is None or not os.path.lexists(path):
+            self.check_open(path, os.O_RDONLY)
+        elif name in self._listing_reasons:
+            self._deny_access(name, self._listing_reasons[name])
+        elif name in self._unlisted_directories:
+            self._unlisted_directories.remove(name)
+            self._record_inputs({name: LISTED})
+
+    def check_accesses(self) -> None:
+        """Record the files that were opened. Raise InputError if an access was refused."""
+        names = [path[len(self.root) :] for path in self._watcher.take_opened_paths()]
+        if self._watcher.has_lost_events:
+            names, self._watcher.has_lost_events = [*names, *self._stamps], False
+        if names:
+            for name in names:
+                if reason := self._omitted.get(name) or self._omitted.get(f"{name}/"):
+                    self._store_denial(name, reason)
+            self._record_inputs(
+                {name: self._stamps[name][1] for name in self._stamps.keys() & names}
+            )
+        if self._denial[0]:
+            raise InputError(self.denial)
+
+    def close(self) -> None:
+        """After an error, the directory stays until `remove_orphaned_workspaces` has saved it."""
+        self._watcher.close()
+        artifacts.save_artifacts(self.directory)
+        self._private_directory.close()
+
+    def _create_entries(self, find_copies: Callable[[str, str], Iterable[Path]]) -> None:
+        snapshot, stores = self.snapshot, [open_store(Path(path)) for path in self._plan.stores]
+        for path in {
+            *snapshot.directories,
+            *map(os.path.dirname, [*snapshot.files, *self._omitted]),
+        }:
+            os.makedirs(self.locate_path(path), exist_ok=True)
+        for path, entry in snapshot.files.items():
+            copy, sources = Path(self.locate_path(path)), (store / entry.sha256 for store in stores)
+            if restore_file(
+                itertools.chain(sources, find_copies(path, entry.sha256)), entry.sha256, copy
+            ):
+                if entry.is_executable:
+                    copy.chmod(0o755)
+                os.utime(copy, ns=(artifacts.COPY_TIME_NS,) * 2)
+                self._stamps[path] = artifacts.get_stamp(copy.stat()), entry.sha256
+            else:
+                self._omitted[path] = _CHANGE_REASON
+        for path in self._omitted:
+            Path(self.locate_path(path)).touch()
+            os.utime(self.locate_path(path), ns=(artifacts.PLACEHOLDER_TIME_NS,) * 2)
+        for path, target in snapshot.links.items():  # The code may look beside the target.
+            with contextlib.suppress(FileExistsError):
+                os.symlink(self.locate_path(target), self.locate_path(path))
+        links: list[Path] = []
+        for path in sorted(snapshot.external):
+            link = Path(self.locate_path(path))
+            if not link.exists() and not any(map(link.is_relative_to, links)):
+                link.parent.mkdir(parents=True, exist_ok=True)
+                link.symlink_to(path)
+                links.append(link)
+
+    def _find_name(self, path: str) -> str | None:
+        """Return the launcher's path, if `path` is in the workspace."""
+        return path[len(self.root) :] or "/" if f"{path}/".startswith(f"{self.root}/") else None
+
+    def _find_absence_reason(self, name: str) -> str | None:
+        """Return None if the entry exists, or if the study lacked it too."""
+        child = None
+        while not os.path.lexists(self.locate_path(name)) and name != "/":
+            name, child = os.path.split(name)
+        if child is None:
+            return None
+        patterns = ("", WILDCARD, WILDCARD + os.path.splitext(child)[1])
+        reasons = (self._omitted.get(os.path.join(name, pattern)) for pattern in patterns)
+        return next(filter(None, reasons), None)
+
+    def _store_denial(self, name: str, reason: str) -> str:
+        remedy = (
+            "Restore it"
+            if reason == _CHANGE_REASON
+            else "Name it in a *_path argument, or list it in files.external"
+        )
+        if reason == OUTSIDE_REASON:
+            remedy += f", or keep it in {self.snapshot.directory} and use a relative path"
+        message = f"a factory's code reads {name}, which {reason}. {remedy}."
+        if not self._denial[0]:
+            content = os.fsencode(message)[:_MAX_DENIAL_BYTE_COUNT]
+            self._denial[: len(content)] = content
+        return message
+
+    def _deny_access(self, name: str, reason: str) -> None:
+        raise PermissionError(errno.EACCES, self._store_denial(name, reason))
+
+    def _record_inputs(self, inputs: dict[str, str]) -> None:
+        plan, record_id = self._plan, self.snapshot.record_id
+        if not (inputs and plan.destination):
+            return
+        if plan.is_outbox:
+            with artifacts.open_batch(Path(plan.destination)) as batch:
+                content = io.BytesIO(encode_inputs(record_id, inputs))
+                artifacts.install_file(content, batch / SNAPSHOT_INPUT_LOG)
+        else:
+            record_inputs(Path(plan.destination), record_id, inputs, map(Path, plan.stores))
+
+
+def get_workspace() -> Workspace | None:
+    return _current.workspace
+
+
+def set_process_workspace(workspace: Workspace | None) -> None:
+    _Current.workspace = workspace
+
+
+@contextlib.contextmanager
+def use_workspace(workspace: Workspace | None) -> Iterator[None]:
+    """Load this thread's factories from `workspace`, in a process that serves no single task.
+
+    Raise InputError if their code failed for lack of a file, such as an external one.
+    """
+    previous = dict(vars(_current))
+    _current.workspace, _current.absent_file = workspace, None
+    try:
+        yield
+        if _current.absent_file:
+            raise InputError(f"a factory's code reads {_current.absent_file}, which is absent")
+    finally:
+        vars(_current).clear()
+        vars(_current).update(previous)
+
+
+def save_current_artifacts() -> None:
+    if workspace := get_workspace():
+        artifacts.save_artifacts(workspace.directory)
+
+
+@contextlib.contextmanager
+def watch_call() -> Iterator[None]:
+    """Enclose a call of the user's code. A refused access fails it, even if the code caught that."""
+    try:
+        yield
+    except FileNotFoundError as error:
+        _current.absent_file = error.filename
+        raise
+    finally:
+        if workspace := get_workspace():
+            workspace.check_accesses()

@@ -1,0 +1,107 @@
+"""The files that a factory's code writes reach `artifacts/`, and never the study."""
+
+import signal
+import subprocess
+import sys
+
+import pytest
+from tests.cluster.loopback import kill_tree, wait_until
+from tests.experiment.studies import (
+    MODEL_SETTINGS,
+    STRATEGY_SETTINGS,
+    extend_study,
+    format_model,
+    format_strategy,
+    list_artifacts,
+    read_artifact_words,
+    run_study,
+    write_study,
+)
+
+LOGGING_STRATEGY = format_strategy(
+    """
+    def log_version(version):
+        with open("versions.log", "a") as stream:
+            print(version, file=stream)
+        return 1
+    """,
+    "log_version(summary.version)",
+)
+SCRIPT = """
+    cp -p table.txt copy.txt; sed -i s/1/2/ edited.txt; mv moved.txt .moved; touch table.txt
+    mkdir -p a/b; echo 3 > a/b/c; echo 4 > ../parent.txt; echo 5 > .cache/new; ln -s copy.txt link
+    """
+
+
+def test_new_and_changed_files_are_artifacts(tmp_path):
+    header = """
+        import os
+        if not os.path.exists("copy.txt"):
+            os.system("sh write.sh")
+            Path(".state").write_text("6")
+        """
+    names = ("table.txt", "edited.txt", "moved.txt", ".cache/old", ".state")
+    files = {"strategy.py": format_strategy(header, "1"), "write.sh": SCRIPT}
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files | dict.fromkeys(names, "1"))
+
+    def read_files(directory):
+        paths = (path for path in directory.rglob("*") if not path.is_dir())
+        return {str(path.relative_to(directory)): path.read_text().strip() for path in paths}
+
+    study_files = read_files(study)
+    (directory,) = run_study(study, "../run").path.glob("artifacts/1/*")
+    assert read_files(directory) == {
+        **{"copy.txt": "1", "edited.txt": "2", ".moved": "1", "a/b/c": "3", ".cache/new": "5"},
+        **{f"_outside{tmp_path}/parent.txt": "4", "link.symlink": "copy.txt", ".state": "6"},
+    }
+    assert read_files(study) == study_files
+
+
+def test_each_attempt_keeps_its_own_files(tmp_path):
+    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": LOGGING_STRATEGY}))
+    first_text = list_artifacts(run, "versions.log")[0].read_text()
+    first, second = list_artifacts(extend_study(tmp_path, max_versions=5), "versions.log")
+    assert [path.parents[1].name for path in (first, second)] == ["1", "2"]
+    assert first.read_text() == first_text and "5" in second.read_text()
+
+
+@pytest.mark.parametrize("failure", ["1 / 0", "__import__('os').killpg(0, 9)"])
+def test_files_of_a_failed_or_killed_attempt_are_kept(tmp_path, failure):
+    source = LOGGING_STRATEGY.replace("return 1", f"return version < 2 or {failure}")
+    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source}), verify=False)
+    assert run.summary["status"] == "failed"
+    assert {path.read_text().split()[-1] for path in list_artifacts(run, "versions.log")} == {"2"}
+
+
+def test_checkpoint_saves_files_and_the_next_command_the_rest(tmp_path, version_gate, monkeypatch):
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, {"strategy.py": LOGGING_STRATEGY})
+    (temporary_directory := tmp_path / "tmp").mkdir()
+    for name, value in (version_gate.environment | {"TMPDIR": temporary_directory}).items():
+        monkeypatch.setenv(name, str(value))
+    command = [sys.executable, "-m", "orbitsplit", "run", "scenario.toml", "--output=run"]
+    command += ["--processes=1", "--no-report", "--set=stop.max_versions=6"]
+    version_gate.allow_versions(3)
+    with subprocess.Popen(
+        [*command, "--set=runtime.checkpoint_interval_s=0.001"], cwd=study
+    ) as job:
+        try:
+            wait_until(version_gate.blocked_path.exists)
+            wait_until(lambda: list((study / "run").glob("artifacts/1/*/versions.log")))
+            (log,) = temporary_directory.glob(f"*/root{study}/versions.log")
+            log.with_name("late.log").write_text("late")
+        finally:
+            kill_tree(job.pid, signal.SIGSTOP)
+            kill_tree(job.pid)
+    version_gate.allow_versions()
+    subprocess.run([*command, "--resume"], cwd=study, check=True)
+    assert read_artifact_words(study, "late.log") == ["late"]
+    assert not list(temporary_directory.glob("orbitsplit-*"))
+
+
+def test_files_of_an_evaluation_are_kept(tmp_path):
+    factor = "(1 + Path(__import__('os').getenv('LOG_NAME', 'job.log')).write_text(''))"
+    files = {"model.py": format_model(gain="1", factor=factor)}
+    run = run_study(write_study(tmp_path, MODEL_SETTINGS, files))
+    command = ["env", "LOG_NAME=scores.log", sys.executable, "-m", "orbitsplit", "evaluate", "run"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    assert list(tmp_path.rglob("scores.log")) == list_artifacts(run, "scores.log") != []
