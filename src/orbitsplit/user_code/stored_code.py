@@ -21,9 +21,9 @@ from orbitsplit.records.opened_files import list_opened_files, read_input_digest
 from orbitsplit.scenario import Scenario, list_factories, list_input_files
 from orbitsplit.scenario.files import replace_files
 from orbitsplit.scenario.relocation import iterate_copies
-from orbitsplit.user_code.artifacts import choose_attempt_number, save_artifacts
+from orbitsplit.user_code.artifacts import choose_attempt_number, is_placeholder, save_artifacts
 from orbitsplit.user_code.input_check import check_modules, find_module_difference, format_change
-from orbitsplit.user_code.snapshot import Snapshot, encode_json, read_snapshot
+from orbitsplit.user_code.snapshot import Snapshot, encode_json, read_inputs, read_snapshot
 from orbitsplit.user_code.sources import Sources, discard_reusable_sources
 from orbitsplit.user_code.workspace import (
     Workspace,
@@ -124,7 +124,8 @@ def _keep_workspace(snapshot: Snapshot, run_directory: Path) -> Workspace:
     content = (snapshot.directory, snapshot.files, snapshot.links, snapshot.external)
     key = os.getpid(), encode_json((*content, snapshot.import_directories))
     with _lock:
-        if key not in _kept_workspaces or _kept_workspaces[key].denial:
+        kept, inputs = _kept_workspaces.get(key), read_inputs(run_directory, snapshot.record_id)
+        if not kept or kept.denial or any(map(is_placeholder, map(kept.locate_path, inputs))):
             _kept_workspaces[key] = _create_workspace(snapshot, run_directory)
             atexit.register(_close_workspace, _kept_workspaces[key], os.getpid())
         workspace = _kept_workspaces[key]

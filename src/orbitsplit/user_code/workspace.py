@@ -221,13 +221,13 @@ class Workspace:
 
     def _store_denial(self, name: str, reason: str) -> str:
         remedy = (
-            "Restore it"
+            "restore it"
             if reason == _CHANGE_REASON
-            else "Name it in a *_path argument, or list it in files.external"
+            else "name it in a *_path argument, or list it in files.external"
         )
         if reason == OUTSIDE_REASON:
             remedy += f", or keep it in {self.snapshot.directory} and use a relative path"
-        message = f"a factory's code reads {name}, which {reason}. {remedy}."
+        message = f"a factory's code reads {name}, which {reason}; {remedy}"
         if not self._denial[0]:
             content = os.fsencode(message)[:_MAX_DENIAL_BYTE_COUNT]
             self._denial[: len(content)] = content
