@@ -2,31 +2,34 @@
 
 import shutil
 
-from tests.experiment.interruptions import read_versions
+import pytest
 from tests.experiment.releases import resume_run, unpack_directory
 from tests.experiment.test_received_records import send_checkpoint
 
 from orbitsplit import load_run, verify_run
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
+from orbitsplit.experiment.migration import copied_checkpoint
 
 
-def test_copy_of_an_earlier_release_is_superseded(tmp_path):
-    worker = unpack_directory(3, "interrupted", tmp_path / "worker")
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_job_continues_from_the_copy_of_an_earlier_release(format_version, tmp_path):
+    worker = unpack_directory(format_version, "interrupted", tmp_path / "worker")
     (directory := tmp_path / "run").mkdir()
     (directory / ".orbitsplit-lock").touch()
     for name in ("inputs.json", "scenario.toml"):
         shutil.copy(worker / name, directory)
     send_checkpoint(worker, directory)
     assert (version_count := count_copied_versions(directory)) > 1
-    assert resume_run(directory).verdict.passed
-    kept = load_run(directory / "superseded/1")
-    assert len(read_versions(kept.path)) == 2 * version_count
-    assert read_versions(kept.path).items() <= read_versions(worker).items()
-    assert kept.settings == load_run(worker).settings
+    run = resume_run(directory)
+    assert run.verdict.passed, run.verdict.format_text()
+    assert run.summary["first_migrated_version"] >= version_count
+    assert run.manifests[:version_count] == load_run(worker).manifests[:version_count]
+    assert not (directory / "superseded").exists()
     assert not (directory / "checkpoints/copy").exists()
 
 
-def test_superseded_copy_has_no_violation(tmp_path):
+def test_copy_without_a_record_is_superseded_and_has_no_violation(tmp_path, monkeypatch):
+    monkeypatch.setattr(copied_checkpoint, "find_highest_record", lambda disks: None)
     worker = unpack_directory(3, "interrupted", tmp_path / "worker")
     directory = shutil.copytree(worker, tmp_path / "run")
     shutil.rmtree(directory / "checkpoints")

@@ -40,6 +40,8 @@ def apply_continuation(
     remove_temporary_files(directory)
     if continuation.action == "keep":
         return
+    if continuation.is_replayed:
+        _unpack_earlier_copy(directory)
     migrate_settings(directory)
     if continuation.action == "start":
         _supersede_records(directory)
@@ -47,7 +49,6 @@ def apply_continuation(
         return
     remove_report(directory)
     if continuation.is_replayed:
-        _supersede_former_copy(directory)
         if Run(directory).format_history.needs_migration():  # No launcher may copy its checkpoints.
             remove_own_entries(
                 directory, layout.CHECKPOINT_DIRECTORY, [layout.CHECKPOINT_COPY_DIRECTORY]
@@ -93,14 +94,17 @@ def _supersede_records(directory: Path) -> None:
         sync_directory(path)
 
 
-def _supersede_former_copy(directory: Path) -> None:
-    """Unpack an earlier release's checkpoint copy to `superseded/N`: no job can continue from it."""
+def _unpack_earlier_copy(directory: Path) -> None:
+    """Install an earlier release's checkpoint copy, or else unpack it to `superseded/N`."""
     if not (directory / layout.CHECKPOINT_COPY_DIRECTORY).exists():
         return
     from orbitsplit.experiment.continuation.checkpoint_copy import (
         stage_former_copy,  # It imports NumPy.
     )
+    from orbitsplit.experiment.migration.copied_checkpoint import install_copied_disks
 
+    if not stage_former_copy(directory) or install_copied_disks(directory):
+        return
     if staging := stage_former_copy(directory):
         sync_tree(staging)
         (target := _choose_superseded_path(directory)).parent.mkdir(exist_ok=True)
