@@ -166,6 +166,19 @@ def test_reading_changes_no_file(format_version, tmp_path):
     assert files.items() <= read_file_states(directory).items()
 
 
+def test_earlier_part_is_not_judged_by_other_contacts(tmp_path):
+    """Format 3 took each row of a plan for a pass, so it had another W and filled other gaps."""
+    directory = unpack_directory(3, "plan", tmp_path / "plan")
+    assert verify_run(directory).passed and load_run(directory).info["pass_window_s"] == 200
+    run = resume_study(directory)
+    assert run.info["pass_window_s"] == 400
+    assert "an earlier release may have had other contacts" in run.verdict.format_text()
+    path = directory / "contacts.csv"
+    rows = path.read_text().splitlines(keepends=True)
+    path.write_text("".join(row for row in rows if not row.startswith("relay-0")))
+    assert "outside every contact" in verify_run(directory).format_text()
+
+
 def test_jobs_with_different_formulas_are_marked_and_not_pooled(tmp_path):
     directory = unpack_directory(4, "sweep", tmp_path / "sweep")
     for limit, suffix in ((4, ""), (8, ", then format 5 from version")):

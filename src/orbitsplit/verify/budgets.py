@@ -16,7 +16,7 @@ from orbitsplit.verify.intervals import Interval, merge_intervals, split_groups
 from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.progress import report_missing_contacts
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.run_records import RunRecords, describe_earlier_contacts, format_time
 from orbitsplit.verify.verdict import Check
 
 ROUNDING_US = 1
@@ -79,10 +79,14 @@ def _check_links(records: RunRecords, check: Check, contacts: Contacts, kbit_s: 
     is_judged = links.start_us < contacts.start_us.max(initial=0) + 1
     if records.is_finished:
         is_judged[:] = True
-    for index in np.flatnonzero(~is_open & is_judged).tolist():
+    is_current = links.start_us >= records.facts.contacts_start_us
+    for index in np.flatnonzero(~is_open & is_judged & is_current).tolist():
         check.add_violation(f"{_describe_transmission(records, index)} is outside every contact")
     if unjudged_count := int((~is_open & ~is_judged).sum()):
         check.omissions.append(f"{unjudged_count:,} transmissions after the end of contacts.csv")
+    if start_us := records.facts.contacts_start_us:
+        is_open &= is_current
+        check.omissions.append(f"link rates {describe_earlier_contacts(start_us)}")
 
     def sweep_links(indices: IntArray, fault: FaultFired | None) -> None:
         def describe_link(contact: int) -> str:

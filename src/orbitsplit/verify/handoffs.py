@@ -24,7 +24,7 @@ from orbitsplit.verify.late_handoffs import (
     is_disconnected,
     is_overdue,
 )
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.run_records import RunRecords, describe_earlier_contacts, format_time
 from orbitsplit.verify.verdict import Check
 
 _PLANNED_CAUSES = ("handoff", "rotation")
@@ -45,7 +45,11 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     timely_counts: Counter[str] = Counter()  # by mechanism, which a fork can change
     exemption_counts: Counter[str] = Counter()
     unanchored_count = 0
+    if start_us := records.facts.contacts_start_us:
+        check.omissions.append(f"the terms {describe_earlier_contacts(start_us)}")
     for index, term in enumerate(terms):
+        if term.time_us < start_us:
+            continue
         next_term = terms[index + 1] if index + 1 < len(terms) else None
         end_us = next_term.time_us if next_term else records.end_us
         first, last = np.searchsorted(offer_times_us, [term.time_us, end_us + 1]).tolist()

@@ -18,7 +18,7 @@ from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.measures import list_commit_times
 from orbitsplit.verify.pass_window import check_pass_window
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.run_records import RunRecords, describe_earlier_contacts, format_time
 from orbitsplit.verify.verdict import Check
 
 RULES = (1, 2, 3, 4)
@@ -26,6 +26,8 @@ RULES = (1, 2, 3, 4)
 
 def check_progress(records: RunRecords, check: Check) -> None:
     if contacts := records.contacts:
+        if start_us := records.facts.contacts_start_us:
+            check.omissions.append(f"deadlines {describe_earlier_contacts(start_us)}")
         check_pass_window(records, check, contacts)
         rules = _RuleChecker(records, contacts, check)
         rules.check_commit_gaps()

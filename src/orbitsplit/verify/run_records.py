@@ -65,6 +65,7 @@ class RunFacts(msgspec.Struct):
     # By sensor: period, wake time and time awake. Empty if none sleeps; None before format 4.
     sensor_duty_cycles_us: list[tuple[int, int, int]] | None = None
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
+    contacts_start_us: int = 0  # Before it, an earlier release may have had other contacts and W.
 
 
 class ManifestEntry(msgspec.Struct, gc=False):
@@ -119,8 +120,10 @@ class RunRecords:
             + ([watermark.create_interruption(NEVER_US)] if watermark else []),
             self._store.get_groups().values(),
         )
-        # The periods of faults beyond the promises that the logs do not show. A test sets them.
+        # The periods of faults beyond the promises that the logs do not show. A test adds some.
         self.exempt_periods: list[Interval] = []
+        if self.facts.contacts_start_us:
+            self.exempt_periods.append((0, self.facts.contacts_start_us))
         self.latest_version = max(self.manifests, default=0)
         self.faults = FaultTimeline(
             self.get_rows(events.FaultFired), self.get_rows(events.ColdStarted), self.node_table
@@ -380,6 +383,10 @@ def get_payload_key(row: events.ContributionRow) -> PayloadKey:
 
 def compute_hex_digest(data: bytes) -> str:
     return partial_versions.hash_blob(data).hex()
+
+
+def describe_earlier_contacts(start_us: int) -> str:
+    return f"before {format_time(start_us)}, when an earlier release may have had other contacts"
 
 
 def format_time(time_us: float) -> str:

@@ -15,7 +15,7 @@ from orbitsplit.simulation.world import World
 
 # The keys of run.json from which `verify` derives deadlines. As in a fork, they hold for every part.
 _UPPER_BOUND_KEYS = (
-    *("pass_window_s", "round_duration_s", "training_duration_s", "max_training_duration_s"),
+    *("round_duration_s", "training_duration_s", "max_training_duration_s"),
     "version_byte_count",
 )
 # If an earlier release did not write one of these keys, its records lack what the key describes.
@@ -43,9 +43,20 @@ def migrate_job(world: World, directory: Path, start_us: int) -> None:
         "migration": migration | {"provenance": current["provenance"]},
         "min_final_version": run.final_version or 0,
     }
+    if _may_have_other_contacts(world, run.info["pass_window_s"], current["pass_window_s"]):
+        info |= {"pass_window_s": current["pass_window_s"], "contacts_start_us": start_us}
     if world.scenario.energy.deplete_batteries:  # Readers would otherwise only estimate the costs.
         info |= describe_step_costs(world)
     write_json(directory / RUN_FILE, info)
+
+
+def _may_have_other_contacts(world: World, stored_window_s: float, window_s: float) -> bool:
+    """Earlier releases had other rules for W, for blank waypoints and for filling a plan's gaps."""
+    scenario = world.scenario
+    is_filled_plan = (
+        scenario.links.always_connected and scenario.constellation.kind == "contact_plan"
+    )
+    return stored_window_s != window_s or is_filled_plan or bool(scenario.fleet.trajectory_path)
 
 
 def _merge_facts(stored: dict[str, Any], current: dict[str, Any]) -> dict[str, Any]:
