@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from tests.fleet.test_relays import RELAY_HEADER, TRAJECTORY_HEADER, build_from_file
+from tests.fleet.test_relays import RELAY_HEADER, TRAJECTORY_HEADER, build_fleet, build_from_file
 
 from orbitsplit.errors import InputError
 
@@ -45,6 +45,8 @@ def test_waypoint_without_a_fix_can_land_the_relay(tmp_path):
 def test_doubtful_waypoint_is_refused(tmp_path, rows, expected):
     with pytest.raises(InputError, match=expected):
         build_motion(tmp_path, rows)
+    overrides = {"fleet.trajectory_path": tmp_path / "input.csv", "runtime.strict_inputs": False}
+    assert len(build_fleet([{}], **overrides).motion.trajectories[0].time_s) == len(rows)
 
 
 @pytest.mark.parametrize(

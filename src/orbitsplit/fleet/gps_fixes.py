@@ -25,24 +25,25 @@ def check_relay_positions(table: Table, region_names: list[str]) -> None:
             raise _create_zero_error(table, zero_row[0])
 
 
-def mark_missing_fixes(table: Table, rows: IntArray) -> NDArray[np.bool_]:
+def mark_missing_fixes(table: Table, rows: IntArray, is_strict: bool) -> NDArray[np.bool_]:
     """Mark those of one relay's `rows`, in time order, that are at 0, 0 for lack of a fix.
 
-    Raise InputError for a row that could be either a position or a receiver's error.
+    With `is_strict`, raise InputError for a row that could be a position or a receiver's error.
     """
     is_missing = np.zeros(len(rows), dtype=bool)
     edges = np.flatnonzero(np.diff(_mark_zero_rows(table, rows), prepend=False, append=False))
     if len(edges):
-        starts, stops = edges[::2], edges[1::2]
-        if stops[0] - starts[0] == len(rows):
-            raise _create_zero_error(table, rows[0])
         # The legs that lead to or from 0, 0.
         legs = edges[(edges > 0) & (edges < len(rows))]
         if _mark_jumps(table, rows[legs - 1], rows[legs]).any():
             is_missing = _mark_zero_rows(table, rows)
-        elif _compute_distances_km(table, rows[legs - 1], rows[legs]).max() > NEAR_ORIGIN_KM:
-            raise _create_zero_error(table, rows[starts[0]])
-    _check_outliers(table, rows[~is_missing])
+        elif is_strict and (
+            len(legs) == 0
+            or _compute_distances_km(table, rows[legs - 1], rows[legs]).max() > NEAR_ORIGIN_KM
+        ):
+            raise _create_zero_error(table, rows[edges[0]])
+    if is_strict:
+        _check_outliers(table, rows[~is_missing])
     return is_missing
 
 

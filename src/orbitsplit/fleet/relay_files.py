@@ -58,7 +58,7 @@ _REGION_KEYS = (
 )
 
 
-def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]]:
+def read_relays(path: Path, is_strict: bool) -> tuple[list[str], list[str], dict[str, FloatArray]]:
     """Return labels, region names and numeric columns in relay order. Blank cells are NaN."""
     table = read_table(
         path,
@@ -78,7 +78,8 @@ def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]
         column: _read_column(path, table, column)[order]
         for column in ("latitude_deg", "longitude_deg", *OVERRIDE_COLUMNS)
     }
-    check_relay_positions(table, [region_names[relay] for relay in np.argsort(order)])
+    if is_strict:
+        check_relay_positions(table, [region_names[relay] for relay in np.argsort(order)])
     return table["relay"][order].tolist(), region_names, columns
 
 
@@ -86,6 +87,7 @@ def read_trajectories(
     path: Path,
     relay_by_label: Mapping[str, int],
     default_altitude_m: FloatArray,
+    is_strict: bool,
 ) -> dict[int, Trajectory]:
     """Return the trajectory of each relay that the file names. Rows may be in any order."""
     table = read_table(
@@ -126,7 +128,7 @@ def read_trajectories(
         )
     trajectories, missing_count = {}, 0
     for rows in np.split(order, np.flatnonzero(~is_same_relay) + 1):
-        is_missing = mark_missing_fixes(table, rows)
+        is_missing = mark_missing_fixes(table, rows, is_strict)
         fixes, missing = rows[~is_missing], rows[is_missing]
         missing_count += len(missing)
         longitudes_deg = np.unwrap(longitude_deg[fixes], period=360)

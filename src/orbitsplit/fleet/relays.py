@@ -53,14 +53,15 @@ class Relays:
 def build_relays(scenario: Scenario) -> Relays:
     """Build the relays. A value comes from the relay's row, else its region, else the scenario."""
     fleet, seed = scenario.fleet, scenario.get_world_seed()
+    is_strict = scenario.runtime.strict_inputs
     labels: list[str] = []
     if fleet.relays_path is None:
         regions = fleet.regions
         region_index = np.repeat(np.arange(len(regions)), [r.relay_count for r in regions])
         columns = _generate_positions(regions, seed)
     else:
-        with ignore_similar_names(not scenario.runtime.strict_inputs):
-            labels, names, columns = read_relays(Path(fleet.relays_path))
+        with ignore_similar_names(not is_strict):
+            labels, names, columns = read_relays(Path(fleet.relays_path), is_strict)
         index_by_name = {name: index for index, name in enumerate(dict.fromkeys(names))}
         regions = match_regions(scenario, list(index_by_name))
         region_index = np.array([index_by_name[name] for name in names])
@@ -77,11 +78,9 @@ def build_relays(scenario: Scenario) -> Relays:
     trajectories: dict[int, Trajectory] = {}
     if fleet.trajectory_path is not None:
         relay_by_label = {normalize_name(label): relay for relay, label in enumerate(labels)}
-        with ignore_similar_names(not scenario.runtime.strict_inputs):
+        with ignore_similar_names(not is_strict):
             trajectories = read_trajectories(
-                Path(fleet.trajectory_path),
-                relay_by_label,
-                altitude_m,
+                Path(fleet.trajectory_path), relay_by_label, altitude_m, is_strict
             )
     coordinates = (columns["latitude_deg"], wrap_longitude(columns["longitude_deg"]), altitude_m)
     motion = _build_motion(regions, region_index, coordinates, trajectories, seed)
