@@ -5,7 +5,7 @@ import difflib
 import functools
 import json
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 Key = tuple[str | int, ...]
@@ -81,7 +81,7 @@ def flatten_tables(value: object, key: Key = ()) -> Iterator[tuple[Key, Any]]:
     An empty table of a factory's arguments gives None, which removes those of earlier layers.
     The keys of a table among those arguments are the factory's own, so they are not parsed.
     """
-    if isinstance(value, dict):
+    if isinstance(value, Mapping):
         if not value and key and is_arguments_name(key[-1]):
             yield key, None
         is_literal = any(map(is_arguments_name, key[:-1]))

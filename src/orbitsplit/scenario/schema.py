@@ -1,6 +1,8 @@
 """The top level of a scenario."""
 
 import os
+from collections import UserString
+from collections.abc import Mapping, Sequence
 from typing import Annotated, Any
 
 import msgspec
@@ -105,9 +107,9 @@ def convert_to_toml(value: object) -> Any:
         return value
     if isinstance(value, msgspec.Struct):
         value = msgspec.structs.asdict(value)
-    if isinstance(value, dict):
+    if isinstance(value, Mapping):
         return {key: convert_to_toml(item) for key, item in value.items() if item is not None}
-    if isinstance(value, list | tuple | range):
+    if isinstance(value, Sequence) and not isinstance(value, str | bytes | UserString):
         return [convert_to_toml(item) for item in value]
     if isinstance(value, os.PathLike):
         return os.fspath(value)
