@@ -14,8 +14,8 @@ Each boundary between adjacent rows counted as a gap. A filler is also merged wi
 
 ## Fix
 
-Adjacent rows of one link are joined before the search for gaps, except in jobs of former formats. The merged rate is open where a relay has a real gap. Filling only the uncovered time is untried, and would change the results of plans without adjacent rows.
+Adjacent rows of one link are joined before the search for gaps, except in jobs of former formats. The merged rate at a real gap has [a later fix](filler-replaces-rate.md).
 
 ## Test
 
-`test_rate_steps_need_no_filler_contacts` in `tests/contacts/test_sampled_rows.py`, and the strict expected failure `test_filler_contact_keeps_the_planned_rates`.
+`test_rate_steps_need_no_filler_contacts` in `tests/contacts/test_sampled_rows.py`, and `test_filler_contact_keeps_the_planned_rates`.

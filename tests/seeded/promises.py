@@ -88,7 +88,7 @@ def follows_from_destroyed_version(violation):
     return violation.startswith("P3") or (violation.startswith("P5") and "superseded" in violation)
 
 
-def find_repeated_adoptions(history, rows, satellite_count):
+def find_repeated_adoptions(history, rows, node_table):
     """A relay adopts a version again only after it has restarted."""
     latest = {}
     for row in select_rows(history, events.RelayAdopted):
@@ -96,7 +96,7 @@ def find_repeated_adoptions(history, rows, satellite_count):
         if previous and previous.version == row.version:
             has_restarted = any(
                 isinstance(other, events.ColdStarted)
-                or (other.kind == "crash" and satellite_count + row.relay in other.nodes)
+                or (other.kind == "crash" and node_table.get_relay_node(row.relay) in other.nodes)
                 for other in select_rows(rows, events.FaultFired | events.ColdStarted)
                 if previous.time_us <= other.time_us <= row.time_us
             )

@@ -256,8 +256,8 @@ class Trial:
             or self._generator.random() >= self._crash_fraction * weight
         ):
             return False
-        relay = node - len(self._satellites)
-        if relay >= self.specification.killable_relay_count:
+        relay = self.world.node_table.get_relay_index(node)
+        if not is_satellite and relay >= self.specification.killable_relay_count:
             return False
         if is_satellite and self.profile == "within_budget" and self._count_recent_losses() >= 2:
             return False
@@ -283,7 +283,7 @@ class Trial:
             self.world.branch_counts["version_destroyed"] += 1
             violations = filterfalse(promises.follows_from_destroyed_version, violations)
         yield from violations
-        yield from promises.find_repeated_adoptions(history, rows, len(self._satellites))
+        yield from promises.find_repeated_adoptions(history, rows, self.world.node_table)
         links = specification.scenario.links
         if not links.loss_fraction and self.profile not in KILL_PROFILES:
             yield from promises.find_slow_takeovers(rows, self.world.timing.pass_window_us)

@@ -10,7 +10,7 @@ import numpy as np
 
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.capacity import GroundLinks
-from orbitsplit.contacts.graph import find_components
+from orbitsplit.contacts.graph import find_components, iterate_components
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import (
     Rows,
@@ -87,11 +87,7 @@ def summarize_crosslinks(contacts: Rows, plan: ContactPlan, horizon_us: int) -> 
     count = len(plan.node_table.routers)
     crosslinks = select_crosslinks(contacts, plan.node_table)
     times_us = (np.arange(CROSSLINK_SAMPLE_COUNT) + 0.5) * horizon_us / CROSSLINK_SAMPLE_COUNT
-    starts_us, ends_us = crosslinks["start_us"].copy(), crosslinks["end_us"].copy()  # contiguous
-    sizes = []
-    for time_us in times_us.tolist():
-        is_open = (starts_us <= time_us) & (time_us < ends_us)
-        sizes.append(len(find_components(select_rows(crosslinks, is_open), count)[0]))
+    sizes = [len(components[0]) for components in iterate_components(crosslinks, count, times_us)]
     return {
         "contact_count": len(crosslinks),
         "connected_fraction": sizes.count(count) / len(sizes),
