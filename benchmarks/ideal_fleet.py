@@ -23,6 +23,7 @@ ARRIVALS = {
     "burst": (0.25, [0.3, 0.4, 0.2, 0.1]),
     "outage": (1.0, [0.9, 0.1]),  # and every fourth version has 1 to 10 old contributions
 }
+RETAINED_VERSION_COUNT = 16
 
 
 class IdealFleet:
@@ -79,6 +80,8 @@ class IdealFleet:
             len(self.versions),
         )
         self.versions.append(file)
+        if len(self.versions) > RETAINED_VERSION_COUNT:
+            self.versions[-RETAINED_VERSION_COUNT - 1] = b""
         return file
 
 

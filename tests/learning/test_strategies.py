@@ -192,4 +192,4 @@ def test_adaptive_step_restarts_when_the_change_grows_abruptly(
     )
     assert sizes[39] < 0.1
     assert sizes[40] < 0.1 or last_scale > 12  # One version alone needs a rise of 3 x 4.
-    assert sizes[-1] > 0.5 if is_restarted else sizes[-1] < 0.1
+    assert sizes[-1] > 0.17 if is_restarted else sizes[-1] < 0.1

@@ -9,6 +9,11 @@ from typing import Any, Protocol
 import numpy as np
 
 from orbitsplit.learning.layout import THREAD_VALUE_COUNT, Array, Tensors
+from orbitsplit.learning.merge.convergence import (
+    ConvergenceControl,
+    compute_row_shares,
+    create_convergence_state,
+)
 from orbitsplit.learning.merge.matrices import orthogonalize_matrix
 from orbitsplit.learning.merge.preconditioners import (
     create_grams,
@@ -29,9 +34,6 @@ TARGET_COSINE = 0.4
 PROGRESS_GAIN = 2.5
 MIN_PROGRESS_RATE = -0.5
 REFINEMENT_COUNT = 2
-PEAK_NORM_DECAY = 0.8
-RESTART_NORM_RATIO = 3.0
-OUTLIER_NORM_DIVISOR = 4.0
 
 
 @dataclass(frozen=True)
@@ -177,10 +179,9 @@ class AdaptiveMuon:
     """`FedMuon` on whitened channels, whose step size decays only as fast as the changes require.
 
     A mean change that still points along the momentum shows that the steps are too short, so
-    `progress`, which divides the step size, falls; otherwise it rises (Kesten's rule). It also
-    falls at once if the mean change grows abruptly, as when a region with new classes connects. With
-    `decay_versions`, it counts versions instead. journal/adaptive-strategy.md and
-    journal/late-regions.md have the measurements.
+    `progress`, which divides the step size, falls; otherwise it rises (Kesten's rule).
+    `ConvergenceControl` then protects a converged model. With `decay_versions`, the schedule is
+    fixed instead. journal/adaptive-strategy.md has the measurements.
     """
 
     learning_rate: float
@@ -189,18 +190,12 @@ class AdaptiveMuon:
     orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
-        scalar_names = [
-            "progress",
-            "peak_count",
-            "step_size",
-            "weight_decay",
-            "last_norm",
-            "peak_norm",
-        ]
+        shapes = infer_channel_shapes(parameters)
         return (
             _create_zeros(parameters, "first")
-            | create_grams(infer_channel_shapes(parameters))
-            | {name: np.zeros(()) for name in scalar_names}
+            | create_grams(shapes)
+            | create_convergence_state({name: parameters[name] for name in shapes})
+            | {key: np.zeros(()) for key in ("progress", "peak_count", "step_size", "weight_decay")}
         )
 
     def update_parameters(
@@ -213,12 +208,17 @@ class AdaptiveMuon:
         blend = participation * (1 - self.momentum)
         shapes, directions, masks = infer_channel_shapes(parameters), {}, {}
         cosines: dict[str, float] = {}
+        row_shares: Tensors = {}
 
         def compute_direction(name: str) -> float:
             """Fill the entries of `name`, and return the squared norm of its change."""
             change = mean_change[name]
-            if (squared_norm := float(np.sum(change * change))) == 0:
+            squares = change * change
+            if (squared_norm := float(np.sum(squares))) == 0:
                 return squared_norm
+            if name in shapes:
+                row_shares[name] = compute_row_shares(squares, squared_norm)
+            del squares
             masks[name] = np.asarray(change != 0)  # An element with a masked gradient stays.
             first = state[f"first.{name}"].astype(np.float64)
             orthogonalize = functools.partial(
@@ -241,18 +241,20 @@ class AdaptiveMuon:
         squared_norms = _map_tensors(compute_direction, mean_change)
         progress = float(state["progress"])
         # The mean of fewer contributions has more noise, which is no sign of new data.
-        factor = _update_norms(state, math.sqrt(math.fsum(squared_norms) * count / peak_count))
-        if self.decay_versions is None and factor < 1:
-            progress = max(0.0, (1 + progress) * factor * factor - 1)
+        norm = math.sqrt(math.fsum(squared_norms) * count / peak_count)
+        control = ConvergenceControl(state, norm, row_shares, min(count, summary.relay_count))
         if self.decay_versions is not None:
             divisor, progress = 1 + progress / self.decay_versions, progress + participation
+            damping = 1.0
         else:
+            progress = control.detect_new_data(progress, participation, summary.mean_staleness)
             if cosines:
                 total = sum(cosines[name] for name in mean_change if name in cosines)
                 rate = _compute_progress_rate(total / len(cosines), summary.mean_staleness)
                 progress = max(0.0, progress + participation * rate / (1 + progress))
             divisor = 1 + progress
-        step_size = participation * self.learning_rate / divisor
+            damping = control.compute_damping(divisor)
+        step_size = damping * participation * self.learning_rate / divisor
         step_size /= math.sqrt(1 + summary.mean_staleness)
         # The weights decay against overfitting, which begins only once the step size has fallen.
         weight_decay = 1 - 1 / divisor
@@ -260,11 +262,15 @@ class AdaptiveMuon:
         def apply_step(name: str) -> None:
             direction = directions[name]
             if name in shapes:
+                if self.decay_versions is None:
+                    gains = control.compute_row_gains(name, direction[0].size, divisor)
+                    direction *= gains.reshape(-1, *[1] * (direction.ndim - 1))
                 direction -= weight_decay * parameters[name]
             direction *= masks[name]
             parameters[name] += step_size * direction
 
         _map_tensors(apply_step, directions)
+        control.record_step(step_size / self.learning_rate)
         state["step_size"] = np.array(step_size)
         state["weight_decay"] = np.array(weight_decay)
         state["progress"] = np.array(progress)
@@ -277,17 +283,6 @@ def _map_tensors(function: Callable[[str], Any], tensors: Tensors) -> list[Any]:
     if sum(tensor.size for tensor in tensors.values()) < THREAD_VALUE_COUNT:
         return list(map(function, tensors))
     return map_in_threads(function, sorted(tensors, key=lambda name: -tensors[name].size))
-
-
-def _update_norms(state: Tensors, norm: float) -> float:
-    """Record the mean change's `norm`, and return a factor that is below 1 if it grew abruptly."""
-    lasting_norm, peak_norm = min(norm, float(state["last_norm"])), float(state["peak_norm"])
-    state["last_norm"] = np.array(norm)
-    state["peak_norm"] = np.array(max(lasting_norm, PEAK_NORM_DECAY * peak_norm))
-    # A rise counts in full only if it lasts for two versions.
-    counted_norm = max(lasting_norm, norm / OUTLIER_NORM_DIVISOR)
-    max_norm = RESTART_NORM_RATIO * peak_norm
-    return max_norm / counted_norm if 0 < max_norm < counted_norm else 1.0
 
 
 def _compute_progress_rate(cosine: float, staleness: float) -> float:

@@ -15,7 +15,7 @@ from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records.format_history import EarlierRelease
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.learning import Strategy
-from orbitsplit.verify.earlier_steps import build_earlier_strategy
+from orbitsplit.verify.earlier_steps import build_earlier_strategy, estimate_convergence_state
 from orbitsplit.verify.large_matrices import build_audit_strategy
 
 
@@ -50,6 +50,7 @@ class EarlierMerger(Merger):
         added = self._rebuild_history(version, load_version)
         if not phase.has_user_strategy():
             added |= parse_tensors(phase.initial_state)
+            added |= estimate_convergence_state(stored, added)
         return state if added.keys() <= stored.keys() else format_tensors(added | stored)
 
     def _rebuild_history(self, version: int, load_version: Callable[[int], Tensors]) -> Tensors:

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from orbitsplit.learning.layout import Array, Tensors
+from orbitsplit.learning.merge.convergence import approximate_log2
 from orbitsplit.learning.merge.matrices import orthogonalize_matrix
 from orbitsplit.learning.merge.preconditioners import (
     create_grams,
@@ -30,6 +31,22 @@ def build_earlier_strategy(settings: Strategy, revision: int) -> MergeStrategy:
     if isinstance(strategy, FedMuon) and revision == 1:
         return _UnmaskedFedMuon(**vars(strategy))
     return strategy
+
+
+def estimate_convergence_state(stored: Tensors, initial: Tensors) -> Tensors:
+    """Return the means over the training so far, which an earlier `adaptive` has not `stored`.
+
+    With their `initial` values, a fitted model's norm would count as usual, and every row as new.
+    """
+    if "path_length" not in initial or (progress := float(stored.get("progress", 0))) == 0:
+        return {}
+    names = [name for name in initial if name.startswith("row_share.")]
+    estimates = {name: np.ones_like(initial[name]) for name in names}
+    if norm := max(float(stored.get(name, 0)) for name in ("last_norm", "peak_norm")):
+        mean_norm = norm * max(1.0, progress * progress / 8)  # journal/converged-models.md
+        estimates["path_length"] = np.array(progress)
+        estimates["mean_log_norm"] = np.array(approximate_log2(mean_norm))
+    return estimates
 
 
 class _UnmaskedFedMuon(FedMuon):
