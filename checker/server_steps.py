@@ -4,6 +4,7 @@ import math
 import re
 
 import numpy as np
+from converged_steps import ConvergenceState
 
 DEFAULT_LEARNING_RATES = {"adaptive": 0.03, "fedmuon": 0.015, "fedavg": 1.0}
 
@@ -80,8 +81,11 @@ class ServerOptimizer:
         if self.name != settings["optimizer"]:
             self.moments, self.grams, self.progress, self.peak_count = {}, {}, 0.0, 0.0
             self.last_norm = self.peak_norm = 0.0
+            self.convergence = None
         self.name, self.is_adaptive = settings["optimizer"], settings["optimizer"] == "adaptive"
         self.revision = settings["revision"]
+        if self.is_adaptive and self.revision > 2 and not self.convergence:
+            self.convergence = ConvergenceState(self.progress, max(self.last_norm, self.peak_norm))
         self.learning_rate = settings.get("learning_rate", DEFAULT_LEARNING_RATES[self.name])
         self.momentum = settings.get("momentum", 0.6 if self.is_adaptive else 0.5)
         self.decay_versions = settings.get("decay_versions", None if self.is_adaptive else 2)
@@ -111,14 +115,18 @@ class ServerOptimizer:
             if lookahead.any():
                 directions[name] = compute_direction(lookahead, shape, roots, 2 * self.is_adaptive)
         if self.is_adaptive and self.revision > 1:
-            self.restart_progress(changes, count)
+            self.restart_progress(changes, count, fraction, staleness)
         divisor = self.update_progress(fraction, cosines, staleness)
-        step_size = fraction * self.learning_rate / divisor
+        is_damped = self.convergence and not self.decay_versions
+        damping = self.convergence.scale_directions(directions, divisor) if is_damped else 1
+        step_size = damping * fraction * self.learning_rate / divisor
         if self.is_adaptive:
             step_size /= math.sqrt(1 + staleness)
             for name in directions:
                 if parent[name].ndim >= 2:
                     directions[name] -= (1 - 1 / divisor) * parent[name].astype(np.float64)
+        if self.convergence:
+            self.convergence.finish_version(step_size / self.learning_rate)
         return {
             name: step_size * self.mask_tensor(direction, changes[name])
             for name, direction in directions.items()
@@ -127,12 +135,20 @@ class ServerOptimizer:
     def mask_tensor(self, tensor, change):
         return np.where(change == 0, 0, tensor) if self.revision > 1 else tensor
 
-    def restart_progress(self, changes, count):
+    def restart_progress(self, changes, count, fraction, staleness):
         squared_norm = math.fsum(np.sum(change * change) for change in changes.values())
         norm = math.sqrt(squared_norm * count / self.peak_count)
+        if self.convergence:
+            self.convergence.start_version(changes, norm, min(count, self.relay_count))
+            if self.decay_versions:
+                return
         lasting_norm, self.last_norm = min(norm, self.last_norm), norm
         counted_norm = max(lasting_norm, norm / 4)
-        if not self.decay_versions and 0 < 3 * self.peak_norm < counted_norm:
+        if self.convergence:
+            self.progress = self.convergence.restart_progress(
+                self.progress, self.peak_norm, counted_norm, fraction, staleness
+            )
+        elif not self.decay_versions and 0 < 3 * self.peak_norm < counted_norm:
             factor = 3 * self.peak_norm / counted_norm
             self.progress = max(0, (1 + self.progress) * factor * factor - 1)
         self.peak_norm = max(lasting_norm, 0.8 * self.peak_norm)

@@ -14,7 +14,7 @@ import safetensors.numpy
 import orbitsplit
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
 from orbitsplit.scenario.sections.learning import Strategy
-from orbitsplit.verify.earlier_steps import build_earlier_strategy
+from orbitsplit.verify.earlier_steps import build_earlier_strategy, estimate_convergence_state
 
 
 @pytest.fixture(scope="module")
@@ -307,7 +307,7 @@ def test_checker_imports_nothing_from_the_product(repository_directory):
 @pytest.mark.parametrize("optimizer", ["adaptive", "fedmuon"])
 @pytest.mark.parametrize("revision", [1, 2, None])
 def test_server_step_is_recomputed_with_unchanged_elements_and_a_restart(optimizer, revision):
-    settings = {"optimizer": optimizer, "revision": revision or 2}
+    settings = {"optimizer": optimizer, "revision": revision or 3}
     independent = importlib.import_module("server_steps").ServerOptimizer(20)
     independent.apply_settings(settings)
     generator, strategy = np.random.default_rng(0), build_strategy(Strategy(optimizer=optimizer))
@@ -325,6 +325,41 @@ def test_server_step_is_recomputed_with_unchanged_elements_and_a_restart(optimiz
         summary = RoundSummary(version, count, count, 20)
         parent, state = strategy.update_parameters(parent, changes, state, summary)
         assert all(np.array_equal(parent[name], expected[name]) for name in parent)
+
+
+@pytest.mark.usefixtures("checker")
+@pytest.mark.parametrize("decay_versions", [None, 3])
+@pytest.mark.parametrize("first_current_version", [1, 2, 50])
+def test_server_step_is_recomputed_through_convergence_and_a_migration(
+    first_current_version, decay_versions
+):
+    independent = importlib.import_module("server_steps").ServerOptimizer(20)
+    generator, settings = np.random.default_rng(0), Strategy(decay_versions=decay_versions)
+    strategy, revision = build_earlier_strategy(settings, 2), 2
+    parent = {"bias": np.ones(6), "kernel": np.ones((6, 4, 3, 3)), "weight": np.ones((6, 600))}
+    state, max_novelty = strategy.create_state(parent), 0
+    row_scales = np.array([1, 1, 1, 1, 1e-3, 0])
+    rounds = [(0.8**index * row_scales, 20) for index in range(60)]
+    rounds += [(0, 20), (1e-5, 3), (1e-4, 33), (9, 20), (9, 11), (row_scales, 5), (1, 20)]
+    for version, (scales, count) in enumerate(rounds, 1):
+        if version == first_current_version:
+            strategy, revision = build_strategy(settings), 3
+            initial = strategy.create_state(parent)
+            state = initial | estimate_convergence_state(state, initial) | state
+        independent.apply_settings(
+            {"optimizer": "adaptive", "revision": revision, "decay_versions": decay_versions}
+        )
+        changes = {
+            name: (scales * generator.normal(size=value.shape).T).T
+            for name, value in parent.items()
+        }
+        steps = independent.compute_steps(parent, changes, count, 0.25)
+        expected = {name: parent[name] + steps.get(name, 0) for name in parent}
+        summary = RoundSummary(version, count, count, 20, 0.25)
+        parent, state = strategy.update_parameters(parent, changes, state, summary)
+        assert all(np.array_equal(parent[name], expected[name]) for name in parent)
+        max_novelty = max(max_novelty, np.max(state.get("row_novelty.weight", 0)))
+    assert (max_novelty > 0.5) == (decay_versions is None and first_current_version < 50)
 
 
 BATCH_NORM_MODEL = """
