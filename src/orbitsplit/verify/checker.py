@@ -77,7 +77,7 @@ def verify_run(
     """
     with open_records(Path(path)) as directory:
         return replace(
-            _judge_with_hash_seed(str(directory), exact, runs_code), path=os.fspath(path)
+            _judge_with_hash_seed(str(directory.absolute()), exact, runs_code), path=os.fspath(path)
         )
 
 
