@@ -114,6 +114,19 @@ def test_file_that_only_an_extension_opens_must_have_its_hash(study):
     assert get_digest(extend_study(study, max_versions=6)) == expected
 
 
+def test_run_is_verified_by_a_relative_path(study, monkeypatch):
+    monkeypatch.chdir(run_study(study).path.parent)
+    assert get_merge_result(verify_run("run")) == "kept"
+
+
+def test_input_that_a_new_snapshot_would_omit_is_taken_from_the_run(study, expected_digest):
+    run, exclusion = run_study(study), {"files.exclude": ["gain.txt"]}
+    assert get_digest(
+        run_study(study, "fork", fork=run, at_version=1, overrides=FORKED | exclusion)
+    )
+    assert get_digest(extend_study(study, overrides=exclusion)) == expected_digest
+
+
 def test_linked_copy_keeps_its_record_of_inputs(study):
     write_files(study, {"strategy.py": format_strategy(gain=f"(summary.version < 5 or {GAIN})")})
     backup = shutil.copytree(run_study(study), study / "backup", copy_function=os.link)

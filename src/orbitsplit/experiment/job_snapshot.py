@@ -78,14 +78,6 @@ class SnapshotStore:
     ) -> tuple[Snapshot, dict[str, str]]:
         """Return `snapshot` and the `digests` of its code with the inputs of `stored`."""
         assert stored.snapshot
-        files = {}
-        for path, digest in stored.translate_inputs(snapshot).items():
-            copy, source = self.path / digest, stored.directory / layout.SNAPSHOT_STORE / digest
-            if digest != LISTED and (copy.exists() or restore_file([source], digest, copy)):
-                is_executable = (
-                    path in stored.snapshot.files and stored.snapshot.files[path].is_executable
-                )
-                files[path] = FileEntry(digest, copy.stat().st_size, is_executable)
         stored_keys = {
             stored.translate_path(_read_source(key, value), snapshot): key
             for key, value in stored.description.items()
@@ -98,9 +90,23 @@ class SnapshotStore:
                     for name, digest in list_code_digests(stored.description, stored_key).items()
                 }
         if has_same_paths(stored.snapshot, snapshot):
-            return replace(stored.snapshot, external=snapshot.external), digests
+            snapshot = replace(stored.snapshot, external=snapshot.external)
+        return self.add_stored_inputs(snapshot, stored), digests
+
+    def add_stored_inputs(self, snapshot: Snapshot, stored: StoredFiles) -> Snapshot:
+        """A new snapshot may lack even an unchanged one, if the study has outgrown the size limit."""
+        if stored.snapshot is None:
+            return snapshot
+        files = {}
+        for path, digest in stored.translate_inputs(snapshot).items():
+            copy, source = self.path / digest, stored.directory / layout.SNAPSHOT_STORE / digest
+            if digest != LISTED and (copy.exists() or restore_file([source], digest, copy)):
+                is_executable = (
+                    path in stored.snapshot.files and stored.snapshot.files[path].is_executable
+                )
+                files[path] = FileEntry(digest, copy.stat().st_size, is_executable)
         omitted = {path: reason for path, reason in snapshot.omitted.items() if path not in files}
-        return replace(snapshot, files=snapshot.files | files, omitted=omitted), digests
+        return replace(snapshot, files=snapshot.files | files, omitted=omitted)
 
     def close(self) -> None:
         if self._directory:
@@ -154,6 +160,7 @@ class JobSnapshot:
         elif has_same_paths(stored.snapshot, snapshot) and not has_failed:
             has_new_link = not set(snapshot.external).issubset(stored.snapshot.external)
             snapshot = snapshot if has_new_link else stored.snapshot
+        snapshot = self._store.add_stored_inputs(snapshot, stored)
         # An input that no snapshot holds is read in place. It has just been compared.
         other_paths = files.keys() - {*snapshot.files, *snapshot.directories}
         external = sorted({*self._current.external, *other_paths})
@@ -170,7 +177,12 @@ class JobSnapshot:
     def write_fork_record(self, directory: Path, source_directory: Path) -> None:
         source = read_stored_files(source_directory, read_input_digests(source_directory))
         snapshot, inputs = self._select(is_start=True)[0], source.translate_inputs(self._current)
-        write_snapshot(directory, snapshot, inputs, [self._store.path])
+        write_snapshot(
+            directory,
+            snapshot,
+            inputs,
+            [self._store.path, source_directory / layout.SNAPSHOT_STORE],
+        )
 
     def begin_attempt(self, directory: Path, is_start: bool) -> None:
         """Record the snapshot in the job's directory. Every later attempt runs it too."""

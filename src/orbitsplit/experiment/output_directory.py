@@ -216,7 +216,7 @@ def remove_temporary_files(directory: Path) -> None:
         if get_temporary_target(os.path.basename(name)):
             names.append(name)
         names += (str(path.relative_to(directory)) for path in (directory / name).rglob(".*.tmp"))
-    remove_entries(directory, names)
+    remove_entries(directory, [*names, WORKSPACE_PLAN_FILE])
 
 
 def remove_report(directory: Path) -> None:

@@ -118,14 +118,14 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
         for entry in scenario.files.external
         if not any(path.is_relative_to(entry) for path in (directory, *code_paths))
     ]
-    selection = Selection(str(directory), scenario.files.exclude, linked_paths)
+    selection = Selection(str(directory), scenario.files.exclude, linked_paths, scenario.data.path)
     for root in sorted({directory, *modules.roots}):
         selection.add_root(str(root))
     selection.add_quoted_entries(modules.literals, {str(path.parent) for path in modules.files})
     code_paths.update(
         path for path in named_files.values() if not any(map(path.is_relative_to, linked_paths))
     )
-    selection.finish(map(str, code_paths), scenario.data.path)
+    selection.finish(map(str, code_paths))
     selection.files -= links.keys()
     for path in sorted(selection.files - entries.keys()):
         if entry := _store_file(path, store):

@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import os
-import select
 import stat
 import struct
 from collections.abc import Iterable
@@ -30,10 +29,7 @@ class OpenWatcher:
     def __init__(self, paths: Iterable[str]) -> None:
         self.has_lost_events = False
         self._descriptor = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
-        self._poller = select.poll()
         self._paths: dict[int, str] = {}
-        if self._descriptor >= 0:
-            self._poller.register(self._descriptor, select.POLLIN)
         mask = ctypes.c_uint32(_IN_OPEN | _IN_CREATE | _IN_MOVED_TO | _IN_ONESHOT)
         for path in paths:
             watch = _libc.inotify_add_watch(self._descriptor, os.fsencode(path), mask)
@@ -46,8 +42,8 @@ class OpenWatcher:
 
     def take_opened_paths(self) -> list[str]:
         paths = []
-        with contextlib.suppress(BlockingIOError):  # Another process has taken the events.
-            while self._poller.poll(0):
+        with contextlib.suppress(BlockingIOError):  # The queue is empty.
+            while self._descriptor >= 0:
                 events, offset = os.read(self._descriptor, 65536), 0
                 while offset < len(events):
                     watch, mask, _, name_length = _EVENT.unpack_from(events, offset)
@@ -59,7 +55,6 @@ class OpenWatcher:
 
     def close(self) -> None:
         if self._descriptor >= 0:
-            self._poller.unregister(self._descriptor)
             os.close(self._descriptor)
 
 

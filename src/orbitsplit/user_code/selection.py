@@ -39,12 +39,18 @@ _MARKED_REASONS = {
 class Selection:
     """Call `add_root` for each root, then `add_quoted_entries`, and then `finish`."""
 
-    def __init__(self, directory: str, exclude: Iterable[str], external: Collection[str]) -> None:
+    def __init__(
+        self,
+        directory: str,
+        exclude: Iterable[str],
+        external: Collection[str],
+        data_path: str | None,
+    ) -> None:
         self.files: set[str] = set()
         self.directories: set[str] = set()  # of which every entry is selected or has a placeholder
         self.omitted: dict[str, str] = {}
         self.quoted_files: set[str] = set()
-        self._directory, self._external = directory, external
+        self._directory, self._external, self._data_path = directory, external, data_path
         self._patterns = [os.path.normpath(pattern.removesuffix("/**")) for pattern in exclude]
         self._roots: list[str] = []
         self._byte_counts: dict[str, int] = {}  # of the candidates
@@ -84,7 +90,15 @@ class Selection:
                 pending.append(path)
                 if (paths := self._list_tree(path, MAX_QUOTED_ENTRY_COUNT)) is not None:
                     groups.append(
-                        (sum(self._byte_counts.get(item, 0) for item in paths), path, paths)
+                        (
+                            sum(
+                                self._byte_counts.get(item, 0)
+                                for item in paths
+                                if item != self._data_path
+                            ),
+                            path,
+                            paths,
+                        )
                     )
         byte_count = MAX_QUOTED_BYTE_COUNT
         for group_byte_count, path, paths in sorted(groups):
@@ -94,11 +108,11 @@ class Selection:
                 and len(paths) <= entry_count
             ):
                 byte_count, entry_count = byte_count - group_byte_count, entry_count - len(paths)
-                self.files.update(item for item in paths if item in self._byte_counts)
+                self.files |= self._byte_counts.keys() & (set(paths) - {self._data_path} | {path})
                 if path not in self.files:
                     self._add_directory(path, len(paths))
 
-    def finish(self, required_files: Iterable[str], data_path: str | None) -> None:
+    def finish(self, required_files: Iterable[str]) -> None:
         """Add `required_files` whatever their size, and the smallest of the other candidates."""
         self.files.update(required_files)
         candidates = [
@@ -108,7 +122,7 @@ class Selection:
         ]
         total_byte_count = 0
         for byte_count, path in sorted(candidates):
-            if path == data_path:
+            if path == self._data_path:
                 self.omitted[path] = "is the data set, which a snapshot omits"
             elif (total_byte_count := total_byte_count + byte_count) <= MAX_BYTE_COUNT:
                 self.files.add(path)

@@ -11,6 +11,7 @@ import mmap
 import os
 import socket
 import threading
+import time
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -75,8 +76,11 @@ class Workspace:
         self.import_directories = [*copies, *list_library_directories(), working_directory]
         self.policy: ReadPolicy | None = None  # for the paths outside it
         self.destination = ""  # of its artifacts
+        # A continuation can add external paths, and stored inputs under an omitted directory.
+        parents = map(Path, set(map(os.path.dirname, snapshot.files)))
+        ancestors = {str(path) for parent in parents for path in (parent, *parent.parents)}
         self._omitted = {
-            path: reason
+            path + WILDCARD * (path.rstrip("/") in ancestors): reason
             for path, reason in snapshot.omitted.items()
             if path.rstrip("/") not in snapshot.external
         }
@@ -186,13 +190,13 @@ class Workspace:
             ):
                 if entry.is_executable:
                     copy.chmod(0o755)
-                os.utime(copy, ns=(artifacts.COPY_TIME_NS,) * 2)
+                os.utime(copy, ns=(time.time_ns(), artifacts.COPY_TIME_NS))
                 self._stamps[path] = artifacts.get_stamp(copy.stat()), entry.sha256
             else:
                 self._omitted[path] = _CHANGE_REASON
         for path in self._omitted:
             Path(self.locate_path(path)).touch()
-            os.utime(self.locate_path(path), ns=(artifacts.PLACEHOLDER_TIME_NS,) * 2)
+            os.utime(self.locate_path(path), ns=(time.time_ns(), artifacts.PLACEHOLDER_TIME_NS))
         for path, target in snapshot.links.items():  # The code may look beside the target.
             with contextlib.suppress(FileExistsError):
                 os.symlink(self.locate_path(target), self.locate_path(path))
