@@ -4,6 +4,7 @@ import socket
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -109,7 +110,24 @@ def test_intermediate_authority_is_trusted(create_certificate, tmp_path):
             check=True,
             cwd=tmp_path,
         )
-    paths = [str(tmp_path / name) for name in ("cluster.pem", "node.pem", "node.key")]
+    check_connection([str(tmp_path / name) for name in ("cluster.pem", "node.pem", "node.key")])
+
+
+def test_authority_may_be_a_trusted_certificate_block(create_certificate, tmp_path):
+    certificate, key = create_certificate("cluster")
+    options = ["-addtrust", "serverAuth", "-addtrust", "clientAuth", "-trustout"]
+    authority = tmp_path / "authority.pem"
+    subprocess.run(["openssl", "x509", "-in", certificate, *options, "-out", authority], check=True)
+    assert "BEGIN TRUSTED CERTIFICATE" in authority.read_text()
+    check_connection([str(authority), certificate, key])
+
+
+def test_settings_may_be_pem_text(create_certificate):
+    certificate, key = (Path(path).read_text() for path in create_certificate("cluster"))
+    check_connection([certificate, certificate, key])
+
+
+def check_connection(paths):
     credentials = wire.Credentials(
         b"secret", TlsSettings(*paths, None, ssl.TLSVersion.TLSv1_2, None)
     )

@@ -6,6 +6,7 @@ import socket
 import ssl
 import tempfile
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -76,16 +77,18 @@ def create_context(tls: TlsSettings, is_server: bool) -> ssl.SSLContext:
         context.set_ciphers(tls.ciphers)
     if is_server:
         context.num_tickets = 0
-    context.load_verify_locations(cadata=_read_pem(tls.authority))
-    with tempfile.NamedTemporaryFile("w") as chain:
-        chain.write("\n".join(_read_pem(part) for part in (tls.certificate, tls.key) if part))
-        chain.flush()
-        context.load_cert_chain(chain.name)
+    with tempfile.TemporaryDirectory() as directory:
+        context.load_verify_locations(_get_pem_path(tls.authority, Path(directory, "authority")))
+        context.load_cert_chain(
+            _get_pem_path(tls.certificate, Path(directory, "certificate")),
+            _get_pem_path(tls.key, Path(directory, "key")) if tls.key else None,
+        )
     return context
 
 
-def _read_pem(setting: str) -> str:
-    if "\n" in setting:
-        return setting
-    with open(setting, encoding="ascii", errors="ignore") as stream:
-        return stream.read()
+def _get_pem_path(setting: str, temporary_path: Path) -> Path:
+    """OpenSSL reads more kinds of blocks from a file than from memory, and Dask gives it files."""
+    if "\n" not in setting:
+        return Path(setting)
+    temporary_path.write_text(setting)
+    return temporary_path
