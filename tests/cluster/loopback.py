@@ -63,7 +63,7 @@ class Cluster:
             options.append("--protocol=tls")
         scheduler_path = directory / "scheduler.json"
         options.append(f"--scheduler-file={scheduler_path}")
-        self.start_dask(["scheduler", "--port=0", *options], "scheduler.log")
+        self.scheduler = self.start_dask(["scheduler", "--port=0", *options], "scheduler.log")
         wait_until(lambda: scheduler_path.exists() and scheduler_path.read_text().endswith("}"))
         self.address = read_json(scheduler_path)["address"]
         self.workers = [
@@ -95,6 +95,19 @@ class Cluster:
         log_name = f"restarted-{len(self.processes)}.log"
         self.workers.append(self.start_dask(worker.args[3:], log_name))
         wait_until(lambda: "Registered to" in (self.directory / log_name).read_text())
+
+    def kill_scheduler(self):
+        """Kill the workers too, which would exit by themselves."""
+        for process in (*self.workers, self.scheduler):
+            if process.poll() is None:
+                kill_tree(process.pid)
+            process.wait()
+
+    def restart_scheduler(self):
+        port = self.address.rpartition(":")[2]
+        log_name = f"scheduler-{len(self.processes)}.log"
+        self.scheduler = self.start_dask([*self.scheduler.args[3:], f"--port={port}"], log_name)
+        wait_until(lambda: "Scheduler at" in (self.directory / log_name).read_text())
 
     def list_scratch_paths(self):
         return list(self.directory.glob("*/dask-scratch-space/orbitsplit/*"))

@@ -1,25 +1,28 @@
 """A slow job, a restarted scheduler, a full worker or a partition does not end or stall a command."""
 
+import contextlib
 import socket
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
 pytest.importorskip("distributed")
 
+import distributed
 from tests.cli.test_slow_jobs import MODEL
 from tests.cluster.loopback import (
     WAIT_TIMEOUT_S,
     patch_environment,
     read_json,
+    wait_until,
 )
 
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.tls import TlsSettings
+from orbitsplit.experiment.cluster.connection import SchedulerConnection
 
 FULL_DISK = """
 import os
@@ -63,21 +66,22 @@ def test_jobs_leave_a_worker_with_a_full_disk(start_cluster, scenario_path, tmp_
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
 
 
-def test_lost_subscriptions_are_renewed(monkeypatch):
+def test_lost_subscriptions_are_renewed(cluster):
     """A Dask client that reconnects has none."""
-    from orbitsplit.experiment.cluster import tasks, workers
+    events = []
 
-    monkeypatch.setattr(workers, "_read_probe", Mock())
-    client = Mock(nthreads=lambda: ["a"], get_metadata=lambda *_: {})
-    client.submit.return_value.done.side_effect = [True, *[False] * 100]
-    table = workers.WorkerTable(client)
-    for _ in range(2):
-        table.update_workers(0)
-    table.open_session("a")
-    client.subscribe_topic.reset_mock()
-    table._clock_s += 2 * workers.LATE_TIMEOUT_S
-    table.update_workers(0)
-    assert tasks.HEARTBEAT_TOPIC in [call.args[0] for call in client.subscribe_topic.mock_calls]
+    def publish_event():
+        with contextlib.suppress(OSError):
+            connection.list_workers()
+        publisher.log_event("topic", "text")
+        return events
+
+    with contextlib.closing(SchedulerConnection(cluster.address)) as connection:
+        connection.subscribe_topic("topic", events.append)
+        cluster.kill_scheduler()
+        cluster.restart_scheduler()
+        with distributed.Client(cluster.address, set_as_default=False) as publisher:
+            assert wait_until(publish_event)[0][1] == "text"
 
 
 def test_spread_job_fences_a_machine_that_cannot_reach_the_others(

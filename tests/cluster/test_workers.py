@@ -14,8 +14,8 @@ def test_silent_worker_delays_a_command_only_once_and_briefly(monkeypatch):
     monkeypatch.setattr(
         workers, "time", Mock(monotonic=lambda: sum(sleeps_s), sleep=sleeps_s.append)
     )
-    monkeypatch.setattr(workers, "_read_probe", Mock())
-    client = Mock(nthreads=lambda: ["alive", "silent"], get_metadata=lambda *_: {})
+    monkeypatch.setattr(workers, "_read_probe", Mock(return_value=Mock(attempts=[])))
+    client = Mock(list_workers=lambda: ["alive", "silent"], get_metadata=lambda *_: {})
     client.submit = lambda *_, **options: Mock(done=lambda: options["workers"] == ["alive"])
     table = workers.WorkerTable(client)
     for _ in range(3):

@@ -72,6 +72,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     directory: str
     cache_directory: str
     hang_timeout_s: float
+    cluster_timeout_s: float = 0.0  # For a job: how long it may wait for a cluster's worker.
     resume: bool = False
     stored_directory: str = ""  # For a check: the job that the scenario would continue.
     archive_directory: str = ""  # For `unpack`: the parts of a run, from a cluster's worker.

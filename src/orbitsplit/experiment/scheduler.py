@@ -201,6 +201,7 @@ class Scheduler:
             directory=str(directory),
             cache_directory=str(self.cache_directory),
             hang_timeout_s=job.scenario.runtime.hang_timeout_s,
+            cluster_timeout_s=job.scenario.runtime.cluster_timeout_s,
             resume=is_job and job.continuation.is_replayed,
             is_in_sweep=self.is_sweep,
             process_limit=self.process_limit if is_job else None,

@@ -123,6 +123,7 @@ class ClusterDisks:
         if not (self._recorded_machines and self.collect_current(machines_by_node)):
             return False
         self._agents_path.unlink()
+        sync_directory(self._run_directory)  # With that file, a resume erases the relays' disks.
         self._agents.call_all(frames.RemoveFiles(), None)
         return True
 

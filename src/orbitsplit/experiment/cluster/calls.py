@@ -5,9 +5,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import distributed
 import msgspec
 
+from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.inputs import (
     add_snapshot,
     read_input,
@@ -31,7 +31,7 @@ SWEEP_POLL_INTERVAL_S = 0.5  # A sweep has a thread in a call for each running j
 class WorkerCalls:
     """Every method raises one of `tasks.WORKER_LOSS_ERRORS` if the worker is lost."""
 
-    def __init__(self, client: distributed.Client, workers: WorkerTable) -> None:
+    def __init__(self, client: SchedulerConnection, workers: WorkerTable) -> None:
         self._client = client
         self._workers = workers
         self.poll_interval_s = SWEEP_POLL_INTERVAL_S  # between the calls of `should_wait`
@@ -46,7 +46,7 @@ class WorkerCalls:
 
     def send_bytes(self, worker: str, content: bytes) -> Any:
         """Return a future of `content`, which goes straight to `worker`."""
-        return self._client.scatter([content], workers=[worker], hash=False)[0]
+        return self._client.scatter(content, worker)
 
     def send_inputs(self, worker: str, task: Task) -> tuple[str, dict[str, Any]]:
         """Return the scenario with relative paths, and its files as data on `worker`.
@@ -77,7 +77,7 @@ class WorkerCalls:
         self, worker: str, should_wait: Callable[[], bool], function: Any, *arguments: object
     ) -> Any:
         """Return the result of `function`, unless `should_wait` returns False first."""
-        future = self._client.submit(function, *arguments, workers=[worker], pure=False)
+        future = self._client.submit(function, *arguments, workers=[worker])
         is_done = threading.Event()
         future.add_done_callback(lambda _: is_done.set())
         try:

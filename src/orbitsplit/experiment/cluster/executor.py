@@ -8,7 +8,6 @@ import threading
 import time
 from collections import deque
 
-import distributed
 import msgspec
 
 from orbitsplit.errors import InputError
@@ -18,8 +17,11 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.balance import WorkerSpeeds, adjust_machines
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
+from orbitsplit.experiment.cluster.connection import SchedulerConnection
+from orbitsplit.experiment.cluster.job_key import create_job_key
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, RetainedAttempts
 from orbitsplit.experiment.cluster.spanning import SpanningJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
@@ -28,23 +30,19 @@ from orbitsplit.experiment.local_executor import LocalExecutor
 
 class ClusterExecutor:
     def __init__(self, address: str, verify: bool, local: LocalExecutor) -> None:
-        try:  # The client takes its TLS settings from Dask's configuration.
-            self._client = distributed.Client(address, set_as_default=False, direct_to_workers=True)
-        except (OSError, ValueError, TypeError, RuntimeError) as error:
-            raise InputError(
-                f"--cluster {address}: cannot connect to a Dask scheduler: {error}"
-            ) from error
+        self._client = SchedulerConnection(address)
         self._verify = verify
         self._local = local
         self._local_tasks: dict[Task, Task] = {}  # as started, to as requested
         self._jobs: list[RemoteJob] = []
         self._attempts: dict[str, Attempt] = {}
-        self._packed_results: deque[tuple[Task, TaskResult]] = deque()  # with their `unpack` tasks
-        self._unpacking_results: dict[Task, TaskResult] = {}  # by their `unpack` task
+        self._packed_jobs: deque[tuple[Task, RemoteJob]] = deque()  # with their `unpack` tasks
+        self._unpacking_jobs: dict[Task, RemoteJob] = {}  # by their `unpack` task
         self._lost_machine_count = 0
         self._workers = WorkerTable(self._client)
         self._calls = WorkerCalls(self._client, self._workers)
         self._matcher = WorkerMatcher(self._workers)
+        self._retained = RetainedAttempts(self._workers)
         self._speeds = WorkerSpeeds()
         self._preload_task: Task | None = None
         self._preloaded_workers: set[str] = set()
@@ -55,7 +53,12 @@ class ClusterExecutor:
     def has_capacity(self, task: Task) -> bool:
         if task.kind != "job":
             return self._local.has_capacity(task)
+        self._workers.timeout_s = task.cluster_timeout_s
         if not self._jobs:
+            if (
+                self._unpacking_jobs or self._local_tasks
+            ) and not self._workers.list_timely_workers():
+                return False  # Their results must not wait for a worker.
             self._workers.wait_for_workers()
         return self._choose_worker(task) is not None
 
@@ -96,14 +99,13 @@ class ClusterExecutor:
             if self._spanning and self._spanning.needs_more_memory(job, self._local):
                 self.start_task(job.task)
                 continue
-            result = job.result or job.loss
             if archive := job.archive_directory:
                 unpack_task = msgspec.structs.replace(
                     job.task, kind="unpack", hosts_key="", archive_directory=str(archive)
                 )
-                self._packed_results.append((unpack_task, result))
+                self._packed_jobs.append((unpack_task, job))
             else:
-                results.append(result)
+                results.append(job.result or job.loss)
         if self._spanning and (self._jobs or any(task.kind == "job" for task in self._local_tasks)):
             self._spanning.update_pools(self._jobs)
         self._start_unpacking()
@@ -116,8 +118,10 @@ class ClusterExecutor:
         if self._spanning:
             self._spanning.close()
         self._local.close()
-        if self._client.status == "running":
+        if self._client.is_connected():
             self._calls.outboxes.close()
+        self._retained.release_superseded()
+        self._workers.finish_calls()
         self._client.close()
 
     def _preload_workers(self) -> None:
@@ -157,6 +161,7 @@ class ClusterExecutor:
             "",
             lost_count,
             pools.secret if pools else b"",
+            create_job_key(task),
         )
         worker = self._wait_for_worker(task)
         self._jobs.append(job := RemoteJob(request, self._calls, self._attempts, pools))
@@ -178,26 +183,45 @@ class ClusterExecutor:
             job.end_attempt(attempt)
         if attempts and not timely and (worker := self._choose_worker(job.task, is_urgent=True)):
             self._start_attempt(job, worker)
+        elif timely and any(
+            source.attempt_id not in job.source_ids and job.is_behind(source)
+            for source in self._list_sources(job)
+        ):  # A worker has returned with more than the job has computed since.
+            for attempt in job.list_attempts():
+                job.end_attempt(attempt)
+            if not job.result:
+                self._start_attempt(job, timely[0].worker)
+
+    def _list_sources(self, job: RemoteJob) -> list[RetainedAttempt]:
+        running_ids = {attempt.progress.attempt_id for attempt in job.list_attempts()}
+        return self._retained.list_attempts(job.request.key, running_ids)
 
     def _start_attempt(self, job: RemoteJob, worker: str) -> None:
         self._workers.open_session(worker)
         self._speeds.record_start(worker, time.monotonic())
         identity = self._matcher.match_workers(job.task)[1]
-        job.start_attempt(worker, identity, self._matcher.has_alternative(job.task, worker))
+        has_alternative = self._matcher.has_alternative(job.task, worker)
+        attempt = job.start_attempt(worker, identity, has_alternative, self._list_sources(job))
+        self._retained.add_attempt(worker, attempt.progress.attempt_id, job.request.key)
 
     def _start_unpacking(self) -> None:
         """Each result gets a process, so that the launcher's own only receives bytes."""
-        while self._packed_results and self._local.has_capacity(self._packed_results[0][0]):
-            task, result = self._packed_results.popleft()
-            self._unpacking_results[task] = result
+        while self._packed_jobs and self._local.has_capacity(self._packed_jobs[0][0]):
+            task, job = self._packed_jobs.popleft()
+            self._unpacking_jobs[task] = job
             self._local.start_task(task)
 
     def _convert_local_result(self, result: TaskResult) -> TaskResult:
         """Return the result of the task that the scheduler started."""
-        if remote := self._unpacking_results.pop(result.task, None):
-            source = remote if result.outcome == "completed" else result
+        if job := self._unpacking_jobs.pop(result.task, None):
+            if result.outcome == "completed":
+                self._retained.release_result(job.request.key, job.result_attempt_id)
+                source = job.result or job.loss
+            else:
+                self._retained.reject_attempt(job.result_attempt_id)
+                source = result
             return msgspec.structs.replace(
-                source, task=remote.task, has_current_verdict=result.has_current_verdict
+                source, task=job.task, has_current_verdict=result.has_current_verdict
             )
         if self._spanning and result.task.encoded_agents:
             self._lost_machine_count += result.lost_machine_count

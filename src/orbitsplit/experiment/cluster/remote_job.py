@@ -4,7 +4,7 @@ import contextlib
 import shutil
 import threading
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -16,11 +16,14 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.pools import PoolGroup
+from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, METRICS_FILE, RUN_FILE, STATUS_FILE
 from orbitsplit.records.machine import MachineIdentity
 from orbitsplit.records.ownership import list_entries
+from orbitsplit.units import to_seconds
+from orbitsplit.user_code.task_workspace import read_plan
 
 MAX_TRANSFER_COUNT = 8  # of one result's parts at once, which the worker compresses in parallel
 
@@ -32,6 +35,7 @@ class Attempt:
     worker: str
     required_machine: MachineIdentity | None = None
     has_alternative: bool = False  # another worker can take the job if this one cannot run it
+    sources: Sequence[RetainedAttempt] = ()  # which it collects before it runs
     progress: tasks.Progress = field(default_factory=lambda: tasks.Progress(uuid.uuid4().hex))
     is_ended: bool = False  # from then on, it writes nothing
     is_machine_lost: bool = False
@@ -63,8 +67,10 @@ class RemoteJob:
         self.task = request.task
         self.result: TaskResult | None = None
         self.archive_directory: Path | None = None  # with the parts of the result's files
+        self.result_attempt_id = ""  # whose files those are
+        self.source_ids: set[str] = set()  # of the retained attempts that it has tried to collect
         self.loss = self._create_failure("lost", "")  # the result if every attempt ends without one
-        self._request = request
+        self.request = request
         self._calls = calls
         self._pools = pools
         self._all_attempts = attempts
@@ -79,6 +85,16 @@ class RemoteJob:
     def list_lost_workers(self) -> set[str]:
         return {attempt.worker for attempt in self._attempts if attempt.is_machine_lost}
 
+    def is_behind(self, source: RetainedAttempt) -> bool:
+        """Return whether collecting `source` saves work, although the running attempts then end."""
+        attempts, name = self.list_attempts(), source.state.checkpoint_name
+        if any(attempt.progress.is_computed for attempt in attempts):
+            return False
+        return source.state.is_complete or (
+            name > self._checkpoint.name
+            and all(to_seconds(int(name)) > attempt.progress.time_s for attempt in attempts)
+        )
+
     def take_declined_attempts(self) -> list[Attempt]:
         """Forget the attempts that their workers have declined, which are no losses."""
         with self._lock:
@@ -87,11 +103,19 @@ class RemoteJob:
         return declined
 
     def start_attempt(
-        self, worker: str, required_machine: MachineIdentity | None, has_alternative: bool
-    ) -> None:
-        self._attempts.append(attempt := Attempt(worker, required_machine, has_alternative))
+        self,
+        worker: str,
+        required_machine: MachineIdentity | None,
+        has_alternative: bool,
+        sources: Sequence[RetainedAttempt],
+    ) -> Attempt:
+        self._attempts.append(
+            attempt := Attempt(worker, required_machine, has_alternative, sources)
+        )
+        self.source_ids.update(source.attempt_id for source in sources)
         self._all_attempts[attempt.progress.attempt_id] = attempt
         threading.Thread(target=self._run_attempt, args=(attempt,), daemon=True).start()
+        return attempt
 
     def end_attempt(self, attempt: Attempt, loss: TaskResult | None = None) -> None:
         """Its thread may be blocked in a transfer, but it will discard whatever arrives."""
@@ -108,6 +132,10 @@ class RemoteJob:
     def _run_attempt(self, attempt: Attempt) -> None:
         archive = Path(self.task.cache_directory, attempt.progress.attempt_id)
         try:
+            if source := self._collect_sources(attempt, archive):
+                result = TaskResult(task=self.task, outcome="completed")
+                self._finish_job(attempt, result, archive, source.attempt_id)
+                return
             result = self._call_worker(attempt, archive)
         except tasks.WORKER_LOSS_ERRORS as error:
             self.handle_lost_worker(attempt, f"was lost: {error}")
@@ -132,11 +160,41 @@ class RemoteJob:
                 has_copy = (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
                 is_ignored = has_copy and result.outcome == "invalid_input"
                 result = msgspec.structs.replace(result, task=self.task)
-                self._finish_job(attempt, result, None if is_ignored else archive)
+                self._finish_job(
+                    attempt, result, None if is_ignored else archive, attempt.progress.attempt_id
+                )
         finally:
             del self._all_attempts[attempt.progress.attempt_id]
             if archive != self.archive_directory:
                 shutil.rmtree(archive, ignore_errors=True)
+
+    def _collect_sources(self, attempt: Attempt, archive_directory: Path) -> RetainedAttempt | None:
+        """Return the source whose result is in `archive_directory`, or store their checkpoints."""
+        for source in attempt.sources:
+            try:
+                if self._collect_source(attempt, source, archive_directory):
+                    return source
+            except tasks.WORKER_LOSS_ERRORS:  # Its files stay there.
+                shutil.rmtree(archive_directory, ignore_errors=True)
+        return None
+
+    def _collect_source(
+        self, attempt: Attempt, source: RetainedAttempt, archive_directory: Path
+    ) -> bool:
+        worker, attempt_id = source.worker, source.attempt_id
+
+        def should_wait() -> bool:
+            return not (attempt.is_ended or self._calls.is_lost(worker, self.task))
+
+        if plan := read_plan(self._directory):  # The outbox names the files that the attempt read.
+            stores = list(map(Path, plan.stores))
+            self._calls.outboxes.add_outbox(worker, self._directory, stores, None)
+        parts = self._calls.call_function(worker, should_wait, tasks.collect_result, attempt_id)
+        if parts:
+            self._receive_parts(worker, attempt_id, should_wait, archive_directory, *parts)
+        else:
+            self._copy_checkpoint(worker, attempt_id, attempt, should_wait)
+        return bool(parts)
 
     def _call_worker(self, attempt: Attempt, archive_directory: Path) -> TaskResult:
         calls, worker = self._calls, attempt.worker
@@ -153,7 +211,10 @@ class RemoteJob:
             self.task, resume=resume, is_in_sweep=True, required_machine=attempt.required_machine
         )
         request = msgspec.structs.replace(
-            self._request, task=task, attempt_id=attempt.progress.attempt_id
+            self.request,
+            task=task,
+            attempt_id=attempt.progress.attempt_id,
+            start_checkpoint_name=self._checkpoint.name,
         )
         if request.lost_machine_count is not None:
             request.lost_machine_count += self._attempts.index(attempt)
@@ -165,21 +226,32 @@ class RemoteJob:
             msgspec.msgpack.encode(request),
             calls.send_bytes(worker, archive) if resume else archive,
         )
-        _write_part(archive_directory, first_part)
-        calls.outboxes.collect_outbox(
-            worker, self._directory, lambda: not attempt.is_ended, is_last=self._pools is None
+        self._receive_parts(
+            worker,
+            request.attempt_id,
+            lambda: not attempt.is_ended,
+            archive_directory,
+            first_part,
+            part_names,
         )
-        self._receive_parts(attempt, archive_directory, part_names)
         return msgspec.msgpack.decode(encoded_result, type=TaskResult)
 
-    def _receive_parts(self, attempt: Attempt, directory: Path, part_names: list[bytes]) -> None:
+    def _receive_parts(
+        self,
+        worker: str,
+        attempt_id: str,
+        should_wait: Callable[[], bool],
+        directory: Path,
+        first_part: memoryview,
+        part_names: list[bytes],
+    ) -> None:
         def receive_part(encoded_names: bytes) -> None:
-            arguments = (self._request.session_id, attempt.progress.attempt_id, encoded_names)
-            content = self._calls.call_function(
-                attempt.worker, lambda: not attempt.is_ended, tasks.take_result_files, *arguments
-            )
-            _write_part(directory, content)
+            arguments = (tasks.read_result_files, attempt_id, encoded_names)
+            _write_part(directory, self._calls.call_function(worker, should_wait, *arguments))
 
+        _write_part(directory, first_part)
+        outboxes = self._calls.outboxes
+        outboxes.collect_outbox(worker, self._directory, should_wait, is_last=self._pools is None)
         with ThreadPoolExecutor(MAX_TRANSFER_COUNT) as threads:
             list(threads.map(receive_part, part_names))
 
@@ -202,26 +274,33 @@ class RemoteJob:
         if progress.checkpoint_name > saved_name and not progress.is_computed:
             attempt.requested_checkpoint_name = progress.checkpoint_name
             with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The previous copy stays.
-                self._copy_checkpoint(attempt)
+                self._copy_checkpoint(
+                    attempt.worker,
+                    progress.attempt_id,
+                    attempt,
+                    lambda: not (attempt.is_ended or attempt.progress.is_computed),
+                )
         return True
 
     def _send_pool_list(self, attempt: Attempt) -> None:
         if self._pools and (content := self._pools.encode_list()) != attempt.pool_list:
-            arguments = (tasks.write_pool_list, self._request.session_id, content)
+            arguments = (tasks.write_pool_list, self.request.session_id, content)
             self._calls.call_function(attempt.worker, lambda: not attempt.is_ended, *arguments)
             attempt.pool_list = content
 
-    def _copy_checkpoint(self, attempt: Attempt) -> None:
+    def _copy_checkpoint(
+        self, worker: str, attempt_id: str, attempt: Attempt, should_wait: Callable[[], bool]
+    ) -> None:
+        """Store the last checkpoint of `attempt_id`, unless this thread's `attempt` has ended."""
         from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointUpdate
 
-        attempt_id = attempt.progress.attempt_id
         byte_counts = self._checkpoint.get_byte_counts(attempt_id)
         encoded = self._calls.call_function(
-            attempt.worker,
-            lambda: not (attempt.is_ended or attempt.progress.is_computed),
+            worker,
+            should_wait,
             tasks.read_checkpoint,
-            self._request.session_id,
             attempt_id,
+            self._checkpoint.name,
             msgspec.msgpack.encode(byte_counts),
         )
         update = msgspec.msgpack.decode(encoded, type=CheckpointUpdate | None)
@@ -231,12 +310,14 @@ class RemoteJob:
             if update and not (attempt.is_ended or self.result):
                 self._checkpoint.save_update(attempt_id, byte_counts, update)
 
-    def _finish_job(self, attempt: Attempt, result: TaskResult, archive: Path | None) -> None:
+    def _finish_job(
+        self, attempt: Attempt, result: TaskResult, archive: Path | None, attempt_id: str = ""
+    ) -> None:
         with self._lock:
             if attempt.is_ended or self.result:
                 attempt.is_ended = True
                 return
-            self.archive_directory = archive
+            self.archive_directory, self.result_attempt_id = archive, attempt_id
             self.result = result
             for other in self._attempts:
                 other.is_ended = True

@@ -11,12 +11,12 @@ from concurrent.futures import Future
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.cluster.attempt_store import SESSION_PREFIX, retain_new_work
 from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import lock_directory
 
-DIRECTORY_PREFIX = "session-"
 POLL_INTERVAL_S = 0.05
 
 _directory_lock = threading.Lock()
@@ -26,7 +26,7 @@ class Session:
     """Any thread may submit and cancel tasks. They run while one thread is in `serve_tasks`."""
 
     def __init__(self, parent_directory: Path) -> None:
-        self.directory = parent_directory / f"{DIRECTORY_PREFIX}{uuid.uuid4().hex}"
+        self.directory = parent_directory / f"{SESSION_PREFIX}{uuid.uuid4().hex}"
         self.input_lock = threading.Lock()
         self.is_closed = False
         self._requests: queue.SimpleQueue[tuple[Task, Future[TaskResult] | None]] = (
@@ -52,9 +52,9 @@ class Session:
         self._requests.put((task, None))
 
     def serve_tasks(self, should_continue: Callable[[], bool]) -> None:
-        """Run the submitted tasks. On return they are all killed, and their files deleted."""
+        """Run the submitted tasks. On return they are all killed, and only new work is retained."""
         with self._stack:
-            self._stack.callback(shutil.rmtree, self.directory, ignore_errors=True)
+            self._stack.callback(_remove_session, self.directory)
             self._stack.callback(setattr, self, "is_closed", True)
             while self._requests.empty():  # A job that spans machines submits none.
                 if not should_continue():
@@ -85,8 +85,13 @@ class Session:
 
 
 def remove_orphaned_sessions(parent_directory: Path) -> None:
-    """Delete the directories that a killed worker has left."""
+    """Delete the directories that a killed worker has left, except for their new work."""
     with _directory_lock:
-        for directory in parent_directory.glob(f"{DIRECTORY_PREFIX}*"):
+        for directory in parent_directory.glob(f"{SESSION_PREFIX}*"):
             with contextlib.suppress(InputError, OSError), lock_directory(directory):
-                shutil.rmtree(directory, ignore_errors=True)
+                _remove_session(directory)
+
+
+def _remove_session(directory: Path) -> None:
+    retain_new_work(directory)
+    shutil.rmtree(directory, ignore_errors=True)

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
-import distributed
 import msgspec
 
 from orbitsplit.backends.cluster import wire
@@ -21,6 +20,7 @@ from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import can_fit, estimate_job_resources
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import JOB_POLL_INTERVAL_S, POLL_INTERVAL_S, WorkerCalls
+from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
 from orbitsplit.experiment.cluster.workers import STRAGGLER_TIMEOUT_S, WorkerTable
@@ -38,9 +38,9 @@ class SpanningJob:
     """It lasts for all attempts of the job. docs/cluster.md has the rules of its placement."""
 
     def __init__(
-        self, client: distributed.Client, workers: WorkerTable, calls: WorkerCalls, task: Task
+        self, client: SchedulerConnection, workers: WorkerTable, calls: WorkerCalls, task: Task
     ) -> None:
-        self._client: Any = client
+        self._client = client
         self._workers = workers
         self._calls = calls
         calls.poll_interval_s = JOB_POLL_INTERVAL_S
@@ -149,7 +149,7 @@ class SpanningJob:
 
     def _create_credentials(self, secret: bytes) -> wire.Credentials:
         client = self._client
-        tls = tasks.read_tls_settings(client.security, "client", client.scheduler.address)
+        tls = tasks.read_tls_settings(client.security, "client", client.scheduler_address)
         return wire.Credentials(secret, tls)
 
     def _start_agents(self, task: Task) -> Task:

@@ -1,5 +1,6 @@
 """What a Dask worker runs. Inputs arrive as bytes, because no file system is shared."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -26,6 +27,9 @@ from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, POOL_LIST_N
 from orbitsplit.backends.cluster.tls import TlsSettings
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.capacity import Resources, measure_machine
+from orbitsplit.experiment.cluster import attempt_store
+from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
+from orbitsplit.experiment.cluster.job_key import JobKey
 from orbitsplit.experiment.cluster.scratch import prepare_scratch_directory
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
 from orbitsplit.experiment.executor import Task, TaskResult
@@ -56,6 +60,7 @@ PROGRESS_INTERVAL_S = 2.0
 POOL_TOPIC = "orbitsplit-pool"
 OUTBOX_DIRECTORY = "outboxes"
 SESSION_POLL_INTERVAL_S = 0.01
+CANCELLATION_TIMEOUT_S = 30.0
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
 PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE, MACHINE_FILE)
 MAX_PART_BYTE_COUNT = 32 << 20  # of a result's files in one message, before compression
@@ -67,6 +72,7 @@ class MachineProfile(msgspec.Struct):
     size: Resources
     machine_type: tuple[str, str]
     loop_time_s: float  # of fixed Python code, which predicts the speed of a job's hosts
+    attempts: list[AttemptState]  # of any launcher, whose files are on this machine
 
 
 class JobRequest(msgspec.Struct):
@@ -76,6 +82,8 @@ class JobRequest(msgspec.Struct):
     attempt_id: str
     lost_machine_count: int | None  # for the summary of a job that is in no sweep
     pool_secret: bytes = b""  # of a job that uses the other machines' pools
+    key: JobKey = JobKey("", {}, "")
+    start_checkpoint_name: str = ""  # the launcher's latest
 
 
 class Progress(msgspec.Struct):
@@ -100,7 +108,8 @@ def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
     loop_time_s = statistics.median(
         timeit.repeat("sorted(map(str, range(10_000)))", number=5, repeat=7)
     )
-    profile = MachineProfile(measure_machine(), get_machine_type(), loop_time_s)
+    attempts = attempt_store.list_attempts(scratch_directory)
+    profile = MachineProfile(measure_machine(), get_machine_type(), loop_time_s, attempts)
     is_unchanged = compute_source_digest() == SOURCE_DIGEST  # Jobs run in new interpreters.
     return SOURCE_DIGEST if is_unchanged else "", msgspec.msgpack.encode(profile)
 
@@ -125,7 +134,8 @@ def serve_session(session_id: str) -> None:
     try:
         session.serve_tasks(should_continue)
     finally:
-        del _sessions[key]
+        if _sessions.get(key) is session:  # Otherwise the launcher has opened it again.
+            del _sessions[key]
 
 
 def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | None:
@@ -163,15 +173,18 @@ def run_remote_job(
 ) -> tuple[bytes, memoryview, list[bytes]]:
     """Run a whole job from the files in `start_archive`.
 
-    Return its result, the first part of its files, and the argument of `take_result_files` for each other.
+    Return its result, the first part of its files, and the argument of `read_result_files` for each other.
     """
     request = msgspec.msgpack.decode(encoded_request, type=JobRequest)
     session = _wait_for_session(request.session_id)
-    directory = session.directory / request.attempt_id
+    input_names = (SCENARIO_FILE, *(name for name in inputs if "/" not in name))
+    record = AttemptRecord(
+        request.attempt_id, request.key, request.start_checkpoint_name, input_names
+    )
+    directory = attempt_store.create_attempt(session.directory, record)
     task = _relocate_task(request.task, session, directory, request.pool_secret)
     publish_progress = partial(_publish_progress, request.attempt_id, directory)
-    directory.mkdir()
-    other_parts: list[list[str]] = []
+    part_names: list[bytes] = []
     try:
         with session.input_lock:
             _write_inputs(directory, scenario_text, inputs)
@@ -187,23 +200,38 @@ def run_remote_job(
         if result.outcome == "completed" and request.verify:
             verify_task = msgspec.structs.replace(task, kind="verify", hosts_key="")
             _run_task(session, verify_task, lambda: None)
-        names = (
-            set(os.listdir(directory)) - {SCENARIO_FILE, *inputs}
-            if result.outcome != "lost"
-            else ()
+        names = attempt_store.list_result_names(directory, record)
+        first_part, part_names = _divide_result(
+            directory, [] if result.outcome == "lost" else names
         )
-        first_part, *other_parts = divide_files(directory, names, MAX_PART_BYTE_COUNT)
-        content = _move_to_archive(directory, first_part)
     finally:
-        if not other_parts:
-            shutil.rmtree(directory, ignore_errors=True)
-    return msgspec.msgpack.encode(result), content, list(map(msgspec.msgpack.encode, other_parts))
+        if part_names or attempt_store.has_new_work(directory):
+            with contextlib.suppress(
+                OSError
+            ):  # On a full disk it stays in the session's directory.
+                attempt_store.retain_attempt(directory)
+        else:
+            attempt_store.delete_attempt(directory)
+    return msgspec.msgpack.encode(result), first_part, part_names
 
 
-def take_result_files(session_id: str, attempt_id: str, encoded_names: bytes) -> memoryview:
-    """Return some files of an ended job as an encoded `Archive`, and delete them."""
-    directory = _wait_for_session(session_id).directory / attempt_id
-    return _move_to_archive(directory, msgspec.msgpack.decode(encoded_names))
+def collect_result(attempt_id: str) -> tuple[memoryview, list[bytes]] | None:
+    """Stop any launcher's attempt. If it is complete, return its files as `run_remote_job` does."""
+    directory = _stop_attempt(attempt_id)
+    if directory and (state := attempt_store.read_attempt(directory)) and state.is_complete:
+        return _divide_result(directory, attempt_store.list_result_names(directory, state.record))
+    return None
+
+
+def read_result_files(attempt_id: str, encoded_names: bytes) -> memoryview:
+    """Return some files of an ended attempt as an encoded `Archive`."""
+    return _encode_files(_require_attempt(attempt_id), msgspec.msgpack.decode(encoded_names))
+
+
+def release_attempt(attempt_id: str) -> None:
+    """Delete an attempt's files. The launcher has synced them, or later ones."""
+    if directory := _stop_attempt(attempt_id):
+        attempt_store.delete_attempt(directory)
 
 
 def run_pool(
@@ -243,13 +271,13 @@ def get_outbox(name: str) -> Path:
     return _get_scratch_directory() / OUTBOX_DIRECTORY / name
 
 
-def read_checkpoint(session_id: str, attempt_id: str, encoded_byte_counts: bytes) -> bytes:
-    """Return the running attempt's encoded `CheckpointUpdate`, or None."""
+def read_checkpoint(attempt_id: str, saved_name: str, encoded_byte_counts: bytes) -> bytes:
+    """Return the attempt's encoded `CheckpointUpdate`, or None without one after `saved_name`."""
     from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
 
-    directory = _wait_for_session(session_id).directory / attempt_id
+    directory = _require_attempt(attempt_id)
     byte_counts = msgspec.msgpack.decode(encoded_byte_counts)
-    return msgspec.msgpack.encode(pack_checkpoint(directory, byte_counts))
+    return msgspec.msgpack.encode(pack_checkpoint(directory, byte_counts, saved_name))
 
 
 def start_agent(
@@ -321,28 +349,55 @@ def _run_task(
     publish_progress: Callable[[], None],
     interval_s: float = PROGRESS_INTERVAL_S,
 ) -> TaskResult:
-    """Raise OSError if the launcher cancels the task or the session first."""
+    """Raise OSError if the launcher cancels the task or the session first, or a later one does."""
+
+    def is_cancelled() -> bool:
+        return _is_cancelled() or Path(task.directory, attempt_store.CANCELLATION_FILE).exists()
+
     future, published_s = session.submit_task(task), time.monotonic()
     published_name = ""
     while not wait([future], POLL_INTERVAL_S).done and not session.is_closed:
         name = find_last_checkpoint(Path(task.directory))
-        if _is_cancelled():
+        if is_cancelled():
             session.cancel_task(task)
         elif name != published_name or time.monotonic() - published_s > interval_s:
             published_name, published_s = name, time.monotonic()
             publish_progress()
-    if session.is_closed or _is_cancelled():
+    if session.is_closed or is_cancelled():
         raise OSError("the task was cancelled, or its session has ended; see the worker's log")
     return future.result()
 
 
-def _move_to_archive(directory: Path, names: list[str]) -> memoryview:
-    archive = pack_files(directory, names)
-    for name, content in archive.items():
-        if content is not None:
-            os.unlink(f"{directory}/{name}")
+def _require_attempt(attempt_id: str) -> Path:
+    distributed.secede()
+    if directory := attempt_store.find_attempt(_get_scratch_directory(), attempt_id):
+        return directory
+    raise FileNotFoundError(f"it has no files of attempt {attempt_id}")
+
+
+def _stop_attempt(attempt_id: str) -> Path | None:
+    """Return the attempt's directory once its processes have ended, or None if it left no files."""
+    distributed.secede()
+    scratch_directory = _get_scratch_directory()
+    deadline_s = time.monotonic() + CANCELLATION_TIMEOUT_S
+    while directory := attempt_store.find_attempt(scratch_directory, attempt_id):
+        if attempt_store.is_retained(directory) or time.monotonic() > deadline_s:
+            break
+        with contextlib.suppress(OSError):
+            (directory / attempt_store.CANCELLATION_FILE).touch()
+        remove_orphaned_sessions(scratch_directory)
+        time.sleep(POLL_INTERVAL_S)
+    return directory
+
+
+def _divide_result(directory: Path, names: list[str]) -> tuple[memoryview, list[bytes]]:
+    first_part, *other_parts = divide_files(directory, names, MAX_PART_BYTE_COUNT)
+    return _encode_files(directory, first_part), list(map(msgspec.msgpack.encode, other_parts))
+
+
+def _encode_files(directory: Path, names: list[str]) -> memoryview:
     # The launcher's client would copy `bytes`, with the interpreter's lock held.
-    return memoryview(msgspec.msgpack.encode(archive))
+    return memoryview(msgspec.msgpack.encode(pack_files(directory, names)))
 
 
 def _has_filled_disk(directory: Path, result: TaskResult) -> bool:

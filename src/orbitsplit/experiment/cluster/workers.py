@@ -5,19 +5,20 @@ import logging
 import math
 import time
 import uuid
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-import distributed
 import msgspec
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.attempt_store import AttemptState
+from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.scratch import ScratchError
 
-WORKER_TIMEOUT_S = 600.0  # a batch system may take a while to start the first one
 STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered, if a job needs them all
 POLL_INTERVAL_S = 1.0
 START_POLL_INTERVAL_S = 0.05
@@ -31,7 +32,7 @@ _logger = logging.getLogger(__name__)
 class WorkerTable:
     """Use it from one thread. Others may read `machines`, which is replaced and never changed."""
 
-    def __init__(self, client: distributed.Client) -> None:
+    def __init__(self, client: SchedulerConnection) -> None:
         self._client = client
         self.machines: dict[str, Resources] = {}  # by worker address
         self.profiles: dict[str, tasks.MachineProfile] = {}  # likewise, with those that have left
@@ -43,11 +44,13 @@ class WorkerTable:
         self._polled_s = self._clock_s = 0.0
         self._answered_s = math.inf  # when the first worker did
         self._updated_s = time.monotonic()
-        self._handlers: dict[str, Callable[[Any], None]] = {}  # by topic
+        self._client_id = client.get_client_id()
+        self._started_calls: list[Any] = []  # the futures of `start_call`
+        self.timeout_s = math.inf  # of a wait for the first worker
+        self.listed_attempts: deque[tuple[str, AttemptState]] = deque()  # by workers that joined
         self.subscribe_topic(tasks.HEARTBEAT_TOPIC, self._receive_heartbeat)
 
     def subscribe_topic(self, topic: str, handler: Callable[[Any], None]) -> None:
-        self._handlers[topic] = handler
         self._client.subscribe_topic(topic, handler)
 
     def update_workers(self, interval_s: float = POLL_INTERVAL_S) -> None:
@@ -58,14 +61,15 @@ class WorkerTable:
         if now_s - self._polled_s < interval_s:
             return
         self._polled_s = now_s
-        try:
-            workers = sorted(self._client.nthreads())
-            if self._heard_s and all(map(self.is_late, self._heard_s)):
-                # A client that has reconnected to the scheduler has lost its subscriptions.
-                for topic, handler in self._handlers.items():
-                    self._client.subscribe_topic(topic, handler)
-        except OSError as error:
-            raise JobError(f"the Dask scheduler does not answer: {error}") from error
+        client_id = self._client.get_client_id()
+        if client_id != self._client_id or not self._client.is_connected():
+            # The scheduler has cancelled every task. Each worker is probed again, for its attempts.
+            self._client_id, self._answered_s = client_id, math.inf
+            self.machines, self._probes, self._sessions, self._heard_s = {}, {}, {}, {}
+        with contextlib.suppress(OSError):  # The workers' silence shows if the failure lasts.
+            self._update_table(self._client.list_workers(), now_s)
+
+    def _update_table(self, workers: list[str], now_s: float) -> None:
         for worker in workers:
             self._exclude_if_failed(worker, self._probes.get(worker) or self._sessions.get(worker))
         workers = [worker for worker in workers if worker not in self._exclusions]
@@ -80,11 +84,12 @@ class WorkerTable:
                 probes[worker] = probe
             elif profile := _read_probe(worker, probe):
                 machines[worker], self.profiles[worker] = profile.size, profile
+                self.listed_attempts.extend((worker, state) for state in profile.attempts)
                 self._answered_s = min(self._answered_s, now_s)
         self.machines, self._probes = machines, probes
-        for worker in self._sessions.keys() - {None, *workers}:
-            self._sessions.pop(worker).cancel()
-            self._heard_s.pop(str(worker), None)
+        for worker in filter(None, self._sessions.keys() - workers):
+            self._sessions.pop(worker).release()
+            self._heard_s.pop(worker, None)
         for worker in filter(None, list(self._sessions)):
             self.open_session(worker)  # again, if it has failed
 
@@ -95,6 +100,9 @@ class WorkerTable:
     def is_late(self, worker: str) -> bool:
         return self.measure_silence_s(worker) > LATE_TIMEOUT_S
 
+    def is_timely(self, worker: str) -> bool:
+        return worker in self.machines and not self.is_late(worker)
+
     def list_timely_workers(self) -> list[str]:
         return [worker for worker in self.machines if not self.is_late(worker)]
 
@@ -102,14 +110,24 @@ class WorkerTable:
         """It keeps an adaptive cluster from retiring `worker`. With None, it keeps or starts one."""
         session = self._sessions.get(worker)
         if session is None or (session.done() and not _get_scratch_error(session)):
-            self._sessions[worker] = self._client.submit(
-                tasks.serve_session,
-                self.session_id if worker else "",
-                workers=worker and [worker],
-                pure=False,
-            )
+            with contextlib.suppress(OSError):  # The calls that need the session fail too.
+                self._sessions[worker] = self._client.submit(
+                    tasks.serve_session,
+                    self.session_id if worker else "",
+                    workers=[worker] if worker else None,
+                )
             if worker:
                 self._heard_s[worker] = self._clock_s
+
+    def start_call(self, worker: str, function: Callable[..., None], *arguments: object) -> None:
+        """Start a clean-up that may fail, because a later command repeats it."""
+        self._started_calls = [future for future in self._started_calls if not future.done()]
+        with contextlib.suppress(OSError):
+            self._started_calls.append(self._client.submit(function, *arguments, workers=[worker]))
+
+    def finish_calls(self) -> None:
+        if self._client.is_connected():
+            _wait_for_futures(self._started_calls)
 
     def release_run(self, run_id: str) -> None:
         """Have every worker delete a spanning job's files: now, or when a later command finds it."""
@@ -120,7 +138,8 @@ class WorkerTable:
 
     def wait_for_workers(self, straggler_timeout_s: float = LATE_TIMEOUT_S) -> list[str]:
         """Wait for one worker, and for the others until `straggler_timeout_s` after the first ever."""
-        deadline_s = time.monotonic() + WORKER_TIMEOUT_S
+        started_s, has_warned = time.monotonic(), False
+        deadline_s = started_s + self.timeout_s
         self.update_workers(0)
         while not (workers := self.list_timely_workers()) or self._probes:
             if time.monotonic() > (
@@ -131,11 +150,24 @@ class WorkerTable:
                 raise JobError("; ".join(self._exclusions.values()))
             if not (workers or self._probes):
                 self.open_session(None)
+                if not has_warned and time.monotonic() - started_s > LATE_TIMEOUT_S:
+                    has_warned = True
+                    _logger.warning(
+                        "waiting for %s, for up to runtime.cluster_timeout_s = %g s",
+                        self._describe_absence(),
+                        self.timeout_s,
+                    )
             time.sleep(START_POLL_INTERVAL_S if self._probes else POLL_INTERVAL_S)
             self.update_workers(0)
         if not workers:
-            raise JobError(f"the Dask cluster has had no worker for {WORKER_TIMEOUT_S:g} s")
+            raise JobError(
+                f"waited for {self._describe_absence()} for runtime.cluster_timeout_s = "
+                f"{self.timeout_s:g} s. Repeat the command when the cluster is back."
+            )
         return workers
+
+    def _describe_absence(self) -> str:
+        return "a Dask worker" if self._client.is_connected() else "the Dask scheduler"
 
     def _exclude_if_failed(self, worker: str, future: Any) -> None:
         if future is not None and (error := _get_scratch_error(future)):
@@ -144,7 +176,7 @@ class WorkerTable:
 
     def _submit_probe(self, worker: str) -> Any:
         run_ids = list(self._client.get_metadata([ENDED_RUNS_KEY], {}))
-        return self._client.submit(tasks.prepare_worker, run_ids, workers=[worker], pure=False)
+        return self._client.submit(tasks.prepare_worker, run_ids, workers=[worker])
 
     def _receive_heartbeat(self, event: tuple[float, str]) -> None:
         if event[1] in self._heard_s:

@@ -47,12 +47,22 @@ class _SavedState(msgspec.Struct):
     state: bytes
 
 
-def pack_checkpoint(directory: Path, byte_counts: Mapping[str, int]) -> CheckpointUpdate | None:
-    """Return the running job's last checkpoint, without the first `byte_counts` of each file.
+def pack_checkpoint(
+    directory: Path, byte_counts: Mapping[str, int], saved_name: str = ""
+) -> CheckpointUpdate | None:
+    """Return the last usable checkpoint after `saved_name`, without the first `byte_counts` of each file."""
+    with contextlib.suppress(FileNotFoundError):
+        names = filter(str.isdigit, os.listdir(directory / layout.CHECKPOINT_DIRECTORY))
+        for name in sorted(names, reverse=True):
+            if name > saved_name and (update := _pack_checkpoint(directory, byte_counts, name)):
+                return update
+    return None
 
-    Return None if it is incomplete, was deleted meanwhile, or is no start for an extended job.
-    """
-    name = find_last_checkpoint(directory)
+
+def _pack_checkpoint(
+    directory: Path, byte_counts: Mapping[str, int], name: str
+) -> CheckpointUpdate | None:
+    """Return None if it is incomplete, was deleted meanwhile, or is no start for an extended job."""
     manifest = f"{layout.CHECKPOINT_DIRECTORY}/{name}/{layout.CHECKPOINT_MANIFEST_FILE}"
     try:
         checkpoint: Checkpoint = read_checked(LogFiles(directory, 0), manifest, Checkpoint)

@@ -153,6 +153,13 @@ class Runtime(Section):
             description="Wall time after which a stopped or silent process is killed and restarted.",
         ),
     ] = 60.0
+    cluster_timeout_s: Annotated[
+        float,
+        Meta(
+            gt=0,
+            description="With `--cluster`, wall time for which a command waits while it has no worker, or has lost the scheduler.",
+        ),
+    ] = 86400.0
     checkpoint_interval_s: Annotated[
         float,
         Meta(

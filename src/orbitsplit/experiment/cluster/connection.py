@@ -1,0 +1,119 @@
+"""The connection to the Dask scheduler, which is replaced after a partition or a restart."""
+
+import contextlib
+import logging
+import threading
+from collections.abc import Callable
+from concurrent.futures import CancelledError
+from typing import Any
+
+import distributed
+
+from orbitsplit.errors import InputError
+
+RETRY_INTERVAL_S = 1.0
+CLOSE_TIMEOUT_S = 5.0
+
+_logger = logging.getLogger(__name__)
+
+
+class SchedulerConnection:
+    """Has the methods of Dask's client, for any thread. They raise OSError while it is lost.
+
+    A Dask client gives up after `distributed.comm.timeouts.connect`, and one that reconnects sooner
+    has lost its futures and subscriptions. So a background thread creates a new client in both cases.
+    """
+
+    def __init__(self, address: str) -> None:
+        self._address = address
+        self._handlers: dict[str, Callable[[Any], None]] = {}  # by topic
+        self._is_closed = threading.Event()
+        self._reconnect_lock = threading.Lock()  # held while the background thread runs
+        try:
+            self._connect()
+        except (OSError, ValueError, TypeError, RuntimeError) as error:
+            raise InputError(
+                f"--cluster {address}: cannot connect to a Dask scheduler: {error}"
+            ) from error
+        self.security = self._current[0].security
+        self.scheduler_address: str = self._current[0].scheduler.address
+
+    def is_connected(self) -> bool:
+        return _is_intact(*self._current)
+
+    def get_client_id(self) -> str:
+        """It changes with each new connection, which has none of the earlier futures."""
+        return str(self._current[0].id)
+
+    def list_workers(self) -> list[str]:
+        return sorted(self._call_client(lambda client: client.nthreads()))
+
+    def submit(self, function: Any, *arguments: object, workers: list[str] | None) -> Any:
+        return self._call_client(
+            lambda client: client.submit(function, *arguments, workers=workers, pure=False)
+        )
+
+    def scatter(self, content: bytes, worker: str) -> Any:
+        return self._call_client(
+            lambda client: client.scatter([content], workers=[worker], hash=False)[0]
+        )
+
+    def get_metadata(self, keys: list[str], default: object) -> Any:
+        return self._call_client(lambda client: client.get_metadata(keys, default))
+
+    def set_metadata(self, keys: list[str], value: object) -> None:
+        self._call_client(lambda client: client.set_metadata(keys, value))
+
+    def subscribe_topic(self, topic: str, handler: Callable[[Any], None]) -> None:
+        """The subscription also applies to every later connection."""
+        self._handlers[topic] = handler
+        with contextlib.suppress(OSError):
+            self._call_client(lambda client: client.subscribe_topic(topic, handler))
+
+    def close(self) -> None:
+        self._is_closed.set()
+        self._close_client()
+
+    def _call_client(self, function: Callable[[Any], Any]) -> Any:
+        client, stream = self._current
+        if _is_intact(client, stream):
+            try:
+                return function(client)
+            except Exception:  # A closing client raises several types, plain `Exception` too.
+                if _is_intact(client, stream):
+                    raise
+        if not self._is_closed.is_set() and self._reconnect_lock.acquire(blocking=False):
+            threading.Thread(target=self._reconnect, daemon=True).start()
+        raise OSError(f"the Dask scheduler at {self._address} does not answer")
+
+    def _connect(self) -> None:
+        # The client takes its TLS settings from Dask's configuration.
+        client: Any = distributed.Client(
+            self._address, set_as_default=False, direct_to_workers=True
+        )
+        self._current = client, client.scheduler_comm
+        for topic, handler in list(self._handlers.items()):
+            self.subscribe_topic(topic, handler)
+
+    def _reconnect(self) -> None:
+        try:
+            if not self.is_connected():
+                _logger.warning("lost the Dask scheduler at %s; reconnecting", self._address)
+            while not (self.is_connected() or self._is_closed.wait(RETRY_INTERVAL_S)):
+                if self._current[0].status == "connecting":  # Closing it would log a traceback.
+                    continue
+                self._close_client()
+                with contextlib.suppress(OSError, CancelledError):
+                    self._connect()
+            if self._is_closed.is_set():
+                self._close_client()
+        finally:
+            self._reconnect_lock.release()
+
+    def _close_client(self) -> None:
+        with contextlib.suppress(OSError, CancelledError):
+            self._current[0].close(CLOSE_TIMEOUT_S)
+
+
+def _is_intact(client: Any, stream: Any) -> bool:
+    return bool(client.status == "running" and client.scheduler_comm is stream)

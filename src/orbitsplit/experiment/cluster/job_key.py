@@ -1,0 +1,60 @@
+"""Decides whether the files of a worker's attempt belong to a job on the launcher's machine."""
+
+import contextlib
+import hashlib
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.backends.build_identity import SOURCE_DIGEST
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.inputs import format_conflicts
+from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.records.layout import INPUTS_FILE, REWIND_FILE, RUN_FILE
+from orbitsplit.records.run import COMPLETE_STATUSES, Run
+from orbitsplit.user_code.snapshot import read_snapshot
+
+
+class JobKey(msgspec.Struct, frozen=True):
+    """Attempts with equal keys compute the same result for the same directory."""
+
+    directory: str  # on the launcher's machine
+    inputs: dict[str, str]  # without `[runtime]`
+    start_digest: str  # of orbitsplit's source, the snapshot's id, and the job's earlier records
+
+
+def create_job_key(task: Task) -> JobKey:
+    """A checkpoint's copy does not count: it is only a point on the way from the job's records."""
+    directory = Path(task.directory)
+    inputs = read_json(directory / INPUTS_FILE, dict[str, str])
+    paths = [
+        directory / RUN_FILE,
+        directory / REWIND_FILE,
+        *Run(directory).list_manifest_paths()[-1:],
+    ]
+    parts = [SOURCE_DIGEST.encode(), *(path.read_bytes() for path in paths if path.exists())]
+    if snapshot := read_snapshot(directory):
+        parts.append(snapshot.record_id.encode())
+    return JobKey(
+        str(directory.resolve()),
+        {key: value for key, value in inputs.items() if not key.startswith("runtime.")},
+        hashlib.sha256(msgspec.msgpack.encode(parts)).hexdigest(),
+    )
+
+
+def is_superseded(key: JobKey) -> bool:
+    """Return whether this machine has the complete result of `key`, or of an extension of it."""
+    directory = Path(key.directory)
+    with contextlib.suppress(InputError):
+        return is_complete(directory) and not format_conflicts(
+            key.inputs, read_json(directory / INPUTS_FILE, dict[str, str])
+        )
+    return False
+
+
+def is_complete(run_directory: Path) -> bool:
+    """The summary is written last, after the other files are synced."""
+    with contextlib.suppress(InputError, OSError):
+        return (Run(run_directory).summary or {}).get("status") in COMPLETE_STATUSES
+    return False

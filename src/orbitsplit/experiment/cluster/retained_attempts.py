@@ -1,0 +1,81 @@
+"""The launcher's index of the attempts whose files are on workers: its own, and earlier launchers'."""
+
+from collections import defaultdict
+from collections.abc import Callable, Container
+from typing import NamedTuple
+
+from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
+from orbitsplit.experiment.cluster.job_key import JobKey, is_superseded
+from orbitsplit.experiment.cluster.workers import WorkerTable
+
+
+class RetainedAttempt(NamedTuple):
+    worker: str
+    state: AttemptState  # when it was listed; the attempt may have advanced since
+
+    @property
+    def attempt_id(self) -> str:
+        return self.state.record.attempt_id
+
+
+class RetainedAttempts:
+    """Use it from the thread that updates `workers`."""
+
+    def __init__(self, workers: WorkerTable) -> None:
+        self._workers = workers
+        # By the job's directory, and then by id.
+        self._attempts: dict[str, dict[str, RetainedAttempt]] = defaultdict(dict)
+        self._rejected_ids: set[str] = set()
+
+    def add_attempt(self, worker: str, attempt_id: str, key: JobKey) -> None:
+        """Record an attempt that this launcher starts."""
+        state = AttemptState(AttemptRecord(attempt_id, key))
+        self._attempts[key.directory][attempt_id] = RetainedAttempt(worker, state)
+
+    def list_attempts(self, key: JobKey, excluded_ids: Container[str]) -> list[RetainedAttempt]:
+        """Return those of `key` whose workers answer, the most advanced first."""
+        attempts = [
+            attempt
+            for attempt in self._list_reachable(key.directory)
+            if attempt.attempt_id not in excluded_ids
+            and attempt.attempt_id not in self._rejected_ids
+            and attempt.state.record.job == key
+        ]
+        attempts.sort(
+            key=lambda attempt: (attempt.state.is_complete, attempt.state.checkpoint_name)
+        )
+        return attempts[::-1]
+
+    def reject_attempt(self, attempt_id: str) -> None:
+        """Collect it no more, because its result could not be installed. Its files stay."""
+        self._rejected_ids.add(attempt_id)
+
+    def release_result(self, key: JobKey, attempt_id: str) -> None:
+        """Delete the attempt whose result has been synced here, and those that it supersedes."""
+        self._release_attempts(
+            key.directory,
+            lambda record: record.attempt_id == attempt_id or is_superseded(record.job),
+        )
+
+    def release_superseded(self) -> None:
+        """Delete the attempts of every job that is complete on this machine."""
+        self._add_listed_attempts()
+        for directory in list(self._attempts):
+            self._release_attempts(directory, lambda record: is_superseded(record.job))
+
+    def _release_attempts(self, directory: str, is_synced: Callable[[AttemptRecord], bool]) -> None:
+        for attempt in self._list_reachable(directory):
+            if is_synced(attempt.state.record):
+                del self._attempts[directory][attempt.attempt_id]
+                self._workers.start_call(attempt.worker, tasks.release_attempt, attempt.attempt_id)
+
+    def _list_reachable(self, directory: str) -> list[RetainedAttempt]:
+        self._add_listed_attempts()
+        attempts = self._attempts[directory].values()
+        return [attempt for attempt in attempts if self._workers.is_timely(attempt.worker)]
+
+    def _add_listed_attempts(self) -> None:
+        while self._workers.listed_attempts:
+            attempt = RetainedAttempt(*self._workers.listed_attempts.popleft())
+            self._attempts[attempt.state.record.job.directory][attempt.attempt_id] = attempt

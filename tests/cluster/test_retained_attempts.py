@@ -1,0 +1,264 @@
+"""A worker keeps results and checkpoints until a launcher has synced them.
+
+A closed `version_gate` blocks any job that would compute them again.
+"""
+
+import json
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+pytest.importorskip("distributed")
+
+from tests.cluster.loopback import (
+    WAIT_TIMEOUT_S,
+    kill_tree,
+    patch_environment,
+    read_json,
+    wait_for_version,
+    wait_until,
+)
+from tests.cluster.test_remote_jobs import (
+    THIRD_VERSION_US,
+    compute_digest,
+    find_busy_workers,
+    format_settings,
+    list_job_directories,
+    write_sweep,
+)
+
+from orbitsplit.experiment.cluster.job_key import create_job_key, is_superseded
+from orbitsplit.experiment.executor import Task
+
+FULL_LAUNCHER_DISK = """
+import errno
+from orbitsplit.experiment import remote_result
+
+def raise_full_disk(*arguments):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+remote_result.accept_staged_records = raise_full_disk
+"""
+
+
+class Study:
+    """One job with seed 1, under `sweep` or `run`."""
+
+    def __init__(self, cluster, gate, scenario_path, directory, command):
+        self.cluster, self.gate, self.overrides = cluster, gate, []
+        self.scenario_path, self.directory = scenario_path, directory
+        self.arguments = write_sweep(directory, scenario_path, [1])
+        self.job_directory = directory / "sweep/jobs/seed-1"
+        if command == "run":
+            self.job_directory = directory / "run"
+            self.arguments = ["run", scenario_path, "--output", self.job_directory, "--resume"]
+
+    def start_launcher(self, **options):
+        arguments = (*self.arguments, "--processes=1", *format_settings(self.overrides))
+        return self.cluster.start_command(*arguments, span_machines="auto", **options)
+
+    def start_paused_launcher(self):
+        """Return it with the worker that has the job, which waits at version 1."""
+        self.gate.allow_versions(1)
+        launcher = self.start_launcher()
+        wait_for_version(self.job_directory, 1)
+        launcher.send_signal(signal.SIGSTOP)
+        return launcher, find_busy_workers(self.cluster)[0]
+
+    def abandon_result(self):
+        """Return the worker that has completed the job for a launcher that was then killed."""
+        launcher, worker = self.start_paused_launcher()
+        self.gate.allow_versions()
+        wait_until(self.list_results)
+        kill_tree(launcher.pid)
+        launcher.wait()
+        self.gate.allow_versions(0)
+        return worker
+
+    def list_results(self):
+        paths = [path for path in self.cluster.list_scratch_paths() if "retained" in path.name]
+        return [path for path in paths if (path / "summary.json").exists()]
+
+    def check_completion(self, launcher):
+        expected_digest = compute_digest(
+            self.scenario_path, self.directory / "local", self.overrides
+        )
+        assert launcher.wait(WAIT_TIMEOUT_S) == 0
+        assert read_json(self.job_directory / "summary.json")["final_digest"] == expected_digest
+        assert read_json(self.job_directory / "verdict.json")["checks"]
+        assert not (self.job_directory / "attempt.json").exists()
+
+
+@pytest.fixture
+def study(request, cluster, version_gate, scenario_path, tmp_path):
+    return Study(cluster, version_gate, scenario_path, tmp_path, getattr(request, "param", "sweep"))
+
+
+@pytest.mark.parametrize("study", ["sweep", "run"], indirect=True)
+def test_result_outlives_the_launcher_the_scheduler_and_its_worker(study, cluster):
+    worker = study.abandon_result()
+    cluster.kill_scheduler()
+    cluster.restart_scheduler()
+    cluster.restart_worker(worker)
+    study.check_completion(study.start_launcher())
+    wait_until(lambda: not cluster.list_scratch_paths())
+
+
+def test_result_outlives_the_output_directory(study, tmp_path):
+    study.abandon_result()
+    shutil.rmtree(tmp_path / "sweep")
+    study.check_completion(study.start_launcher())
+
+
+def test_result_of_a_returning_worker_replaces_the_running_attempt(study, cluster):
+    worker = study.abandon_result()
+    kill_tree(worker.pid)
+    cluster.workers.remove(worker)
+    launcher = study.start_launcher()
+    wait_until(lambda: find_busy_workers(cluster))
+    cluster.restart_worker(worker)
+    study.check_completion(launcher)
+
+
+def test_result_of_other_settings_is_neither_taken_nor_deleted(study):
+    study.abandon_result()
+    paths = study.list_results()
+    study.overrides = ["training.learning_rate=0.0123"]
+    study.gate.allow_versions()
+    study.check_completion(study.start_launcher())
+    wait_until(lambda: len(study.list_results()) <= len(paths))
+    assert study.list_results() == paths
+
+
+def test_result_stays_if_the_launcher_cannot_store_it(study, cluster, tmp_path):
+    environment = cluster.environment | patch_environment(tmp_path / "patch", FULL_LAUNCHER_DISK)
+    assert study.start_launcher(env=environment).wait(WAIT_TIMEOUT_S) == 1
+    study.gate.allow_versions(0)
+    study.check_completion(study.start_launcher())
+
+
+@pytest.mark.parametrize("is_worker_killed", [False, True])
+def test_job_continues_from_a_checkpoint_that_only_its_worker_has(study, cluster, is_worker_killed):
+    study.overrides = ["stop.max_versions=60", "runtime.checkpoint_interval_s=0.2"]
+    launcher, worker = study.start_paused_launcher()
+    [directory] = list_job_directories(cluster, worker)
+
+    def has_late_checkpoint():
+        paths = [
+            path for path in directory.glob("checkpoints/[0-9]*") if (path / "manifest").exists()
+        ]
+        return any(int(path.name) > THIRD_VERSION_US for path in paths)
+
+    study.gate.advance_until(has_late_checkpoint, range(30, 55), WAIT_TIMEOUT_S)
+    if is_worker_killed:
+        kill_tree(worker.pid)
+    kill_tree(launcher.pid)
+    launcher.wait()
+    if is_worker_killed:
+        cluster.restart_worker(worker)
+    wait_until(lambda: is_worker_killed or not directory.exists())
+    study.gate.allow_versions(0)
+    (study.job_directory / "status.json").unlink()
+    launcher = study.start_launcher()
+    wait_for_version(study.job_directory, 3)
+    study.gate.allow_versions()
+    study.check_completion(launcher)
+    wait_until(lambda: not cluster.list_scratch_paths())
+
+
+@pytest.mark.parametrize("study", ["sweep", "run"], indirect=True)
+def test_command_outlasts_a_scheduler_that_dask_has_given_up(study, cluster, tmp_path):
+    study.gate.allow_versions(1)
+    log_path = tmp_path / "launcher.log"
+    environment = cluster.environment | {"DASK_DISTRIBUTED__COMM__TIMEOUTS__CONNECT": "4s"}
+    with log_path.open("w") as log:
+        launcher = study.start_launcher(env=environment, stderr=log)
+    wait_for_version(study.job_directory, 1)
+    cluster.kill_scheduler()
+    wait_until(lambda: "waiting for the Dask scheduler" in log_path.read_text() or launcher.poll())
+    cluster.restart_scheduler()
+    study.gate.allow_versions()
+    cluster.restart_worker(cluster.workers[0])
+    study.check_completion(launcher)
+
+
+def test_wait_for_workers_ends_at_the_timeout(study, cluster):
+    cluster.kill_scheduler()
+    cluster.restart_scheduler()
+    study.overrides = ["runtime.cluster_timeout_s=1"]
+    launcher = study.start_launcher(stderr=subprocess.PIPE, text=True)
+    errors = launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
+    assert launcher.returncode == 1
+    assert "a Dask worker for runtime.cluster_timeout_s = 1 s" in errors
+
+
+def test_disks_of_a_spread_job_outlive_every_process(
+    cluster, version_gate, scenario_path, tmp_path
+):
+    version_gate.allow_versions(2)
+    arguments = ["run", scenario_path, "--output", tmp_path / "run", "--processes=6", "--resume"]
+    launcher = cluster.start_command(*arguments, placement="spread")
+    wait_for_version(tmp_path / "run", 2)
+    kill_tree(launcher.pid)
+    cluster.kill_scheduler()
+    disk_paths = list(cluster.directory.glob("**/nodes/*/*"))
+    cluster.restart_scheduler()
+    for worker in cluster.workers[:3]:
+        cluster.restart_worker(worker)
+    version_gate.allow_versions()
+    other = cluster.start_command(
+        "run", scenario_path, "--output", tmp_path / "other", "--processes=2"
+    )
+    assert other.wait(WAIT_TIMEOUT_S) == 0
+    assert disk_paths and all(path.exists() for path in disk_paths)
+    assert cluster.start_command(*arguments, placement="spread").wait(WAIT_TIMEOUT_S) == 0
+    summary, expected = (read_json(tmp_path / name / "summary.json") for name in ("run", "other"))
+    assert summary["final_digest"] == expected["final_digest"]
+
+
+@pytest.fixture
+def create_key(tmp_path):
+    def write_job(inputs=(), files=(), name="job"):
+        directory = tmp_path / name
+        (directory / "versions").mkdir(parents=True, exist_ok=True)
+        settings = {"stop.max_versions": "4", "data.path": '"a"', "sha256(data.path)": "0"}
+        (directory / "inputs.json").write_text(json.dumps(settings | dict(inputs)))
+        for file_name in files:
+            (directory / file_name).write_text("{}")
+        return create_job_key(
+            Task(kind="job", directory=str(directory), cache_directory="", hang_timeout_s=1)
+        )
+
+    return write_job
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"inputs": {"sha256(data.path)": "1"}},
+        {"inputs": {"stop.max_versions": "5"}},
+        {"files": ["run.json"]},
+        {"files": ["rewind.json"]},
+        {"files": ["versions/000001.json"]},
+        {"name": "other"},
+    ],
+)
+def test_key_covers_the_inputs_the_records_and_the_directory(create_key, change):
+    key = create_key()
+    assert create_key({"runtime.hang_timeout_s": "1"}) == key
+    assert create_key(**change) != key
+
+
+def test_only_a_complete_job_with_the_same_or_a_higher_limit_supersedes(create_key, tmp_path):
+    other_data = create_key({"sha256(data.path)": "1"})
+    shorter, longer, same = (create_key({"stop.max_versions": count}) for count in "354")
+    assert not is_superseded(same)
+    (tmp_path / "job/summary.json").write_text('{"status": "finished"}')
+    assert list(map(is_superseded, (same, shorter, longer, other_data))) == [
+        True,
+        True,
+        False,
+        False,
+    ]
