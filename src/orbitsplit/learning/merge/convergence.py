@@ -18,6 +18,7 @@ PEAK_NORM_DECAY = 0.8
 RESTART_NORM_RATIO = 3.0
 OUTLIER_NORM_DIVISOR = 4.0
 MIN_RESTART_PROGRESS = 4.0
+MIN_FULL_ROW_SHARE = 0.125
 ROW_SHARE_RATE = 0.3  # of the moving average, for each full step
 NEW_ROW_SHARE_RATIO = 60.0
 MIN_NEW_ROW_SHARE = 0.1
@@ -47,8 +48,10 @@ class ConvergenceControl:
         fleet_count = max(float(count), FLEET_COUNT_DECAY * float(state["fleet_count"]))
         state["fleet_count"] = np.array(fleet_count)
         fitted_norm = FITTED_NORM_RATIO * self._mean_norm
-        evidence = (norm / fitted_norm if norm < fitted_norm else 1.0) * count / fleet_count
+        presence = count / fleet_count
+        evidence = (norm / fitted_norm if norm < fitted_norm else 1.0) * presence
         self._damping = evidence * evidence
+        self._full_row_share = max(MIN_FULL_ROW_SHARE, 1 - presence * presence)
 
     def detect_new_data(self, progress: float, participation: float, staleness: float) -> float:
         """Mark the rows of new classes and return `progress`, lowered if the norm grew abruptly."""
@@ -84,7 +87,7 @@ class ConvergenceControl:
         novelty = self._state[f"row_novelty.{name}"].astype(np.float64)
         factors = np.maximum(self._damping, step_count * divisor * novelty)
         # Orthogonalisation gives a full step to the row of a class that no contribution has.
-        factors *= np.sqrt(np.minimum(1, self._row_shares[name]))
+        factors *= np.sqrt(np.minimum(1, self._row_shares[name] / self._full_row_share))
         gains: Array = np.maximum(_compute_min_damping(divisor), factors)
         return gains / self.compute_damping(divisor)
 
