@@ -38,7 +38,8 @@ class ConvergenceState:
         self.mean_norm = invert_log(self.mean_log_norm) if self.path_length else norm
         self.fleet_count = max(relay_count, 0.99 * self.fleet_count)
         norm_ratio = min(1, norm / (0.1 * self.mean_norm)) if self.mean_norm else 1
-        self.evidence = norm_ratio * relay_count / self.fleet_count
+        presence = relay_count / self.fleet_count
+        self.evidence, self.full_share = norm_ratio * presence, max(1 / 8, 1 - presence * presence)
 
     def restart_progress(self, progress, peak_norm, counted_norm, fraction, staleness):
         for name, share in self.shares.items():
@@ -61,7 +62,8 @@ class ConvergenceState:
         for name in directions.keys() & self.shares.keys():
             size = min(6, max(2, math.sqrt(2048 / directions[name][0].size)))
             factor = np.maximum(squared_evidence, size * divisor * self.row_novelty[name])
-            gains = np.maximum(floor, factor * np.sqrt(np.minimum(1, self.shares[name]))) / damping
+            factor *= np.sqrt(np.minimum(1, self.shares[name] / self.full_share))
+            gains = np.maximum(floor, factor) / damping
             directions[name] = (directions[name].T * gains).T
         return damping
 
