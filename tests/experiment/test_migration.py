@@ -32,7 +32,12 @@ from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.simulation.world import build_world
 
 STUDY_DIRECTORY = Path(__file__).parent / "migration_study"
-KILLED_JOBS = [*((number, "buffers") for number in (1, 2, 3, 4)), (3, "plugins"), (4, "plugins")]
+KILLED_JOBS = [
+    *((number, "buffers") for number in (1, 2, 3, 4)),
+    (3, "plugins"),
+    (4, "plugins"),
+    (3, "tied"),
+]
 LIMIT_KEY = "stop.max_versions"
 
 

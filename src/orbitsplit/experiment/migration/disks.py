@@ -1,7 +1,8 @@
 """Converts the values on the nodes' disks whose encoding an earlier release's merge fixed.
 
-Those are the strategy's state, the open round's sum and the relays' payloads. Each disk changes in
-one commit, and a value that has the current encoding stays, so a conversion can be repeated.
+Those are the strategy's state, the open round's sum, and the relays' payloads and algorithm states.
+Each disk changes in one commit, and a value that has the current encoding stays, so a conversion can
+be repeated.
 """
 
 import contextlib
@@ -19,6 +20,7 @@ from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.plugins.instances import PluginError
 from orbitsplit.protocol.access.contribution import (
+    RELAY_STATE_KEY,
     Contribution,
     encode_contribution,
     read_contribution,
@@ -30,6 +32,7 @@ from orbitsplit.protocol.consensus.record import (
     decode_outcomes,
     encode,
     prefix_digest,
+    strip_digest,
 )
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.stored import Reader, format_blob_key, read_blob, read_record
@@ -95,7 +98,29 @@ class _Converter:
 
     def convert_values(self, read: Reader) -> Stores:
         """Return the changes of one disk."""
-        return self._convert_record(read) | self._convert_contribution(read)
+        stores = self._convert_record(read)
+        state = strip_digest(read(RELAY_STATE_KEY)) or b""
+        if (converted_state := self._convert_relay_state(state)) != state:
+            stores[RELAY_STATE_KEY] = prefix_digest(converted_state)
+        contribution, payload = read_contribution(read)
+        if contribution:
+            converted, payload = self._convert_payload(contribution, payload)
+            converted = replace(
+                converted, relay_state=self._convert_relay_state(converted.relay_state)
+            )
+            if converted != contribution:
+                stores |= encode_contribution(converted, payload)
+        return stores
+
+    def _convert_relay_state(self, state: bytes) -> bytes:
+        """Before format 4, an algorithm also saw the further names of a tied parameter."""
+        earlier, current = self._earlier.algorithm, self._current.algorithm
+        if not (earlier and current) or len(state) in (
+            0,
+            4 * current.relay_state_layout.value_count,
+        ):
+            return state
+        return current.relay_state_layout.flatten_tensors(earlier.read_relay_state(state)).tobytes()
 
     def _convert_record(self, read: Reader) -> Stores:
         """The record keeps its position, so the cold start chooses the same one after a kill."""
@@ -145,17 +170,18 @@ class _Converter:
             return blob
         return self._earlier.convert_words(words, self._current).tobytes()
 
-    def _convert_contribution(self, read: Reader) -> Stores:
+    def _convert_payload(
+        self, contribution: Contribution, payload: bytes
+    ) -> tuple[Contribution, bytes]:
         """A payload that has an outcome keeps its digest, under which its relay asks for that."""
-        contribution, payload = read_contribution(read)
-        if contribution is None or self._has_current_encoding(contribution, payload):
-            return {}
+        if self._has_current_encoding(contribution, payload):
+            return contribution, payload
         header, current = contribution.header, self._current
         if self._payload_directory.exists():  # The job could not decode it for `record.payloads`.
             path = self._payload_directory / f"{header.payload_digest.hex()}.safetensors"
             write_atomically(path, self._earlier.format_payload(payload), sync=True)
         if header.base_version <= self._decided_bases.get(header.relay, -1):
-            return {}
+            return contribution, payload
         words = self._earlier.convert_words(self._earlier.codec.decode_values(payload), current)
         payload = current.codec.encode_values(words.astype(np.int32))
         contribution = replace(
@@ -163,7 +189,7 @@ class _Converter:
             header=replace(header, payload_digest=compute_digest(payload), byte_count=len(payload)),
             checksums=compute_checksums(current.codec.decode_values(payload)),
         )
-        return dict(encode_contribution(contribution, payload))
+        return contribution, payload
 
     def _has_current_encoding(self, contribution: Contribution, payload: bytes) -> bool:
         with contextlib.suppress(PluginError, ValueError):
