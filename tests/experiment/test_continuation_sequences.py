@@ -287,4 +287,4 @@ def test_upgraded_build_continues_from_the_disks_of_format_2(name, tmp_path, upg
     machine.extend_job(2)
     machine.check_summary()
     summary = orbitsplit.load_run(machine.job).summary
-    assert summary["replay_failure"] == "the replay did not reproduce version 1"
+    assert summary["replay_failure"] == "the job began in format 2, which cannot be replayed"

@@ -28,6 +28,7 @@ from orbitsplit.experiment.report.sweep_jobs import group_jobs, load_jobs
 from orbitsplit.protocol.access.contribution import read_contribution
 from orbitsplit.protocol.consensus.record import decode_manifest, decode_outcomes
 from orbitsplit.records.disk_reader import open_disk
+from orbitsplit.records.watermark import read_boot_id
 from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.simulation.world import build_world
 
@@ -39,6 +40,15 @@ KILLED_JOBS = [
     (3, "tied"),
 ]
 LIMIT_KEY = "stop.max_versions"
+
+
+def unpack_killed_job(format_version, name, parent):
+    """Unpack it as if it was killed since this machine's boot, so that `verify` excuses no absent row."""
+    path = unpack_directory(format_version, name, parent / name) / "watermark.json"
+    if path.exists():
+        fields = {"boot_id": read_boot_id(), "length_record_id": ""}
+        path.write_text(json.dumps(json.loads(path.read_text()) | fields))
+    return path.parent
 
 
 def resume_study(directory, version_count=8, overrides=None):
@@ -67,7 +77,7 @@ def load_payload(directory, digest):
 
 @pytest.mark.parametrize(("format_version", "name"), KILLED_JOBS)
 def test_open_round_and_relays_payloads_are_merged(format_version, name, tmp_path):
-    directory = unpack_directory(format_version, name, tmp_path / name)
+    directory = unpack_killed_job(format_version, name, tmp_path)
     versions = read_file_states(directory, "versions/*")
     state = find_highest_record(list_satellite_disks(directory)).record.round
     decided_ids = {(item.relay, item.base_version) for item in decode_outcomes(state.outcomes)}
@@ -103,13 +113,13 @@ def test_open_round_and_relays_payloads_are_merged(format_version, name, tmp_pat
 
 @pytest.mark.parametrize("format_version", [2, 3, 4])
 def test_independent_checker_accepts_a_migrated_run(format_version, repository_directory, tmp_path):
-    run = resume_study(unpack_directory(format_version, "buffers", tmp_path / "buffers"))
+    run = resume_study(unpack_killed_job(format_version, "buffers", tmp_path))
     process = run_checker(repository_directory, run.path)
     assert process.returncode == 0, process.stdout + process.stderr
 
 
 def test_conversion_is_repeated_after_a_kill_at_any_disk(tmp_path, monkeypatch):
-    directory = unpack_directory(2, "buffers", tmp_path / "buffers")
+    directory = unpack_killed_job(2, "buffers", tmp_path)
     scenario = load_scenario(STUDY_DIRECTORY / "buffers.toml")
     world = build_world(apply_kept_defaults(scenario, read_kept_defaults(directory), ()))
     expected = load_run(unpack_directory(2, "buffers", tmp_path / "expected"))
@@ -133,7 +143,7 @@ def test_conversion_is_repeated_after_a_kill_at_any_disk(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("name", ["migrated-sum.safetensors", "audit/{:06d}.safetensors"])
 def test_wrong_sum_at_the_boundary_is_a_violation(name, tmp_path):
-    run = resume_study(unpack_directory(3, "buffers", tmp_path / "buffers"))
+    run = resume_study(unpack_killed_job(3, "buffers", tmp_path))
     path = run.path / name.format(run.summary["first_migrated_version"])
     safetensors.numpy.save_file({"sum": safetensors.numpy.load_file(path)["sum"] + 1}, path)
     assert "the checksums differ" in verify_run(run.path).format_text()
@@ -141,7 +151,7 @@ def test_wrong_sum_at_the_boundary_is_a_violation(name, tmp_path):
 
 @pytest.mark.parametrize("offset", [-1, 1])
 def test_version_is_verified_only_with_its_own_formulas(offset, tmp_path):
-    run = resume_study(unpack_directory(2, "buffers", tmp_path / "buffers"))
+    run = resume_study(unpack_killed_job(2, "buffers", tmp_path))
     run.info["migration"]["first_version"] += offset
     (run.path / "run.json").write_text(json.dumps(run.info))
     assert get_merge_check(verify_run(run.path)).violations
@@ -150,7 +160,7 @@ def test_version_is_verified_only_with_its_own_formulas(offset, tmp_path):
 @pytest.mark.parametrize("interval_s", [0.001, 3600])
 def test_second_extension_keeps_the_boundary(interval_s, tmp_path):
     overrides = {"runtime.checkpoint_interval_s": interval_s}
-    first = resume_study(unpack_directory(3, "buffers", tmp_path / "buffers"), 8, overrides)
+    first = resume_study(unpack_killed_job(3, "buffers", tmp_path), 8, overrides)
     info, summary = first.info, first.summary
     versions = read_file_states(first.path, "versions/00000[0-8].*")
     second = resume_study(first.path, 14, overrides)
@@ -160,7 +170,7 @@ def test_second_extension_keeps_the_boundary(interval_s, tmp_path):
 
 @pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 def test_reading_changes_no_file(format_version, tmp_path):
-    directory = unpack_directory(format_version, "buffers", tmp_path / "buffers")
+    directory = unpack_killed_job(format_version, "buffers", tmp_path)
     files, factory = read_file_states(directory), f"{STUDY_DIRECTORY}/study.py:create_model"
     assert read_status(directory)["state"] == "interrupted"
     assert get_merge_check(verify_run(directory)).measures["recomputed_version_count"] >= 2

@@ -68,6 +68,21 @@ def test_variance_that_would_be_negative_kept_its_value_in_revision_1():
     assert chain.commit_changes([(0, 1, [-2, -0.5])]).tolist() == [1, 0.5]
 
 
+def test_converted_payload_keeps_a_set_element_and_an_unset_one():
+    initial = {"minima": np.full(2, 1e10, np.float32), "weight": np.ones(1, np.float32)}
+    parent = initial | {"minima": np.array([5, 1e10], np.float32)}
+    scenario = load_scenario(None, {"strategy.optimizer": "fedavg"})
+    arguments = scenario, format_tensors(initial), ["minima"], 4
+    earlier = MERGER_TYPES_BY_REVISION[2](*arguments)
+    current = Merger(*arguments, wide_buffer_names=["minima"], fine_buffer_names=["minima"])
+    earlier_sum = earlier.create_sum()
+    earlier.add_payload(earlier_sum, earlier.encode_change(np.array([-1.0, 0, 0])).payload, 3)
+    merged_sum = earlier.convert_words(earlier_sum, current, parent, 3)
+    entries = [SimpleNamespace(base_version=1, clip_count=3, weight=3)]
+    file, _ = current.commit(format_tensors(parent), current.initial_state, merged_sum, entries, 2)
+    assert parse_tensors(file)["minima"].tolist() == [4, 1e10]
+
+
 def test_constant_elements_stay_exact():
     chain = BufferChain(np.array([-np.inf, 1e-30, 0], np.float32))
     for _ in range(3):

@@ -9,6 +9,7 @@ from orbitsplit.learning.codecs import Int8PayloadCodec, MixedPayloadCodec
 from orbitsplit.learning.layout import Array, Buffer, Tensors, format_tensors, parse_tensors
 from orbitsplit.learning.merge.buffers import BufferHistory
 from orbitsplit.learning.merge.merger import MergedEntry, Merger
+from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
 from orbitsplit.learning.plugins.codecs import PluginPayloadCodec
 from orbitsplit.learning.strategies import MergeStrategy
 from orbitsplit.learning.version_format import VersionFormat
@@ -33,10 +34,19 @@ class EarlierMerger(Merger):
         elif isinstance(self.codec, PluginPayloadCodec):
             self.codec.compute_decoder_seed = lambda body: 0
 
-    def convert_words(self, words: Array, target: Merger) -> Array:
-        """Return a payload's or a sum's `words` in the order of `target`. Its further words are 0."""
+    def convert_words(self, words: Array, target: Merger, base: Tensors, weight: int) -> Array:
+        """Return the `words` of a payload, or of a sum of total `weight`, in the order of `target`.
+
+        A further flag tells whether its element is set in `base`. Other further words are 0.
+        """
         offsets = np.cumsum(self._format.segment_sizes)[:-1]
         segments = dict(zip(self._format.segment_keys, np.split(words, offsets), strict=True))
+        for name in target.large_buffers.keys() - self.large_buffers.keys():
+            buffer = target.large_buffers[name]
+            is_set = ~buffer.find_unset(base[name])
+            segments[0, FLAG_PREFIX + name] = weight * is_set[buffer.has_sentinel]
+            for key in segments.keys() & {(0, name), (1, name)}:  # They counted from the sentinel.
+                segments[key] = segments[key] * is_set.ravel()
         sizes = zip(target._format.segment_keys, target._format.segment_sizes, strict=True)
         return np.concatenate(
             [segments.get(key, np.zeros(size, words.dtype)) for key, size in sizes]

@@ -365,7 +365,8 @@ def _check_checksums(
     if not (is_first and (records.run.path / MIGRATED_SUM_FILE).exists()):
         return _compare_checksums(records, check, manifest, entries, merged_sum)
     original_sum = _load_sum(records, check, MIGRATED_SUM_FILE)
-    if original_sum is None or not (mergers and mergers.earlier):
+    parent_file = records.read_intact_version(manifest.version - 1)
+    if original_sum is None or parent_file is None or not (mergers and mergers.earlier):
         return False
     if (len(original_sum), len(merged_sum)) != (
         mergers.earlier.word_count,
@@ -381,7 +382,10 @@ def _check_checksums(
         if (sent := records.find_sent_row(entry)) is None or sent.time_us < history.current_start_us
     ]
     later_entries = [entry for entry in entries if entry not in earlier_entries]
-    later_sum = merged_sum - mergers.earlier.convert_words(original_sum, mergers.current)
+    parent, weight = parse_tensors(parent_file), sum(entry.weight for entry in earlier_entries)
+    later_sum = merged_sum - mergers.earlier.convert_words(
+        original_sum, mergers.current, parent, weight
+    )
     is_compared = _compare_checksums(records, check, manifest, earlier_entries, original_sum)
     return _compare_checksums(records, check, manifest, later_entries, later_sum) and is_compared
 

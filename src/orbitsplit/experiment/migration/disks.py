@@ -29,6 +29,7 @@ from orbitsplit.protocol.consensus.record import (
     RECORD_KEY,
     Record,
     compute_digest,
+    decode_manifest,
     decode_outcomes,
     encode,
     prefix_digest,
@@ -129,12 +130,12 @@ class _Converter:
             return {}
         stores: Stores = {}
 
-        def replace_blob(digest: bytes, convert: Callable[[bytes], bytes]) -> bytes:
+        def replace_blob(digest: bytes, convert: Callable[[bytes, Record], bytes]) -> bytes:
             key = digest, record.round.versions[-1].number
             if digest and key not in self._converted_blobs:
                 copies = (read_blob(disk, digest) for disk in (read, *self._disks))
                 if original := next(filter(None, copies), None):
-                    self._converted_blobs[key] = convert(original)
+                    self._converted_blobs[key] = convert(original, record)
             blob = self._converted_blobs.get(key)
             if blob is None or (new_digest := compute_digest(blob)) == digest:
                 return digest
@@ -143,32 +144,32 @@ class _Converter:
 
         state = replace(
             record.round,
-            state_digest=replace_blob(
-                record.round.state_digest, lambda blob: self._convert_state(blob, record)
-            ),
+            state_digest=replace_blob(record.round.state_digest, self._convert_state),
             open_sum_digest=replace_blob(record.round.open_sum_digest, self._convert_sum),
         )
         if stores:
             stores[RECORD_KEY] = prefix_digest(encode(replace(record, round=state)))
         return stores
 
+    def _load_version(self, number: int) -> Tensors:
+        """`versions/` may lack the last ones. A deposed aggregator's later number gives the latest."""
+        infos = self._highest.record.round.versions
+        for info in infos:
+            if info.number == min(number, infos[-1].number):
+                return parse_tensors(self._highest.blobs[info.digest])
+        return self._run.load_version(number)
+
     def _convert_state(self, blob: bytes, record: Record) -> bytes:
-        infos = self._highest.record.round.versions  # `versions/` may lack the last ones.
-        files = {info.number: self._highest.blobs[info.digest] for info in infos}
+        version = record.round.versions[-1].number
+        return self._earlier.convert_state(blob, self._current, version, self._load_version)
 
-        def load_version(number: int) -> Tensors:
-            return (
-                parse_tensors(files[number]) if number in files else self._run.load_version(number)
-            )
-
-        version = min(record.round.versions[-1].number, infos[-1].number)
-        return self._earlier.convert_state(blob, self._current, version, load_version)
-
-    def _convert_sum(self, blob: bytes) -> bytes:
+    def _convert_sum(self, blob: bytes, record: Record) -> bytes:
         words = np.frombuffer(blob, np.int64)
         if len(words) == self._current.word_count:
             return blob
-        return self._earlier.convert_words(words, self._current).tobytes()
+        parent = self._load_version(record.round.versions[-1].number)
+        weight = sum(entry.weight for entry in decode_manifest(record.round.open_manifest))
+        return self._earlier.convert_words(words, self._current, parent, weight).tobytes()
 
     def _convert_payload(
         self, contribution: Contribution, payload: bytes
@@ -182,7 +183,11 @@ class _Converter:
             write_atomically(path, self._earlier.format_payload(payload), sync=True)
         if header.base_version <= self._decided_bases.get(header.relay, -1):
             return contribution, payload
-        words = self._earlier.convert_words(self._earlier.codec.decode_values(payload), current)
+        words, base = (
+            self._earlier.codec.decode_values(payload),
+            self._load_version(header.base_version),
+        )
+        words = self._earlier.convert_words(words, current, base, weight=1)
         payload = current.codec.encode_values(words.astype(np.int32))
         contribution = replace(
             contribution,
