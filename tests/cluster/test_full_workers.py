@@ -10,8 +10,10 @@ pytest.importorskip("distributed")
 from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json
 
 from orbitsplit import run_job
+from orbitsplit.backends.build_identity import compute_build_digest
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
-from orbitsplit.records.machine import MachineIdentity, record_machine
+from orbitsplit.experiment.cluster.tasks import MachineType
+from orbitsplit.records.machine import MachineIdentity, Platform, record_machine
 
 # This worker is preferred as a root, and its disk is full from version 2 on.
 FILLING_DISK = """
@@ -70,13 +72,16 @@ def test_job_leaves_a_worker_whose_disk_fills(
 
 @pytest.mark.parametrize("other_cpu", ["other", "cpu"])
 def test_job_leaves_the_only_matching_worker_if_that_is_full(tmp_path, other_cpu):
-    record_machine(tmp_path, MachineIdentity("cpu", "build", "digest"))
+    record_machine(tmp_path, MachineIdentity("cpu", compute_build_digest("", "avx2"), "digest"))
     profiles = {
-        worker: SimpleNamespace(machine_type=(cpu, "build"))
+        worker: SimpleNamespace(machine_type=MachineType(Platform("avx2", cpu), ""))
         for worker, cpu in (("full", "cpu"), ("other", other_cpu))
     }
     workers = SimpleNamespace(machines=profiles, profiles=profiles, is_late=lambda _: False)
-    matcher, task = WorkerMatcher(workers), SimpleNamespace(directory=str(tmp_path))
+    matcher, task = (
+        WorkerMatcher(workers),
+        SimpleNamespace(directory=str(tmp_path), instruction_set="avx2"),
+    )
     if other_cpu == "cpu":  # Its trial step differs.
         matcher.record_refusal(task, "other", is_mismatch=True)
     assert matcher.match_workers(task)[0] == ["full"]

@@ -35,7 +35,10 @@ def test_job_continues_from_the_copy_of_a_checkpoint_after_a_cold_start(tmp_path
 
 
 def test_copy_keeps_the_record_of_the_first_machine(tmp_path):
-    scenario, identity = load_scenario(SCENARIO_PATH), MachineIdentity("cpu", "build", "digest")
+    scenario, identity = (
+        load_scenario(SCENARIO_PATH),
+        MachineIdentity("cpu", "build", "digest", "avx2"),
+    )
     for name in ("launcher", "worker"):
         (tmp_path / name).mkdir()
         initialize_run_directory(tmp_path / name, scenario, describe_inputs(scenario))

@@ -13,6 +13,7 @@ from orbitsplit.experiment.retries import MAX_MACHINE_ATTEMPT_COUNT
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT
+from orbitsplit.records.machine import Platform
 
 
 class ScriptedExecutor:
@@ -20,6 +21,9 @@ class ScriptedExecutor:
         self.tasks = []
         self._execute_task = execute_task
         self._results = []
+
+    def select_platform(self, task):
+        return Platform()
 
     def has_capacity(self, task):
         return True

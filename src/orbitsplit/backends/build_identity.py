@@ -7,6 +7,9 @@ import hashlib
 from collections.abc import Iterable
 from pathlib import Path
 
+from orbitsplit.backends.instruction_sets import (
+    get_own_instruction_set,
+)
 from orbitsplit.learning import kernels
 
 
@@ -19,13 +22,13 @@ def compute_source_digest() -> str:
     return _compute_digest(sorted(Path(__file__).parents[1].glob("**/*.py")))
 
 
-def _compute_build_digest() -> str:
-    native_paths = [Path(kernels.native.__file__)] if kernels.is_available() else []
-    parts = (SOURCE_DIGEST, _compute_digest(native_paths), kernels.get_instruction_set())
+def compute_build_digest(native_digest: str, instruction_set: str) -> str:
+    parts = (SOURCE_DIGEST, native_digest, instruction_set)
     return hashlib.sha256(repr(parts).encode()).hexdigest()
 
 
 # Of the Python source. Processes with equal values understand each other's messages.
 SOURCE_DIGEST = compute_source_digest()
+NATIVE_DIGEST = _compute_digest([Path(kernels.native.__file__)] if kernels.is_available() else [])
 # Also of the native module and its instruction set, which determine the rounding.
-BUILD_DIGEST = _compute_build_digest()
+BUILD_DIGEST = compute_build_digest(NATIVE_DIGEST, get_own_instruction_set())

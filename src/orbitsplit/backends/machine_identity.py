@@ -3,7 +3,9 @@
 import hashlib
 
 from orbitsplit.backends.build_identity import BUILD_DIGEST
-from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.backends.instruction_sets import (
+    describe_platform,
+)
 from orbitsplit.learning.learner import Learner
 from orbitsplit.records.machine import MachineIdentity
 from orbitsplit.simulation.world import World
@@ -16,4 +18,11 @@ def compute_step_digest(learner: Learner) -> str:
 def describe_machine(world: World) -> MachineIdentity:
     """The step has the job's first settings, so a fork and its source have one identity."""
     learner = (world.phases[0] if world.phases else world).learner
-    return MachineIdentity(read_cpu_name(), BUILD_DIGEST, compute_step_digest(learner))
+    platform = describe_platform()
+    return MachineIdentity(
+        platform.cpu,
+        BUILD_DIGEST,
+        compute_step_digest(learner),
+        platform.instruction_set,
+        platform.libraries,
+    )

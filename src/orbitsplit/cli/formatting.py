@@ -84,9 +84,8 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
     if (recall := summary.get("final_validation_macro_recall")) is not None:
         outcome += f", validation macro recall {recall:.3f}"
     if summary.get("digests_may_differ"):
-        outcome += (
-            "; the machines' CPUs or builds are mixed, so digests may differ from one machine's"
-        )
+        differences = summary.get("machine_differences") or "mixed CPUs or builds"
+        outcome += f"; digests may differ from one machine's ({differences})"
     for worker, reason in summary.get("excluded_machines", {}).items():
         outcome += f"; {worker} was excluded: {reason}"
     if note := summary.get("round_duration_note"):

@@ -4,7 +4,10 @@ from typing import Literal, Protocol
 
 import msgspec
 
-from orbitsplit.records.machine import MachineIdentity
+from orbitsplit.records.machine import (
+    MachineIdentity,
+    Platform,
+)
 
 TaskKind = Literal[
     "contacts",
@@ -81,6 +84,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     encoded_agents: bytes = b""  # The `AgentGroup` of a job whose hosts are spread over machines.
     encoded_pool_access: bytes = b""  # The `PoolAccess` of a pool, or of a job that uses pools.
     source_digest: str = ""  # On a worker: the launcher's, which the task's process must have.
+    instruction_set: str = ""  # A wider machine is limited to it. Without one, any will do.
+    expected_platform: Platform | None = None  # A job's summary says if its machine differs.
     required_machine: MachineIdentity | None = None  # On a worker: a job declines any other.
     pending_count: int = 0  # The jobs that have yet to start, this one included.
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
@@ -119,6 +124,9 @@ class Executor(Protocol):
 
     The executor keeps each task's `directory` on the launcher's machine up to date.
     """
+
+    def select_platform(self, task: Task) -> Platform:
+        """Return that of the machines that suit the job best. It may lack `task.instruction_set`."""
 
     def has_capacity(self, task: Task) -> bool:
         """Return whether `task` fits beside the running tasks. It is true when none is running."""

@@ -29,6 +29,7 @@ from orbitsplit.experiment.output_directory import (
     require_unlocked_sweep,
     write_scenario,
 )
+from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.experiment.task_runner import require_completion, run_tasks
@@ -136,7 +137,9 @@ def run_job(
             progress_callback=progress_callback,
             has_cluster=cluster is not None,
         )
+        platform_choice = PlatformChoice([job])
         scheduler.inspect_jobs()
+        platform_choice.select_platform(scheduler)
         try:
             scheduler.run_jobs()
         finally:

@@ -13,6 +13,11 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.instruction_sets import (
+    describe_platform,
+    find_limit,
+    limit_environment,
+)
 from orbitsplit.backends.processes import continue_at_pipe_close
 from orbitsplit.backends.socket_directory import remove_orphaned_socket_directories
 from orbitsplit.backends.step_progress import STANDING_HOSTS_GROUP, StepTimes, create_table_file
@@ -37,6 +42,9 @@ from orbitsplit.experiment.fork_server import (
 )
 from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.layout import STATUS_FILE
+from orbitsplit.records.machine import (
+    Platform,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, open_standard_streams
 from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
@@ -54,6 +62,10 @@ SERVER_ENVIRONMENT = {
     "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0",
 }
 SHUTDOWN_TIMEOUT_S = 5.0
+
+
+def build_server_environment(instruction_set: str) -> dict[str, str]:
+    return limit_environment(build_job_environment() | SERVER_ENVIRONMENT, instruction_set)
 
 
 @dataclass
@@ -79,12 +91,23 @@ class LocalExecutor:
         self._results: list[TaskResult] = []
         self._poller = Poller()
         self._machine = machine or measure_machine()
+        self._instruction_limit = ""  # of the fork server
         self._start_server()
 
+    def select_platform(self, task: Task) -> Platform:
+        return describe_platform(task.instruction_set)
+
     def has_capacity(self, task: Task) -> bool:
+        if self._needs_other_server(task):
+            return not self._running
         return not self._running or self._can_fit(task, self._list_used_hosts(task))
 
     def start_task(self, task: Task) -> None:
+        if self._needs_other_server(task):
+            self._stop_server()
+            self._hosts.clear()
+            self._instruction_limit = find_limit(task.instruction_set)
+            self._start_server()
         if not self._can_fit(task, self._hosts.keys()):
             self._stop_idle_hosts(task)
         add_hosts_resources(self._hosts, task, self._machine)
@@ -112,8 +135,18 @@ class LocalExecutor:
         return results
 
     def close(self) -> None:
+        with contextlib.closing(self._poller):
+            self._stop_server()
+
+    def _needs_other_server(self, task: Task) -> bool:
+        """Libraries choose their instructions when the fork server loads them."""
+        return (
+            bool(task.instruction_set)
+            and find_limit(task.instruction_set) != self._instruction_limit
+        )
+
+    def _stop_server(self) -> None:
         self._connection.close()
-        self._poller.close()
         try:
             if self._has_started_task:
                 with contextlib.suppress(subprocess.TimeoutExpired):
@@ -177,7 +210,7 @@ class LocalExecutor:
                 [sys.executable, "-P", "-m", "orbitsplit.experiment.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
                 pass_fds=[server_end.fileno(), table_descriptor, read_descriptor],
-                env=build_job_environment() | SERVER_ENVIRONMENT,
+                env=build_server_environment(self._instruction_limit),
                 start_new_session=True,  # Ctrl-C reaches only the launcher.
             )
             continue_at_pipe_close(read_descriptor, self._server.pid)

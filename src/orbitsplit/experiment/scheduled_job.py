@@ -24,6 +24,10 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.records.layout import (
     INPUTS_FILE,
 )
+from orbitsplit.records.machine import (
+    MachineRecord,
+    Platform,
+)
 from orbitsplit.scenario import Scenario
 from orbitsplit.user_code.task_workspace import write_plan
 
@@ -49,6 +53,9 @@ class ScheduledJob:
     attempt_count: int = 0  # Since the last attempt that made progress.
     was_preempted: bool = False  # It then runs after the other jobs.
     is_refused: bool = False  # Its process found the input invalid before anything was trained.
+    instruction_set: str = ""
+    expected_platform: Platform | None = None
+    lost_machine_record: MachineRecord | None = None  # It outlasts a restart from time 0.
     start_progress: tuple[int, str] = (0, "")
     inputs: dict[str, str] = field(init=False)  # The one version that every attempt must read.
     snapshot: JobSnapshot | None = None  # of a job with a factory

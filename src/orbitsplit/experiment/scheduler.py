@@ -56,6 +56,10 @@ from orbitsplit.records.layout import (
     SUMMARY_FILE,
     VERDICT_FILE,
 )
+from orbitsplit.records.machine import (
+    read_machine_record,
+    write_machine_record,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import list_factories
 
@@ -202,6 +206,8 @@ class Scheduler:
             cache_directory=str(self.cache_directory),
             hang_timeout_s=job.scenario.runtime.hang_timeout_s,
             cluster_timeout_s=job.scenario.runtime.cluster_timeout_s,
+            instruction_set="" if kind in ("figures", "report") else job.instruction_set,
+            expected_platform=job.expected_platform,
             resume=is_job and job.continuation.is_replayed,
             is_in_sweep=self.is_sweep,
             process_limit=self.process_limit if is_job else None,
@@ -340,6 +346,8 @@ class Scheduler:
 
     def _prepare_attempt(self, job: ScheduledJob) -> None:
         apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
+        if job.lost_machine_record:
+            write_machine_record(job.directory, job.lost_machine_record)
         if job.snapshot:
             job.snapshot.begin_attempt(job.directory, job.continuation.action == "start")
         job.state = "running"
@@ -351,6 +359,13 @@ class Scheduler:
         if result.outcome == "invalid_input" and not self.is_sweep and not has_started(job):
             job.is_refused = True
             raise InputError(result.reason)
+        job.lost_machine_record = (
+            read_machine_record(job.directory) if result.is_machine_lost else None
+        )
+        if record := job.lost_machine_record:  # A narrower machine's checkpoints need its set.
+            job.instruction_set = (
+                record.get_current_identity().instruction_set or job.instruction_set
+            )
         outcome = read_attempt_outcome(job, result, self.is_sweep)
         outcome = self._input_monitors[job.name].end_attempt(outcome)
         summary = count_attempt(job, outcome, result.is_machine_lost and not self.is_sweep)

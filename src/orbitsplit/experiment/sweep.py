@@ -28,6 +28,7 @@ from orbitsplit.experiment.output_directory import (
     remove_temporary_files,
     write_json,
 )
+from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.result_table import ResultTable, format_rows
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, Scheduler
@@ -35,6 +36,9 @@ from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
+from orbitsplit.records.machine import (
+    Platform,
+)
 from orbitsplit.records.run import check_format_version
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.exclusions import restore_ignored_keys
@@ -57,6 +61,7 @@ class SweepRecord(msgspec.Struct):
 
     jobs: dict[str, JobRecord]
     format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
+    platform: Platform | None = None  # A job that is computed on another one says so.
 
     def list_former_inputs(self) -> set[tuple[str, str]]:
         """Return the settings of a sweep from before format 4, which refuses some of them."""
@@ -144,6 +149,7 @@ def run_sweep(
         )
         if (directory / SWEEP_FILE).exists():
             _require_recorded_jobs(directory, jobs)
+        platform_choice = PlatformChoice(jobs, record.platform)
         _check_jobs(scheduler, [job for job in jobs if job.state == "pending"], cluster is None)
         scheduler.inspect_jobs()
         output.is_disposable = False
@@ -151,6 +157,9 @@ def run_sweep(
         if any(job.continuation.action != "keep" for job in jobs):
             remove_report(directory)
         write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
+        if (platform := platform_choice.select_platform(scheduler)) != record.platform:
+            record.platform = platform
+            write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
         scheduler.run_jobs(directory if report and not originals else None)
         if duplicates := [job for job in jobs if job.name in originals]:
             for job in duplicates:

@@ -236,7 +236,7 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
         if task.required_machine not in (None, identity):
             raise OtherMachineError(f"its worker has {identity}, not {task.required_machine}")
         process_limit = fit_job(world, task, machine)
-        record_machine(Path(task.directory), identity)
+        record_machine(Path(task.directory), identity, task.expected_platform)
         return process_limit
 
     if task.resume:

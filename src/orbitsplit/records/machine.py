@@ -1,18 +1,35 @@
-"""A run's record of the machine that began it."""
+"""A run's record of the machines that have computed it."""
 
+import contextlib
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import MACHINE_FILE, RUN_FILE
 
+INSTRUCTION_SETS = ("portable", "avx2", "avx512")  # A CPU that has one has those before it.
+_DIGEST_FIELDS = ("build", "step_digest")
+
+
+class Platform(msgspec.Struct, frozen=True):
+    """What can change the rounding of any job. An empty field is no requirement."""
+
+    instruction_set: str = ""
+    cpu: str = ""
+    libraries: str = ""
+
 
 class MachineIdentity(msgspec.Struct, frozen=True):
+    """What can change the rounding of one job. Format 4 lacks the last two fields."""
+
     cpu: str
     build: str
     step_digest: str
+    instruction_set: str = ""
+    libraries: str = ""
 
 
 class MachineRecord(msgspec.Struct, frozen=True):
@@ -20,23 +37,82 @@ class MachineRecord(msgspec.Struct, frozen=True):
 
     identity: MachineIdentity  # of the machine that began the job
     is_mixed: bool = False  # a machine with another identity has continued it
+    other_identities: tuple[MachineIdentity, ...] = ()  # those machines'
+    expected_platform: Platform = Platform()  # the sweep's, or a single job's instruction set
     format_version: Literal[1] = 1
+
+    def get_current_identity(self) -> MachineIdentity:
+        """Return the latest with the narrowest instruction set, with which the job continues."""
+        identities = reversed((self.identity, *self.other_identities))
+        known = [item for item in identities if item.instruction_set] or [self.identity]
+        return min(known, key=lambda item: rank_instruction_set(item.instruction_set))
+
+
+def rank_instruction_set(name: str) -> int:
+    """A machine without the native kernels is below all others."""
+    return INSTRUCTION_SETS.index(name) if name in INSTRUCTION_SETS else -1
 
 
 def read_machine_record(directory: Path) -> MachineRecord | None:
-    try:
-        return msgspec.json.decode((directory / MACHINE_FILE).read_bytes(), type=MachineRecord)
-    except (FileNotFoundError, msgspec.DecodeError):  # A power loss can empty a launcher's copy.
-        return None
+    """Before format 4, and if a power loss has emptied machine.json, it follows from run.json."""
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        record = msgspec.json.decode((directory / MACHINE_FILE).read_bytes(), type=MachineRecord)
+        if record.identity.instruction_set or not (origin := _read_origin(directory)):
+            return record
+        return replace(
+            record, identity=replace(record.identity, instruction_set=origin.instruction_set)
+        )
+    origin = _read_origin(directory)
+    return MachineRecord(origin) if origin else None
 
 
-def record_machine(directory: Path, identity: MachineIdentity) -> None:
-    """Record that this machine begins or continues the job. An earlier release's run has no record."""
-    record = read_machine_record(directory)
-    if not (directory / RUN_FILE).exists():
-        record = MachineRecord(identity)
-    elif record and record.identity != identity and not record.is_mixed:
-        record = MachineRecord(record.identity, is_mixed=True)
-    else:
-        return
+def write_machine_record(directory: Path, record: MachineRecord) -> None:
     write_atomically(directory / MACHINE_FILE, msgspec.json.encode(record), sync=True)
+
+
+def record_machine(
+    directory: Path, identity: MachineIdentity, expected_platform: Platform | None = None
+) -> None:
+    """Add a machine that begins or continues the job. No earlier one is ever removed."""
+    stored = read_machine_record(directory)
+    record = stored or MachineRecord(identity)
+    if identity not in (record.identity, *record.other_identities):
+        record = replace(
+            record, is_mixed=True, other_identities=(*record.other_identities, identity)
+        )
+    record = replace(record, expected_platform=expected_platform or record.expected_platform)
+    if record != stored:
+        write_machine_record(directory, record)
+
+
+def summarize_machine_record(directory: Path) -> dict[str, Any]:
+    """Return the keys of summary.json that say whether the result depends on its machines."""
+    if (record := read_machine_record(directory)) is None:
+        return {}
+    identities = (record.identity, *record.other_identities)
+    differences = dict.fromkeys(
+        f"another {name}"
+        if name in _DIGEST_FIELDS
+        else f"{name} {value} instead of {expected_value}"
+        for expected in (record.expected_platform, record.identity)
+        for name, expected_value in asdict(expected).items()
+        for value in (getattr(identity, name) for identity in identities)
+        if value and expected_value and value != expected_value
+    )
+    return {
+        "instruction_set": record.get_current_identity().instruction_set,
+        "digests_may_differ": record.is_mixed or bool(differences),
+        "machine_differences": "; ".join(differences) or None,
+    }
+
+
+def _read_origin(directory: Path) -> MachineIdentity | None:
+    try:
+        info = msgspec.json.decode((directory / RUN_FILE).read_bytes(), type=dict[str, Any])
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+    provenance, kernel = info.get("provenance", {}), info.get("model", {}).get("kernel")
+    instruction_set = kernel if kernel in INSTRUCTION_SETS else ""
+    return MachineIdentity(
+        provenance.get("cpu", ""), provenance.get("build", ""), "", instruction_set
+    )

@@ -21,9 +21,10 @@ from orbitsplit.backends.cluster.machine_placement import MachinePlacement, plac
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import LogFiles
-from orbitsplit.backends.machine_identity import describe_machine
+from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S, Connection, Poller
 from orbitsplit.errors import JobError
+from orbitsplit.records.machine import record_machine
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.world import World
 
@@ -54,6 +55,8 @@ class ClusterSpawner:
         self._disks = ClusterDisks(run_directory, agents)
         self._disks.collect_inherited()
         machines = {index: agents.descriptions[index] for index in agents.list_live_machines()}
+        for machine in machines.values():
+            record_machine(run_directory, machine.identity)
         core_counts = {index: machine.core_count for index, machine in machines.items()}
         self.placement = place_on_machines(world, process_limit, list(core_counts.values()))
         self._machine_placement = MachinePlacement(world, self.placement, core_counts)
@@ -99,12 +102,11 @@ class ClusterSpawner:
     def summarize_machines(self) -> dict[str, Any]:
         """Return the keys of summary.json. The root counts too, because it evaluates."""
         machines = self._agents.descriptions
-        identities = {describe_machine(self._world), *(e.identity for e in machines.values())}
+        cpu_names = {read_cpu_name(), *(machine.identity.cpu for machine in machines.values())}
         return {
             "machine_count": len(machines),
             "lost_machine_count": self._agents.lost_count,
-            "cpu_types": sorted({identity.cpu for identity in identities}),
-            "digests_may_differ": len(identities) > 1,
+            "cpu_types": sorted(cpu_names),
         }
 
     def get_lost_machine_count(self) -> int:

@@ -63,7 +63,7 @@ class RemotePools:
 
     def summarize_machines(self) -> dict[str, Any]:
         """Return the keys of summary.json, once the dispatcher has exited."""
-        summary = {"cpu_types": [self.identity["CPU"]], "digests_may_differ": False}
+        summary = {"cpu_types": [self.identity["CPU"]]}
         with contextlib.suppress(FileNotFoundError):  # The job had no dispatcher.
             summary |= msgspec.json.decode(self.report_path.read_bytes())
         return summary

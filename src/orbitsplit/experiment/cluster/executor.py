@@ -26,6 +26,9 @@ from orbitsplit.experiment.cluster.spanning import SpanningJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.records.machine import (
+    Platform,
+)
 
 
 class ClusterExecutor:
@@ -50,6 +53,10 @@ class ClusterExecutor:
         self._workers.subscribe_topic(tasks.PROGRESS_TOPIC, self._receive_progress)
         self._workers.update_workers(0)  # The workers import orbitsplit while the scenarios load.
 
+    def select_platform(self, task: Task) -> Platform:
+        self._workers.timeout_s = task.cluster_timeout_s
+        return self._matcher.select_platform(task.instruction_set)
+
     def has_capacity(self, task: Task) -> bool:
         if task.kind != "job":
             return self._local.has_capacity(task)
@@ -60,6 +67,7 @@ class ClusterExecutor:
             ) and not self._workers.list_timely_workers():
                 return False  # Their results must not wait for a worker.
             self._workers.wait_for_workers()
+        self._matcher.report_narrow_workers(task.instruction_set)
         return self._choose_worker(task) is not None
 
     def start_task(self, task: Task) -> None:

@@ -22,6 +22,7 @@ class JobKey(msgspec.Struct, frozen=True):
     directory: str  # on the launcher's machine
     inputs: dict[str, str]  # without `[runtime]`
     start_digest: str  # of orbitsplit's source, the snapshot's id, and the job's earlier records
+    instruction_set: str = ""
 
 
 def create_job_key(task: Task) -> JobKey:
@@ -40,6 +41,7 @@ def create_job_key(task: Task) -> JobKey:
         str(directory.resolve()),
         {key: value for key, value in inputs.items() if not key.startswith("runtime.")},
         hashlib.sha256(msgspec.msgpack.encode(parts)).hexdigest(),
+        task.expected_platform.instruction_set if task.expected_platform else "",
     )
 
 

@@ -1,12 +1,26 @@
 """Keeps a job on workers that can run it and compute like its first machine, while there is one."""
 
-from collections import defaultdict
+import logging
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection
 from pathlib import Path
 
+import msgspec
+
+from orbitsplit.backends.instruction_sets import (
+    limit_instruction_set,
+)
 from orbitsplit.experiment.cluster.workers import WorkerTable
-from orbitsplit.experiment.continuation.rewind import read_rewind
 from orbitsplit.experiment.executor import Task
-from orbitsplit.records.machine import MachineIdentity, read_machine_record
+from orbitsplit.experiment.platform_choice import find_machine_record
+from orbitsplit.records.machine import (
+    MachineIdentity,
+    Platform,
+    rank_instruction_set,
+)
+
+_logger = logging.getLogger(__name__)
 
 
 class WorkerMatcher:
@@ -17,6 +31,32 @@ class WorkerMatcher:
         self._unable: dict[str, set[str]] = defaultdict(set)  # workers, by the job's directory
         self._mismatched: dict[str, set[str]] = defaultdict(set)
         self._lost: dict[str, set[str]] = defaultdict(set)
+        self._reported_workers: set[str] = set()
+
+    def select_platform(self, instruction_set: str) -> Platform:
+        """Return the most common one among the workers that suit `instruction_set` best."""
+        workers = self._workers
+        capable = select_capable_workers(workers, workers.wait_for_workers(), instruction_set)
+        counts = Counter(
+            workers.profiles[worker].machine_type.platform for worker in sorted(capable)
+        )
+        platform = counts.most_common(1)[0][0]
+        name = limit_instruction_set(platform.instruction_set, instruction_set)
+        return msgspec.structs.replace(platform, instruction_set=name)
+
+    def report_narrow_workers(self, instruction_set: str) -> None:
+        for worker in self._workers.machines.keys() - self._reported_workers:
+            self._reported_workers.add(worker)
+            machine_type = self._workers.profiles[worker].machine_type
+            if not machine_type.supports_set(instruction_set):
+                _logger.warning(
+                    "worker %s has instruction set %s and the jobs use %s, so it computes only a "
+                    "spread job, or if no wider worker is left. To get equal results from all "
+                    "workers, set runtime.instruction_set for a new output directory.",
+                    worker,
+                    machine_type.platform.instruction_set,
+                    instruction_set,
+                )
 
     def record_refusal(self, task: Task, worker: str, is_mismatch: bool) -> None:
         """With `is_mismatch`, the worker can run the job, but computes differently."""
@@ -31,22 +71,34 @@ class WorkerMatcher:
 
     def match_workers(self, task: Task) -> tuple[list[str], MachineIdentity | None]:
         """Return the workers that may take `task`, and the identity that they must prove."""
-        workers, identity = self._workers, _read_identity(Path(task.directory))
+        workers, record = self._workers, find_machine_record(Path(task.directory))
+        identity = record.get_current_identity() if record else None
         willing = workers.machines.keys() - self._unable[task.directory]
         matching = {
             worker
             for worker in willing - self._mismatched[task.directory]
-            if identity and workers.profiles[worker].machine_type == (identity.cpu, identity.build)
+            if identity
+            and workers.profiles[worker].machine_type.get_rounding_key(task.instruction_set)
+            == (identity.cpu, identity.build)
         }
-        candidates = matching or willing or set(workers.machines)
+        candidates = matching or select_capable_workers(
+            workers, willing or workers.machines, task.instruction_set
+        )
         preferred = candidates - self._lost[task.directory]
         is_timely = not all(map(workers.is_late, preferred))
         return sorted(preferred if is_timely else candidates), identity if matching else None
 
 
-def _read_identity(directory: Path) -> MachineIdentity | None:
-    """A fork must repeat its source's versions."""
-    record = read_machine_record(directory)
-    if record is None and (rewind := read_rewind(directory)) and rewind.fork_source:
-        record = read_machine_record(Path(rewind.fork_source))
-    return record.identity if record else None
+def select_capable_workers(
+    workers: WorkerTable, candidates: Collection[str], instruction_set: str
+) -> set[str]:
+    """Return those that support `instruction_set` or, if none does, those with the widest set."""
+    types = {worker: workers.profiles[worker].machine_type for worker in candidates}
+    ranks = {
+        worker: math.inf
+        if item.supports_set(instruction_set)
+        else rank_instruction_set(item.platform.instruction_set)
+        for worker, item in types.items()
+    }
+    best_rank = max(ranks.values(), default=0)
+    return {worker for worker, rank in ranks.items() if rank == best_rank}

@@ -19,7 +19,13 @@ from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
 from orbitsplit.records.files import write_volatile
-from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, METRICS_FILE, RUN_FILE, STATUS_FILE
+from orbitsplit.records.layout import (
+    CHECKPOINT_COPY_DIRECTORY,
+    MACHINE_FILE,
+    METRICS_FILE,
+    RUN_FILE,
+    STATUS_FILE,
+)
 from orbitsplit.records.machine import MachineIdentity
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.units import to_seconds
@@ -203,7 +209,11 @@ class RemoteJob:
                 raise OSError("the attempt was cancelled")
             resume = self.task.resume or (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
             with _report_storage_error("the job's records cannot be read"):
-                names = list_entries(self._directory).own if resume else []
+                names = [
+                    name
+                    for name in list_entries(self._directory).own
+                    if resume or name == MACHINE_FILE
+                ]
                 visible_names = [name for name in names if not name.startswith(".")]
                 archive = msgspec.msgpack.encode(pack_files(self._directory, visible_names))
         # Like a sweep's job, it returns to a checkpoint after an unplanned fault.

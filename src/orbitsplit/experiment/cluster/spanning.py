@@ -21,12 +21,13 @@ from orbitsplit.experiment.capacity import can_fit, estimate_job_resources
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import JOB_POLL_INTERVAL_S, POLL_INTERVAL_S, WorkerCalls
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
+from orbitsplit.experiment.cluster.matching import select_capable_workers
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
 from orbitsplit.experiment.cluster.workers import STRAGGLER_TIMEOUT_S, WorkerTable
-from orbitsplit.experiment.continuation.rewind import read_rewind
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.output_directory import write_json
+from orbitsplit.experiment.platform_choice import find_machine_record
 from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.records import layout
 from orbitsplit.records.files import write_atomically
@@ -43,6 +44,7 @@ class SpanningJob:
         self._client = client
         self._workers = workers
         self._calls = calls
+        self._instruction_set = task.instruction_set
         calls.poll_interval_s = JOB_POLL_INTERVAL_S
         self._directory = directory = Path(task.directory)
         self._list_path = Path(task.cache_directory, POOL_LIST_NAME)
@@ -56,9 +58,12 @@ class SpanningJob:
         )
         if self._waits_for_pools:
             workers.wait_for_workers(STRAGGLER_TIMEOUT_S)
+        name = task.instruction_set
         types = Counter(
-            workers.profiles[worker].machine_type for worker in workers.wait_for_workers()
+            workers.profiles[worker].machine_type.get_rounding_key(name)
+            for worker in sorted(select_capable_workers(workers, workers.wait_for_workers(), name))
         )
+        local_type = tasks.get_machine_type().get_rounding_key(name)
         recorded_type = _read_machine_type(directory)
         self._root_type = recorded_type or types.most_common(1)[0][0]
         # On a worker, a job returns to the time before an unplanned fault, which clients saw, and
@@ -67,10 +72,10 @@ class SpanningJob:
             self._waits_for_pools
             or self._root_type not in types
             or _has_unplanned_faults(directory)
-            or (scenario.record.payloads and self._root_type == tasks.get_machine_type())
+            or (scenario.record.payloads and self._root_type == local_type)
         )
         if self._is_root_local:
-            self._root_type = tasks.get_machine_type()
+            self._root_type = local_type
             self._is_spread |= self._root_type not in types and self._root_type != recorded_type
         has_dispatcher = self._has_nodes and task.process_limit != 1
         self.pools = PoolGroup(workers, calls, task) if has_dispatcher else None
@@ -97,7 +102,9 @@ class SpanningJob:
 
         def get_rank(worker: str) -> tuple[bool, float, float]:
             profile = self._workers.profiles[worker]
-            is_other_type = profile.machine_type != self._root_type
+            is_other_type = (
+                profile.machine_type.get_rounding_key(self._instruction_set) != self._root_type
+            )
             return is_other_type, -profile.size.core_count, profile.loop_time_s
 
         return sorted(workers, key=get_rank)[:1]
@@ -159,6 +166,7 @@ class SpanningJob:
             claim_run_id(self._directory),
             uuid.uuid4().hex,
             secret,
+            task.instruction_set,
         )
 
         def start_agent(worker: str) -> Any:
@@ -187,13 +195,10 @@ class SpanningJob:
 
 
 def _read_machine_type(directory: Path) -> tuple[str, str] | None:
-    """Return the type of the machine that began the run in `directory`, or a fork's source."""
-    rewind = read_rewind(directory)
-    for path in (directory, *([Path(rewind.fork_source)] if rewind and rewind.fork_source else [])):
-        if (path / layout.RUN_FILE).exists():
-            provenance = Run(path).info.get("provenance", {})
-            return provenance.get("cpu", ""), provenance.get("build", "")
-    return None
+    if (record := find_machine_record(directory)) is None:
+        return None
+    identity = record.get_current_identity()
+    return identity.cpu, identity.build
 
 
 def _has_unplanned_faults(directory: Path) -> bool:

@@ -20,11 +20,20 @@ from typing import Any
 import distributed
 import msgspec
 
-from orbitsplit.backends.build_identity import BUILD_DIGEST, SOURCE_DIGEST, compute_source_digest
+from orbitsplit.backends.build_identity import (
+    NATIVE_DIGEST,
+    SOURCE_DIGEST,
+    compute_build_digest,
+    compute_source_digest,
+)
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.archive import Archive, divide_files, pack_files, unpack_files
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, POOL_LIST_NAME, PoolAccess
 from orbitsplit.backends.cluster.tls import TlsSettings
+from orbitsplit.backends.instruction_sets import (
+    describe_platform,
+    limit_instruction_set,
+)
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.cluster import attempt_store
@@ -33,10 +42,9 @@ from orbitsplit.experiment.cluster.job_key import JobKey
 from orbitsplit.experiment.cluster.scratch import prepare_scratch_directory
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
 from orbitsplit.experiment.executor import Task, TaskResult
-from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
+from orbitsplit.experiment.local_executor import build_server_environment
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
-from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import (
     DIVERGENCE_FILE,
@@ -48,7 +56,9 @@ from orbitsplit.records.layout import (
     WORKSPACE_PLAN_FILE,
     find_last_checkpoint,
 )
-from orbitsplit.records.machine import read_machine_record
+from orbitsplit.records.machine import (
+    Platform,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.user_code.snapshot import encode_json
 from orbitsplit.user_code.task_workspace import decode_plan
@@ -68,9 +78,26 @@ MAX_PART_BYTE_COUNT = 32 << 20  # of a result's files in one message, before com
 _sessions: dict[tuple[str, str], Session] = {}  # by worker address and session id
 
 
+class MachineType(msgspec.Struct, frozen=True):
+    platform: Platform  # with the widest instruction set
+    native_digest: str
+
+    def supports_set(self, instruction_set: str) -> bool:
+        return instruction_set in ("", self._select_set(instruction_set))
+
+    def get_rounding_key(self, instruction_set: str) -> tuple[str, str]:
+        """Return the CPU's name and the build of a job that requests `instruction_set`."""
+        return self.platform.cpu, compute_build_digest(
+            self.native_digest, self._select_set(instruction_set)
+        )
+
+    def _select_set(self, instruction_set: str) -> str:
+        return limit_instruction_set(self.platform.instruction_set, instruction_set)
+
+
 class MachineProfile(msgspec.Struct):
     size: Resources
-    machine_type: tuple[str, str]
+    machine_type: MachineType
     loop_time_s: float  # of fixed Python code, which predicts the speed of a job's hosts
     attempts: list[AttemptState]  # of any launcher, whose files are on this machine
 
@@ -94,9 +121,8 @@ class Progress(msgspec.Struct):
     files: dict[str, bytes] = {}
 
 
-def get_machine_type() -> tuple[str, str]:
-    """Return the CPU's name and the build. Machines that differ in them can round differently."""
-    return read_cpu_name(), BUILD_DIGEST
+def get_machine_type() -> MachineType:
+    return MachineType(describe_platform(), NATIVE_DIGEST)
 
 
 def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
@@ -195,7 +221,7 @@ def run_remote_job(
         publish_progress(is_computed=True)
         if _has_filled_disk(directory, result):
             result = msgspec.structs.replace(result, is_system_error=True)
-        if result.outcome == "completed":
+        if result.outcome == "completed" and request.lost_machine_count is not None:
             _summarize_machine(directory, request.lost_machine_count)
         if result.outcome == "completed" and request.verify:
             verify_task = msgspec.structs.replace(task, kind="verify", hosts_key="")
@@ -287,6 +313,7 @@ def start_agent(
     run_id: str,
     attempt_id: str,
     secret: bytes,
+    instruction_set: str,
 ) -> tuple[str, int]:
     """Start this machine's agent, listening on the worker's own address only."""
     from orbitsplit.backends.cluster.agent import AgentSettings
@@ -300,7 +327,7 @@ def start_agent(
             [sys.executable, "-P", "-m", "orbitsplit.backends.cluster.agent"],
             stdin=subprocess.PIPE,
             pass_fds=[listener.fileno()],
-            env=build_job_environment() | SERVER_ENVIRONMENT,
+            env=build_server_environment(instruction_set),
         )
         settings = AgentSettings(
             str(directory),
@@ -414,24 +441,12 @@ def add_machine_counts(summary: dict[str, Any], live_count: int, lost_count: int
     }
 
 
-def _summarize_machine(directory: Path, lost_machine_count: int | None) -> None:
-    """Count the root's machines too, except in a sweep. The job may have begun on another type."""
-    run, record = Run(directory), read_machine_record(directory)
-    summary, is_mixed = run.summary or {}, bool(record and record.is_mixed)
-    if lost_machine_count is None:
-        if is_mixed:
-            write_json(directory / SUMMARY_FILE, summary | {"digests_may_differ": True})
-        return
-    provenance = run.info["provenance"]
-    cpu_names = sorted({read_cpu_name(), provenance["cpu"]})
-    summary = add_machine_counts(summary, 1, lost_machine_count)
-    machines = {
-        "cpu_types": cpu_names,
-        "digests_may_differ": is_mixed
-        or len(cpu_names) > 1
-        or provenance.get("build") != BUILD_DIGEST,
-    }
-    write_json(directory / SUMMARY_FILE, summary | machines)
+def _summarize_machine(directory: Path, lost_machine_count: int) -> None:
+    """Count the root's machines too. The job may have begun on another type."""
+    run = Run(directory)
+    summary = add_machine_counts(run.summary or {}, 1, lost_machine_count)
+    cpu_names = sorted({read_cpu_name(), run.info["provenance"]["cpu"]})
+    write_json(directory / SUMMARY_FILE, summary | {"cpu_types": cpu_names})
 
 
 def _is_cancelled() -> bool:

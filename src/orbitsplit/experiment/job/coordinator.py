@@ -77,6 +77,7 @@ from orbitsplit.records.layout import (
     VERSION_DIRECTORY,
 )
 from orbitsplit.records.log import LogWriter, read_rows
+from orbitsplit.records.machine import summarize_machine_record
 from orbitsplit.records.ownership import remove_own_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
@@ -258,6 +259,7 @@ class JobCoordinator:
             release_rewound_records(self._directory, None)
         machines = cluster or pools
         machine_summary = machines.summarize_machines() if machines else {}
+        machine_summary |= summarize_machine_record(self._directory)
         remote_cpu_s = self._hosts_cpu_s + machine_summary.pop("pool_cpu_time_s", 0.0)
         summary = summarize_job(world, self._results, self._events, failure, end_us) | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),

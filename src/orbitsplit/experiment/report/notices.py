@@ -30,6 +30,8 @@ def list_job_notices(run: Run, summary: Mapping[str, Any]) -> list[str]:
     if indices := summary.get("unfired_faults"):
         names = join_names([f"faults[{index}]" for index in indices], MAX_NAME_COUNT)
         notices.append(f"{names} never fired, so no result or verdict shows the effect.")
+    if summary.get("digests_may_differ"):
+        notices.append(_format_machine_notice("This job", [summary]))
     cold_starts = [
         f"at {to_seconds(row.time_us):,.1f} s ({_COLD_START_CAUSES.get(row.reason, row.reason)})"
         for row in run.read_events()
@@ -64,8 +66,20 @@ def list_sweep_notices(jobs: Sequence[JobResult], groups: Sequence[JobGroup]) ->
         )
     if names := name_jobs(lambda job: job.summary.get("unfired_faults")):
         notices.append(f"A fault never fired in {names}, so no result or verdict shows its effect.")
+    if names := name_jobs(lambda job: job.summary.get("digests_may_differ")):
+        notices.append(_format_machine_notice(names, [job.summary for job in jobs]))
     if names := name_jobs(lambda job: job.summary.get("cold_start_count")):
         notices.append(
             f"The simulator made a cold start in {names}. That is not the protocol's recovery."
         )
     return notices
+
+
+def _format_machine_notice(subject: str, summaries: Sequence[Mapping[str, Any]]) -> str:
+    texts = [summary.get("machine_differences") or "" for summary in summaries]
+    differences = dict.fromkeys(part for text in texts if text for part in text.split("; "))
+    return (
+        f"{subject} ran on a machine that may round differently "
+        f"({'; '.join(differences) or 'mixed CPUs or builds'}), so digests and results may differ "
+        "from those of a single machine type."
+    )

@@ -16,6 +16,7 @@ The kernels keep no state between calls and start no threads. A buffer of the wr
 
 import importlib
 import math
+import os
 from typing import Any
 
 import numpy as np
@@ -31,6 +32,10 @@ try:
     native: Any = importlib.import_module(f"{__name__}._native")
 except ImportError:
     native = None
+else:
+    # The launcher sets it for its own processes, from `runtime.instruction_set`.
+    if _limit := os.environ.get("ORBITSPLIT_INSTRUCTION_SET"):
+        native.set_instruction_set(_limit)
 
 
 def is_available() -> bool:

@@ -117,7 +117,7 @@ class Recording(Section):
 
 
 class Runtime(Section):
-    """How the simulator executes. These keys change no result, unless a node's process is lost or a cluster's machines differ."""
+    """How the simulator executes. Apart from `instruction_set`, these keys change no result, unless a node's process is lost or a cluster's machines differ."""
 
     cell_lookahead: Annotated[
         bool, Meta(description="A relay and its sensors run ahead of the global clock.")
@@ -146,6 +146,12 @@ class Runtime(Section):
             description="With `run --cluster`, `compact` keeps all nodes on one machine, and the others only train. `spread` divides the nodes among the machines, so that a lost machine is a fault of the fleet."
         ),
     ] = "compact"
+    instruction_set: Annotated[
+        Literal["auto", "avx512", "avx2", "portable"],
+        Meta(
+            description="The CPU instructions that compute the models, which changes their rounding. `auto` is the set of the stored results, or else the launcher's widest. For a mixed cluster, choose that of its oldest machine."
+        ),
+    ] = "auto"
     hang_timeout_s: Annotated[
         float,
         Meta(
