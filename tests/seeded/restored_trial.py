@@ -16,6 +16,7 @@ from tests.seeded.scenarios import draw_specification
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.records.layout import AVAILABILITY_LOG
 from orbitsplit.records.log import read_rows
 from orbitsplit.simulation.checkpoint import restore_simulation, save_simulation
 from orbitsplit.simulation.drivers import RelayDriver
@@ -84,6 +85,9 @@ class SavedJob:
 
     def record_event(self, row):
         self.files.append_log("events.log", [row])
+
+    def record_availability(self, row):
+        self.files.append_log(AVAILABILITY_LOG, [row])
 
     def publish_version(self, published):
         with (self.directory / "versions").open("ab") as stream:

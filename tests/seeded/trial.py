@@ -22,6 +22,7 @@ from orbitsplit.errors import JobError
 from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.protocol.stored import format_blob_key, read_record
 from orbitsplit.records import events
+from orbitsplit.records.layout import AVAILABILITY_LOG
 from orbitsplit.simulation.link_quality import LinkQuality
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.world import build_world
@@ -96,6 +97,9 @@ class Trial:
                 row.cause != "takeover" or has_cause,
                 f"handoff: a takeover without a lost satellite or message: {row}",
             )
+
+    def record_availability(self, row):
+        self._files.append_log(AVAILABILITY_LOG, [row])
 
     def publish_version(self, published):
         info = published.version.info

@@ -227,6 +227,9 @@ def print_history(
     fleet: Annotated[
         bool, typer.Option("--fleet", help="Print terms, handoffs, faults and disk changes.")
     ] = False,
+    availability: Annotated[
+        bool, typer.Option("--availability", help="Print when each relay could have trained.")
+    ] = False,
     contribution: Annotated[
         str | None, typer.Option(metavar="ID", help="Only this contribution, such as relay-12.v7.")
     ] = None,
@@ -237,9 +240,7 @@ def print_history(
     from orbitsplit.records.run import load_run
 
     with open_records(run) as directory:
-        write_history(
-            load_run(directory), sys.stdout, links=links, contribution=contribution, fleet=fleet
-        )
+        write_history(load_run(directory), sys.stdout, links, contribution, fleet, availability)
 
 
 @app.command("verify")

@@ -112,6 +112,15 @@ class AttachmentBlocks:
             del self._resident[next(iter(self._resident))]
         return block
 
+    def list_starting_rows(self, start_us: int, end_us: int) -> Rows:
+        """Return the attachments that start in the half-open range, which must not be empty."""
+        parts = []
+        for block_us in range(start_us - start_us % self._block_us, end_us, self._block_us):
+            rows = self.get_block(block_us).rows
+            starts_us = rows["start_us"]
+            parts.append(rows[(max(start_us, block_us) <= starts_us) & (starts_us < end_us)])
+        return np.concatenate(parts)
+
     def prepare_until(self, until_us: int) -> None:
         """Store every block up to the one that holds `until_us`."""
         if self._directory is None:

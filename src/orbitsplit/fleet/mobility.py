@@ -11,12 +11,15 @@ from pathlib import Path
 import numpy as np
 
 from orbitsplit.fleet.attachments import AttachmentBlocks
-from orbitsplit.fleet.moves import KeyedStream, MoveSource, RandomWalk, Trace
+from orbitsplit.fleet.moves import Integers, KeyedStream, MoveSource, RandomWalk, Trace
 from orbitsplit.fleet.neighbors import NO_RELAY, find_nearest_relays
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import NEVER_US, round_up
+
+# By sensor: (time_us, relay, number of scheduled moves before it), in time order.
+ForcedMoves = dict[int, list[tuple[int, int, int]]]
 
 
 class Mobility:
@@ -63,15 +66,31 @@ class Mobility:
             sensors.home_relay[self._fixed_sensors], np.arange(relays.count + 1)
         )
         self._forced_stream = KeyedStream(scenario.seed, "forced move")
-        # By sensor: (time_us, relay, number of scheduled moves before it), in time order.
-        self._forced_moves: dict[int, list[tuple[int, int, int]]] = {}
+        self._forced_moves: ForcedMoves = {}
         self._forced_sensors: dict[int, set[int]] = {}  # relay: sensors forced from or to it
 
-    def copy_schedule(self) -> "Mobility":
-        """Return a copy that shares the scheduled moves and has no forced ones."""
+    def copy_schedule(self, forced_moves: ForcedMoves) -> "Mobility":
+        """Return a copy for `force_move` and `get_attachment`, which uses and fills `forced_moves`."""
         mobility = copy.copy(self)
-        mobility._forced_moves, mobility._forced_sensors = {}, {}
+        mobility._forced_moves, mobility._forced_sensors = forced_moves, {}
         return mobility
+
+    def locate_sensors(self, time_us: int) -> tuple[Integers, Integers]:
+        """Return by sensor the relay and the start of its scheduled attachment at `time_us`."""
+        relays, starts_us = self._home_relay.copy(), np.zeros_like(self._home_relay)
+        if self._has_schedule:
+            rows = self._blocks.get_block(time_us).rows
+            rows = rows[(rows["start_us"] <= time_us) & (time_us < rows["end_us"])]
+            relays[rows["sensor"]], starts_us[rows["sensor"]] = rows["relay"], rows["start_us"]
+        return relays, starts_us
+
+    def list_scheduled_moves(self, start_us: int, end_us: int) -> tuple[Integers, ...]:
+        """Return the sensor, relay and time of each move in the half-open range, by sensor and time."""
+        if not self._has_schedule:
+            return tuple(np.zeros((3, 0), np.int64))
+        rows = self._blocks.list_starting_rows(start_us, end_us)
+        rows = rows[np.lexsort((rows["move_count"], rows["sensor"]))]
+        return rows["sensor"], rows["relay"], rows["start_us"]
 
     def estimate_cache_bytes(self, duration_us: int) -> int:
         """Return about how much `prepare_until(duration_us)` stores."""

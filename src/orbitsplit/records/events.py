@@ -5,6 +5,8 @@ their tier. A `node` number counts satellites first, then relays, then sensors. 
 SHA-256 bytes. The integer tags and the field order are the stored format.
 """
 
+from collections.abc import Iterator
+
 import msgspec
 
 BATTERIES_DEPLETED = "batteries_depleted"  # the reason to stop once no sensor can train
@@ -108,26 +110,30 @@ class BatteriesReported(RelayRow, tag=12):
 class TrainingComputed(RelayRow, tag=13):
     """The worker's result, as the relay's driver received it. Only `verify` reads this row.
 
-    `max_duration_us` is the invited sensors' timeouts of all steps, plus the time of their transfers.
-    A training that had transfers but no result has an empty digest.
+    For `busy_us`, a link carried one of the training's messages or a sensor computed. Format 4 has an
+    upper bound of that. A training that had transfers but no result has an empty digest.
     """
 
     base_version: int
     payload_digest: bytes
     byte_count: int
-    max_duration_us: int
-    idle_us: int = 0  # summed over the steps that a timer ended, from their last reply
+    busy_us: int
 
 
 class TrainingExtended(RelayRow, tag=14):
-    """A sensor's transfer will end later than the planned timeouts or the previous such row explain.
+    """Only format 4 has this row, and nothing reads it."""
 
-    `max_duration_us` is that of `TrainingComputed`, up to this transfer. Only `verify` reads this row.
-    A training also begins with one if its timeouts are not those of the fleet's slowest sensor.
+    base_version: int
+
+
+class StepDelayed(RelayRow, tag=15):
+    """Until `end_us`, lost frames beyond the mean or late messages held up every sensor of a step.
+
+    The link model writes this row, not the relay.
     """
 
     base_version: int
-    max_duration_us: int
+    end_us: int
 
 
 class ScheduleAccepted(Row, tag=27):
@@ -248,6 +254,27 @@ class TransmissionLost(Row, tag=45):
     source_node: int
     destination_node: int
     kind: str  # as in `Transmission`
+
+
+class SensorAvailability(Row, tag=46):
+    """The trainings that the sensors' true state from `time_us` to `end_us` permitted.
+
+    The lists are columns, sorted by relay. A training that the relay had begun in the
+    half-open range of offsets from `time_us` would have taken `trainings_us`, with its fastest
+    usable sensor. A row depends on no other.
+    """
+
+    end_us: int
+    relays: list[int]
+    start_offsets_us: list[int]
+    end_offsets_us: list[int]
+    trainings_us: list[int]
+
+    def iterate_periods(self) -> Iterator[tuple[int, int, int, int]]:
+        """Yield the relay, the start and the end of each range, and its training's duration."""
+        columns = (self.relays, self.start_offsets_us, self.end_offsets_us, self.trainings_us)
+        for relay, start_us, end_us, training_us in zip(*columns, strict=True):
+            yield relay, self.time_us + start_us, self.time_us + end_us, training_us
 
 
 class HandoffStarted(Row, tag=50):

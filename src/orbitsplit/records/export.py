@@ -1,7 +1,8 @@
 """The history and the transmission log as JSON Lines."""
 
+import heapq
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from fnmatch import fnmatch
 from operator import attrgetter
 from typing import Any, TextIO
@@ -11,7 +12,13 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
-from orbitsplit.records.layout import EVENT_LOG, HISTORY_LOG_PATTERN, LINK_LOG_PATTERN
+from orbitsplit.records.layout import (
+    AVAILABILITY_LOG,
+    EVENT_LOG,
+    HISTORY_LOG_PATTERN,
+    LINK_LOG_PATTERN,
+    RELAY_LOG_PATTERN,
+)
 from orbitsplit.records.names import format_contribution_id, parse_contribution_id
 from orbitsplit.records.row_order import sort_history, sort_transmissions
 from orbitsplit.records.run import Run
@@ -56,6 +63,9 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.DiskChanged: "disk_changed",
     events.DiskListed: "disk_listed",
     events.TransmissionLost: "transmission_lost",
+    events.SensorAvailability: "sensors_available",
+    events.StepDelayed: "step_delayed",
+    events.TrainingComputed: "training_computed",
 }
 _LINES_PER_WRITE = 512
 _STEP_FIELD_COUNT = len(events.StepRow.__struct_fields__)
@@ -67,21 +77,29 @@ def write_history(
     links: bool = False,
     contribution: str | None = None,
     fleet: bool = False,
+    availability: bool = False,
 ) -> None:
     """Write the clients' history, the transmissions, one contribution's rows or the `fleet`'s.
 
+    With `availability`, write what the link model logged of the sensors.
     Lines are ordered by time and then by client, so the output does not depend on placement.
     """
-    if links + fleet + (contribution is not None) > 1:
-        raise InputError("--links, --fleet and --contribution cannot be combined")
-    entries = apply_to_snapshot(run, lambda run: _read_entries(run, links, contribution, fleet))
+    if links + fleet + availability + (contribution is not None) > 1:
+        raise InputError("--links, --fleet, --availability and --contribution cannot be combined")
+    entries = apply_to_snapshot(
+        run, lambda run: _read_entries(run, links, contribution, fleet, availability)
+    )
     encoder = msgspec.json.Encoder()
     while batch := list(itertools.islice(entries, _LINES_PER_WRITE)):
         stream.write(encoder.encode_lines(batch).decode())
 
 
-def _read_entries(run: Run, links: bool, contribution: str | None, fleet: bool) -> Iterator[Entry]:
-    if links or fleet:
+def _read_entries(
+    run: Run, links: bool, contribution: str | None, fleet: bool, availability: bool
+) -> Iterator[Entry]:
+    if availability:
+        patterns = [AVAILABILITY_LOG, RELAY_LOG_PATTERN]
+    elif links or fleet:
         patterns = [LINK_LOG_PATTERN, *([EVENT_LOG] if fleet else [])]
     else:
         patterns = [HISTORY_LOG_PATTERN, *([] if contribution is None else [EVENT_LOG])]
@@ -91,6 +109,8 @@ def _read_entries(run: Run, links: bool, contribution: str | None, fleet: bool) 
     entries: Iterator[Entry]
     if links:
         entries = _export_transmissions(run)
+    elif availability:
+        entries = _export_availability(run)
     elif fleet:
         disk_rows = sorted(run.read_disk_changes(), key=attrgetter("satellite"))
         lost_rows = sorted(
@@ -117,6 +137,26 @@ def _export_transmissions(run: Run) -> Iterator[Entry]:
             "byte_count": int(row.byte_count) if row.byte_count.is_integer() else row.byte_count,
             "kind": row.kind,
         }
+
+
+def _export_availability(run: Run) -> Iterator[Entry]:
+    measured_rows = sorted(run.read_sensor_link_rows(), key=attrgetter("time_us", "relay"))
+    rows: Iterable[Row] = heapq.merge(
+        run.read_availability(), measured_rows, key=attrgetter("time_us")
+    )
+    return map(_RowFormatter(run).format_row, rows)
+
+
+def _format_periods(row: events.SensorAvailability) -> list[Entry]:
+    return [
+        {
+            "relay": f"relay-{relay}",
+            "start_s": to_seconds(start_us),
+            "end_s": to_seconds(end_us),
+            "training_s": to_seconds(training_us),
+        }
+        for relay, start_us, end_us, training_us in row.iterate_periods()
+    ]
 
 
 def _trace_contribution(run: Run, contribution_id: str) -> list[Entry]:
@@ -206,6 +246,7 @@ class _RowFormatter:
             "source_node": ("source", run.node_table.format_name),
             "destination_node": ("destination", run.node_table.format_name),
             "pass_end_us": ("sets_at_s", _convert_time),
+            "busy_us": ("busy_s", to_seconds),
             "end_us": ("end_s", _convert_time),
             # As numbers, 64-bit values would be rounded by JavaScript and jq.
             "checksums": ("checksums", lambda items: [f"{item:016x}" for item in items]),
@@ -228,6 +269,8 @@ class _RowFormatter:
             if isinstance(row, events.HandoffStarted | events.HandoffArrived):
                 entry["event"] = entry["event"].replace("handoff", row.mechanism)
                 fields = tuple(field for field in fields if field != "mechanism")
+            elif isinstance(row, events.SensorAvailability):
+                entry["periods"], fields = _format_periods(row), ("end_us",)
         if isinstance(row, events.ContributionRow):
             entry["id"] = format_contribution_id(row.relay, row.base_version)
         for field in fields:

@@ -23,6 +23,9 @@ from orbitsplit.records.events import (
     GradientsSent,
     ReaderAdopted,
     Row,
+    SensorAvailability,
+    StepDelayed,
+    TrainingComputed,
     TrainingStopped,
     Transmission,
 )
@@ -40,6 +43,7 @@ from orbitsplit.records.format_history import (
 )
 from orbitsplit.records.generation import Generation, read_consistently
 from orbitsplit.records.layout import (
+    AVAILABILITY_LOG,
     EVENT_LOG,
     HISTORY_LOG_PATTERN,
     INPUTS_FILE,
@@ -238,6 +242,16 @@ class Run:
     def read_link_rows(self) -> Iterator[Row]:
         """Yield the transmissions and the disks' changes in one pass, file by file."""
         return self._read_logs(LINK_LOG_PATTERN)
+
+    def read_availability(self) -> Iterator[SensorAvailability]:
+        """Yield, in time order, when each relay could have trained. Formats 1 to 4 have no rows."""
+        rows = self._read_logs(AVAILABILITY_LOG)
+        return (row for row in rows if isinstance(row, SensorAvailability))
+
+    def read_sensor_link_rows(self) -> Iterator[StepDelayed | TrainingComputed]:
+        """Yield what the link model measured during the relays' trainings, relay by relay."""
+        rows = self._read_logs(RELAY_LOG_PATTERN)
+        return (row for row in rows if isinstance(row, StepDelayed | TrainingComputed))
 
     def read_events(self) -> Iterator[Row]:
         """Yield the handoffs, terms, faults, cold starts and the end of training."""

@@ -6,20 +6,22 @@ sensors. So a schedule counts for exactly the sensors that accepted it, whicheve
 """
 
 from collections.abc import Iterable, Iterator
+from typing import get_args
 
 from orbitsplit.records.events import (
     GradientsScheduled,
     GradientsSent,
     Row,
     ScheduleAccepted,
+    StepDelayed,
     TrainingComputed,
     TrainingExtended,
 )
 
-DriverRow = TrainingComputed | TrainingExtended  # in a relay's log, but not its own
+DriverRow = TrainingComputed | TrainingExtended | StepDelayed  # in a relay's log, but not its own
 
 _RESOLVED_TYPES = frozenset(
-    (GradientsScheduled, GradientsSent, ScheduleAccepted, TrainingComputed, TrainingExtended)
+    (GradientsScheduled, GradientsSent, ScheduleAccepted, *get_args(DriverRow))
 )
 
 

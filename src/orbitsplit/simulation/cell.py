@@ -34,8 +34,9 @@ from orbitsplit.protocol.training.steps import (
     measure_step_message,
 )
 from orbitsplit.protocol.training.trainer import Trainer
-from orbitsplit.records.events import TrainingExtended
 from orbitsplit.simulation.conditions import Conditions
+from orbitsplit.simulation.exchange_times import compute_mean_loss_us
+from orbitsplit.simulation.link_meter import LinkMeter
 from orbitsplit.simulation.link_quality import PERFECT_QUALITY, get_sensor_link_quality
 from orbitsplit.simulation.round_schedule import ScheduledExchanges, compute_schedule
 from orbitsplit.simulation.selective_repeat import draw_sensor_repeats
@@ -55,12 +56,6 @@ class SensorLink(NamedTuple):
 
 
 class Cell:
-    transfer_us = 0  # the summed durations of the round's transfers, as in `SensorTransfer`
-    planned_us = 0  # the round's summed timeouts, as of its start
-    idle_us = 0  # as in `TrainingComputed`
-    _reply_us = NEVER_US  # the last arrival of a reply in the open step
-    _explained_us = NEVER_US  # The round's planned timeouts and logged transfers last until then.
-
     def __init__(self, world: World, conditions: Conditions, relay: int, boot_us: int) -> None:
         self._world = world
         self._conditions = conditions
@@ -70,6 +65,7 @@ class Cell:
         self._generator = create_generator(world.scenario.seed, "cell", relay, boot_us)
         self._quality = get_sensor_link_quality(world, relay)
         self.trainer = Trainer(world, relay)
+        self.meter = LinkMeter(relay, 0)  # of the last round that began
         self._events: list[tuple[int, int, ToSensor | FromSensor]] = []
         self._departures: list[tuple[int, int]] = []  # when the link layer reports which sensor
         self._unreached: set[int] = set()  # the round's sensors that have missed a message
@@ -91,8 +87,8 @@ class Cell:
 
     def start_round(self, now_us: int, horizon_us: int, base: AdoptedVersion) -> None:
         world, trainer = self._world.get_phase(base.info.number), self.trainer
-        self._time_us, self._transfers, self.transfer_us = now_us, {}, 0
-        self.idle_us, self._reply_us = 0, NEVER_US
+        self._time_us, self._transfers = now_us, {}
+        self.meter = LinkMeter(self.relay, base.info.number)
         silent = {
             sensor for sensor in trainer.silent_sensors if now_us < self._links[sensor].end_us
         }
@@ -103,11 +99,6 @@ class Cell:
         if not sensors:
             self.hold_us, self.result_us = now_us, now_us + self._slot_us
             return
-        self._explained_us = cast(Invitation, trainer.effects.sends[-1][1]).expires_us
-        self.planned_us = self._explained_us - now_us
-        if self.planned_us != world.timing.max_training_us:
-            row = TrainingExtended(now_us, self.relay, base.info.number, self.planned_us)
-            trainer.effects.history.append(row)
         self._departures, self._unreached = [], set()
         for sensor in sensors:
             relay, _, end_us = world.mobility.get_attachment(sensor, now_us)
@@ -164,7 +155,7 @@ class Cell:
 
     def skip_to(self, now_us: int) -> None:
         """Resume after a pause: everything that is overdue happens at `now_us`."""
-        self._time_us, self._reply_us = now_us, max(self._reply_us, now_us)
+        self._time_us = now_us
 
     def cut_links(self, now_us: int, sensors: set[int]) -> bool:
         """Close the links to `sensors`. Return whether this cell has one."""
@@ -184,7 +175,7 @@ class Cell:
             self._transfers[sensor] = changed
             if delay_us := changed.busy_until_us - transfer.busy_until_us:
                 self._delay_arrivals(sensor, transfer.message, delay_us)
-                self._add_transfer_time(now_us, changed, max(delay_us, 0))
+                self.meter.add_busy_time(now_us, changed.busy_until_us)
                 has_moved = True
         return has_moved
 
@@ -214,7 +205,6 @@ class Cell:
                 if isinstance(message := events[0][2], (Activations, FrontWeights)):
                     heapq.heappop(events)
                     if received := self._select_open(message, time_us):
-                        self._reply_us = time_us
                         trainer.handle_message(time_us, received)
                 else:
                     self._start_exchange()
@@ -223,8 +213,7 @@ class Cell:
             elif trainer.handle_timeout(time_us, self._find_busy_links(time_us)):
                 self.has_new_candidates = True
             if len(trainer.effects.history) > row_count:  # The trainer logs the end of each step.
-                self.idle_us += max(time_us - self._reply_us, 0)
-                self._reply_us = NEVER_US
+                trainer.effects.history += self.meter.finish_step(time_us)
             self._transmit_sends()
             if was_training and not trainer.is_training():
                 self._record_end(time_us)
@@ -290,6 +279,7 @@ class Cell:
         else:
             self.trainer.effects.sends.clear()
             self.trainer.complete_schedule(scheduled.completions_us, scheduled.attachments)
+            self.meter.add_busy_time(self._time_us, scheduled.completions_us[-1])
             self._record_end(scheduled.completions_us[-1])
 
     def _record_end(self, time_us: int) -> None:
@@ -454,7 +444,10 @@ class Cell:
             end_us, _, step_us = self._links[sensor]
             start_us = time_us + (step_us if compute_us is None else compute_us)
             finish_us = self._start_transfer(sensor, message, byte_count, kbit_s, start_us)
-            for index, delay_us in enumerate(quality.draw_delays_us(self._generator)):
+            delays_us = quality.draw_delays_us(self._generator)
+            if quality.loss_fraction or quality.late_fraction:
+                self._measure_delay(sensor, message, byte_count, min(delays_us))
+            for index, delay_us in enumerate(delays_us):
                 arrival_us = round_up(finish_us + delay_us, slot_us) + index * slot_us
                 if arrival_us < end_us:
                     cohorts.setdefault((arrival_us, index), {})[sensor] = attachment
@@ -471,6 +464,7 @@ class Cell:
     ) -> int:
         """Put `message` on the link of `sensor`, with its repeats. Return when it has crossed."""
         quality, delay_us = self._quality, 0
+        lossless_us = compute_transmission_us(byte_count, kbit_s)
         if quality.loss_fraction:
             repeats = draw_sensor_repeats(
                 self._world, quality.loss_fraction, sensor, message, kbit_s
@@ -481,8 +475,9 @@ class Cell:
             elif not isinstance(message, StepRefusal):
                 self.trainer.count_bytes(message.tag, repeats.count_bytes(), 0)
         finish_us = start_us + compute_transmission_us(byte_count, kbit_s) + delay_us
+        lost_us = finish_us - start_us - lossless_us
         finish_us = add_sleep_time(self._world.sensors, sensor, start_us, finish_us)
-        self._record_transfer([sensor], message, kbit_s, start_us, finish_us)
+        self._record_transfer([sensor], message, kbit_s, start_us, finish_us, lost_us)
         return finish_us
 
     def _record_transfer(
@@ -492,26 +487,30 @@ class Cell:
         kbit_s: float,
         start_us: int,
         finish_us: int,
+        lost_us: int = 0,
     ) -> None:
         """`sensors` have the same link and step time."""
         if self.trainer.is_current(message.tag) and not isinstance(message, StepRefusal):
             busy_until_us = round_up(finish_us + self._quality.latency_us, self._slot_us)
             if isinstance(message, (Invitation, Gradient)):
                 busy_until_us += round_up(self._get_reply_us(sensors[0], message), self._slot_us)
-            transfer = SensorTransfer(message, kbit_s, start_us, finish_us, busy_until_us)
+            transfer = SensorTransfer(message, kbit_s, start_us, finish_us, busy_until_us, lost_us)
             self._transfers.update(dict.fromkeys(sensors, transfer))
-            self._add_transfer_time(self._time_us, transfer, busy_until_us - start_us)
+            self.meter.add_busy_time(self._time_us, busy_until_us)
 
-    def _add_transfer_time(self, now_us: int, transfer: SensorTransfer, duration_us: int) -> None:
-        """Log a transfer that prolongs the round, because a crash can precede the round's result."""
-        self.transfer_us += duration_us
-        tag = transfer.message.tag
-        if transfer.busy_until_us > self._explained_us and self.trainer.is_current(tag):
-            max_duration_us = self.planned_us + self.transfer_us
-            self._explained_us = tag.invited_us + max_duration_us
-            self.trainer.effects.history.append(
-                TrainingExtended(now_us, self.relay, tag.base_version, max_duration_us)
-            )
+    def _measure_delay(
+        self, sensor: int, message: ToSensor | FromSensor, byte_count: int, latency_us: int
+    ) -> None:
+        """Give the meter the delay of the transfer that has just begun, beyond the link's mean."""
+        transfer, quality = self._transfers.get(sensor), self._quality
+        if transfer is None or transfer.message is not message:  # It is of no open step.
+            return
+        lossless_us = compute_transmission_us(byte_count, transfer.kbit_s)
+        timeout_us, late_us = self._world.timing.link_timeout_us, latency_us - quality.latency_us
+        mean_us = int(compute_mean_loss_us(lossless_us, quality.loss_fraction, timeout_us))
+        end_us = transfer.busy_until_us + late_us
+        self.meter.add_busy_time(self._time_us, end_us)
+        self.meter.add_message(sensor, end_us, transfer.lost_us - mean_us + late_us)
 
     def _add_event(self, arrival_us: int, message: ToSensor | FromSensor) -> None:
         self._counter += 1

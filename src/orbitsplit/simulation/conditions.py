@@ -1,5 +1,8 @@
 """The true state of nodes and links. The link model reads it; no node does."""
 
+import numpy as np
+from numpy.typing import NDArray
+
 from orbitsplit.simulation.control import (
     Command,
     MoveSensors,
@@ -57,6 +60,15 @@ class Conditions:
             case RestoreState():
                 for entry in command.commands:
                     self.apply_command(*entry)
+
+    def compute_sensor_rate_factors(self) -> NDArray[np.float64]:
+        """Return by sensor the result of `get_rate_factor` for its link to a running relay."""
+        factors: NDArray[np.float64] = (np.frombuffer(self.states, np.uint8) == RUNNING) * 1.0
+        for kind, nodes, rate_factor in self._link_faults.values():
+            if kind != "partition":
+                np.minimum.at(factors, list(nodes), rate_factor)
+        sensors = self._node_table.sensors
+        return factors[sensors.start : sensors.stop]
 
     def get_rate_factor(self, source: int, destination: int) -> float:
         """Return the fraction of its planned rate that a link has now."""

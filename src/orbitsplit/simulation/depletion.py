@@ -47,7 +47,7 @@ class DepletionMonitor:
             return True
         if node in moving_nodes or not self._lost_nodes:
             return False
-        mobility = self._world.mobility.copy_schedule()  # Only a host's world has the forced moves.
+        mobility = self._world.mobility.copy_schedule({})  # Only a host has the forced moves.
         for time_us in self._move_times_us.get(node, ()):
             mobility.force_move(sensor, time_us)
         relay, _, next_move_us = mobility.get_attachment(sensor, now_us)

@@ -12,6 +12,7 @@ from orbitsplit.protocol.timing import Timing
 from orbitsplit.records import events
 from orbitsplit.records.events import FaultFired, Row
 from orbitsplit.simulation import control
+from orbitsplit.simulation.availability import AvailabilityRecorder
 from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.cold_start import (
     assign_epoch,
@@ -46,6 +47,8 @@ class JobObserver(Protocol):
     """The owner of a simulation: it stores the results and decides when training stops."""
 
     def record_event(self, row: Row) -> None: ...
+
+    def record_availability(self, row: events.SensorAvailability) -> None: ...
 
     def save_payload(self, created: o.PayloadCreated) -> None: ...
 
@@ -93,6 +96,7 @@ class Simulation:
     def start(self, start_us: int, past_events: list[Row]) -> None:
         """Boot the fleet. `start_us` is above 0 for a resumed job, which has `past_events`."""
         self.now_us = self._fault_end_us = start_us
+        self._availability = AvailabilityRecorder(self.world, start_us)
         self._schedule_check()
         fired = [
             row
@@ -109,7 +113,9 @@ class Simulation:
             else:
                 self._apply_fault(row)
         for event in past_events:
-            if isinstance(event, events.TrainingStopped):
+            if isinstance(event, events.SensorsDepleted):
+                self._availability.record_depletion(event.time_us, event.sensors)
+            elif isinstance(event, events.TrainingStopped):
                 self.stop_reason, self._is_stopped, self._stop_us = event.reason, True, start_us
                 self.faults.cancel_faults()
                 self.supervisor.apply_commands(start_us, [control.StopTraining()])
@@ -214,11 +220,13 @@ class Simulation:
     def _run_scheduled_actions(self) -> None:
         now_us = self.now_us
         if now_us >= min(self._check_us, self._get_timeout_us()):
+            self._record_availability(self.progress.version)
             self._schedule_check()
             self._stop_if_exhausted()  # A fault or a move can take the last sensor.
             since_us = max(self._fault_end_us, self._drain.empty_round_us)
             self._liveness.check_commit_gap(now_us, since_us, self._is_stopped)
         if now_us >= self._get_pending_stop_us():
+            self._record_availability(self.progress.version)
             self.stop_reason, self._is_stopped, self._stop_us = (
                 self.stop_reason or "max_time",
                 True,
@@ -241,6 +249,13 @@ class Simulation:
             self._cold_start_us = NEVER_US
             if self.progress.started is None or self._is_quorum_lost():
                 self._restart_fleet()
+
+    def _record_availability(self, version: int) -> None:
+        """Log the time up to now, in which relays trained on `version`. No promise needs the drain's."""
+        if not self._is_stopped:
+            commands = self.supervisor.command_log
+            for row in self._availability.advance_time(self.now_us, version, commands):
+                self.observer.record_availability(row)
 
     def _await_fault_end(self, row: FaultFired) -> None:
         if row.end_us != NEVER_US:
@@ -280,6 +295,10 @@ class Simulation:
             self._death_counts.clear()
             if self.progress.version > previous_version:
                 self._occurrence_counts.clear()
+            if self.world.get_phase(self.progress.version) is not self.world.get_phase(
+                previous_version
+            ):
+                self._record_availability(previous_version)
             self.faults.enter_version(self.progress.version, self.now_us)
             if reason := self.observer.publish_version(observation):
                 self.request_stop(reason)
@@ -291,6 +310,7 @@ class Simulation:
     def _record_depletion(self, row: events.SensorsDepleted) -> None:
         if sensors := self._depletion.add_depleted(row.sensors):
             self.observer.record_event(events.SensorsDepleted(row.time_us, sensors))
+            self._availability.record_depletion(row.time_us, sensors)
             self._stop_if_exhausted()
 
     def _stop_if_exhausted(self) -> None:

@@ -63,6 +63,7 @@ from orbitsplit.records.files import (
 )
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
+    AVAILABILITY_LOG,
     CLOCK_FILE,
     CONTACTS_FILE,
     EVENT_LOG,
@@ -171,6 +172,7 @@ class JobCoordinator:
         self._start_us = checkpoint.time_us if checkpoint else start.cold_start_us
         self._syncer = LogSyncer(run_directory, self._start_us)
         self._event_log = LogWriter(run_directory / EVENT_LOG)
+        self._availability_log = LogWriter(run_directory / AVAILABILITY_LOG)
         self._events = list(read_rows(self._event_log.path))
         self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
         self._needs_checkpoint = self._has_lost_disks = False
@@ -253,6 +255,7 @@ class JobCoordinator:
         self._results.repair_frozen_part(supervisor.down_until_us if supervisor else ())
         self._results.close()
         self._event_log.close()
+        self._availability_log.close()
         remove_own_entries(self._directory, SNAPSHOT_DIRECTORY)
         if not failure:
             self._store.retain_checkpoints(self._store.list_extension_start())
@@ -296,6 +299,9 @@ class JobCoordinator:
                 is_undone = True
             if is_undone and isinstance(row, FaultFired):
                 raise RestartError(f"unplanned faults: {[describe_fault(self._world, row)]}")
+
+    def record_availability(self, row: Row) -> None:
+        self._availability_log.write([row])
 
     def save_payload(self, created: PayloadCreated) -> None:
         self._results.save_payload(created)

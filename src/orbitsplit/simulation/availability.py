@@ -1,0 +1,206 @@
+"""Records when each relay could have trained, and how fast (journal/sensor-availability.md).
+
+It reads only the true state of the sensors and their links, and nothing that a relay decided. So
+`verify` can tell a relay that had no usable sensor from one that used none.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.fleet.mobility import ForcedMoves
+from orbitsplit.fleet.moves import Integers
+from orbitsplit.records.events import SensorAvailability
+from orbitsplit.simulation.conditions import Conditions
+from orbitsplit.simulation.control import ConditionCommand, MoveSensors, unpack_nodes
+from orbitsplit.simulation.exchange_times import compute_training_times
+from orbitsplit.simulation.world import World
+from orbitsplit.units import NEVER_US, SECOND_US
+
+MAX_ROW_PERIOD_US = 900 * SECOND_US  # It bounds the moves and wakes that are in memory at once.
+
+
+class _Spans(NamedTuple):
+    """Half-open periods in which one sensor is usable at one relay, and its `TrainingTimes`."""
+
+    sensor: Integers
+    relay: Integers
+    start_us: Integers
+    end_us: Integers
+    association_us: Integers
+    required_us: Integers
+    training_us: Integers
+
+    def select_rows(self, rows: Integers | NDArray[np.bool_]) -> "_Spans":
+        return _Spans(*(column[rows] for column in self))
+
+
+class AvailabilityRecorder:
+    def __init__(self, world: World, start_us: int) -> None:
+        self._world = world
+        self._conditions = Conditions(world)  # as of `_time_us`
+        self._time_us = start_us  # The rows cover the time before it.
+        self._command_count = 0
+        self._forced_moves: ForcedMoves = {}
+        self._relays, self._attached_us = world.mobility.locate_sensors(start_us)
+        self._depleted_us = np.full(world.sensors.count, NEVER_US)
+        # By rate factor: since when each sensor has run with at least that share of its link's rate.
+        self._running_us = {1.0: np.full(world.sensors.count, NEVER_US)}
+
+    def record_depletion(self, time_us: int, sensors: list[int]) -> None:
+        self._depleted_us[sensors] = np.minimum(self._depleted_us[sensors], time_us)
+
+    def advance_time(
+        self, until_us: int, version: int, commands: Sequence[tuple[int, ConditionCommand]]
+    ) -> Iterator[SensorAvailability]:
+        """Yield the rows up to `until_us`, for trainings on `version`. `commands` only grows."""
+        for time_us, command in commands[self._command_count :]:
+            if time_us >= until_us:
+                break
+            self._command_count += 1
+            if isinstance(command, MoveSensors):
+                yield from self._create_rows(time_us, version)
+                self._force_moves(time_us, unpack_nodes(command.nodes))
+                continue
+            previous_factors = self._conditions.compute_sensor_rate_factors()
+            self._conditions.apply_command(time_us, command)
+            factors = self._conditions.compute_sensor_rate_factors()
+            if (factors != previous_factors).any():
+                yield from self._create_rows(time_us, version)
+                self._set_rate_factors(time_us, factors)
+        yield from self._create_rows(until_us, version)
+
+    def _force_moves(self, time_us: int, nodes: Iterable[int]) -> None:
+        mobility = self._world.mobility.copy_schedule(self._forced_moves)
+        for sensor in map(self._world.node_table.get_sensor_index, nodes):
+            mobility.force_move(sensor, time_us)
+            # A resumed job repeats the moves from before its start.
+            relay, _, _ = mobility.get_attachment(
+                sensor, max(self._time_us, self._world.timing.slot_us)
+            )
+            if relay != self._relays[sensor]:
+                self._relays[sensor], self._attached_us[sensor] = relay, time_us
+
+    def _set_rate_factors(self, time_us: int, factors: NDArray[np.float64]) -> None:
+        previous_us, self._running_us = self._running_us, {}
+        for factor in sorted({*previous_us, *np.unique(factors).tolist()} - {0.0}):
+            since_us = previous_us[min(known for known in previous_us if known >= factor)]
+            self._running_us[factor] = np.where(
+                factors >= factor, np.minimum(since_us, time_us), NEVER_US
+            )
+
+    def _create_rows(self, until_us: int, version: int) -> Iterator[SensorAvailability]:
+        """A row has the trainings whose required exchanges end in its period, so none looks ahead."""
+        while (start_us := self._time_us) < until_us:
+            self._time_us = end_us = min(until_us, start_us + MAX_ROW_PERIOD_US)
+            spans = self._split_at_sleeps(self._list_spans(start_us, end_us, version), start_us)
+            known_us = spans.start_us + spans.association_us * (spans.start_us > 0)
+            spans = spans._replace(start_us=np.maximum(known_us + spans.required_us, start_us))
+            spans = _select_fastest(spans, start_us, end_us)
+            yield SensorAvailability(
+                start_us,
+                end_us,
+                spans.relay.tolist(),
+                (spans.start_us - spans.required_us - start_us).tolist(),
+                (spans.end_us - spans.required_us - start_us).tolist(),
+                spans.training_us.tolist(),
+            )
+
+    def _list_spans(self, start_us: int, end_us: int, version: int) -> _Spans:
+        """Return when each sensor is attached, running and charged, once for each rate factor."""
+        sensors, relays, starts_us, ends_us = self._advance_attachments(start_us, end_us)
+        ends_us = np.minimum(ends_us, self._depleted_us[sensors])
+        parts, faster_us = [], ends_us
+        for factor, running_us in reversed(self._running_us.items()):
+            usable_us = np.maximum(starts_us, running_us[sensors])
+            rows = np.flatnonzero(usable_us < faster_us)
+            times = compute_training_times(
+                self._world, version, sensors[rows], relays[rows], factor
+            )
+            parts.append((sensors[rows], relays[rows], usable_us[rows], ends_us[rows], *times))
+            faster_us = np.minimum(usable_us, faster_us)
+        return _Spans(*map(np.concatenate, zip(*parts, strict=True)))
+
+    def _advance_attachments(self, start_us: int, end_us: int) -> tuple[Integers, ...]:
+        """Apply the range's moves. Return each attachment's sensor, relay, start_us and end_us."""
+        movers, destinations, moves_us = self._world.mobility.list_scheduled_moves(start_us, end_us)
+        count = len(self._relays)
+        ends_us = np.full(count + len(movers), end_us)
+        is_first = np.diff(movers, prepend=-1) != 0
+        ends_us[np.where(is_first, movers, np.arange(count - 1, len(ends_us) - 1))] = moves_us
+        attachments = (
+            np.append(np.arange(count), movers),
+            np.append(self._relays, destinations),
+            np.append(self._attached_us, moves_us),
+            ends_us,
+        )
+        is_last = np.roll(is_first, -1)
+        self._relays[movers[is_last]] = destinations[is_last]
+        self._attached_us[movers[is_last]] = moves_us[is_last]
+        return attachments
+
+    def _split_at_sleeps(self, spans: _Spans, start_us: int) -> _Spans:
+        """Return the parts of `spans` in which their sensors are awake, from the wake before `start_us`."""
+        traits = self._world.sensors
+        if not traits.has_duty_cycle:
+            return spans
+        period_us, awake_us = traits.duty_period_us[spans.sensor], traits.awake_us[spans.sensor]
+        first_us, can_sleep = np.maximum(spans.start_us, start_us), awake_us < period_us
+        first_us -= (first_us - traits.wake_time_us[spans.sensor]) % period_us
+        counts = np.maximum(-((first_us - spans.end_us) // period_us), 0)
+        counts = np.where(can_sleep, counts * (awake_us > spans.required_us), 1)
+        rows = np.repeat(np.arange(len(counts)), counts)
+        wake_indices = np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]
+        wakes_us = np.where(can_sleep[rows], first_us[rows] + wake_indices * period_us[rows], 0)
+        sleeps_us = np.where(can_sleep[rows], wakes_us + awake_us[rows], NEVER_US)
+        spans = spans.select_rows(rows)
+        return spans._replace(
+            start_us=np.maximum(spans.start_us, wakes_us),
+            end_us=np.minimum(spans.end_us, sleeps_us),
+        )
+
+
+def _select_fastest(spans: _Spans, start_us: int, end_us: int) -> _Spans:
+    """Return the disjoint parts of `spans` that are their relay's fastest, by relay and time.
+
+    All of `spans` lie in the range, or are empty.
+    """
+    # Most spans are no faster than one that fills the range, and need not be sorted.
+    whole = np.flatnonzero((spans.start_us == start_us) & (spans.end_us == end_us))
+    limits_us = np.full(spans.relay.max(initial=0) + 1, NEVER_US)
+    np.minimum.at(limits_us, spans.relay[whole], spans.training_us[whole])
+    whole = whole[spans.training_us[whole] == limits_us[spans.relay[whole]]]
+    is_kept = (spans.start_us < spans.end_us) & (spans.training_us < limits_us[spans.relay])
+    is_kept[whole[np.unique(spans.relay[whole], return_index=True)[1]]] = True
+    spans = spans.select_rows(is_kept)
+    spans = spans.select_rows(np.argsort(spans.training_us, kind="stable"))
+    # Each relay gets its own part of one time axis.
+    offsets_us = spans.relay * (end_us - start_us + 1)
+    keys_us = np.append(spans.start_us + offsets_us, spans.end_us + offsets_us)
+    edges_us, indices = np.unique(keys_us, return_inverse=True)
+    firsts, ends = indices.reshape(2, -1)
+    rows = _find_first_ranges(firsts, ends, len(edges_us))
+    changes = np.flatnonzero(np.diff(rows, prepend=-1))
+    is_covered = rows[changes] < len(firsts)  # No range holds the last edge.
+    firsts, ends = changes[is_covered], changes[np.roll(is_covered, 1)]
+    rows = rows[firsts]
+    return spans.select_rows(rows)._replace(
+        start_us=edges_us[firsts] - offsets_us[rows], end_us=edges_us[ends] - offsets_us[rows]
+    )
+
+
+def _find_first_ranges(firsts: Integers, ends: Integers, count: int) -> Integers:
+    """Return for each index below `count` the first half-open range that holds it, or `len(firsts)`.
+
+    Two blocks of one power of two cover each range, and each block passes its minimum to its halves.
+    """
+    levels = np.log2(ends - firsts).astype(np.int64)
+    minima = np.full(count, len(firsts))  # of the blocks of the current level, by first index
+    for level in range(levels.max(initial=0), -1, -1):
+        size, ranges = 1 << level, np.flatnonzero(levels == level)
+        minima[size:] = np.minimum(minima[size:], minima[:-size])
+        np.minimum.at(minima, firsts[ranges], ranges)
+        np.minimum.at(minima, ends[ranges] - size, ranges)
+    return minima

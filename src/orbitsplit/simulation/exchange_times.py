@@ -1,0 +1,72 @@
+"""How long each sensor's link and processor need for a training, if its relay waits for no other."""
+
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.fleet.moves import Integers
+from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
+from orbitsplit.simulation.link_quality import get_link_quality
+from orbitsplit.simulation.world import World
+from orbitsplit.units import round_up, to_microseconds
+
+# One completed step gives a result. Two more exchanges cover an attempt that the relay began
+# before the sensor became usable.
+REQUIRED_EXCHANGE_COUNT = 3
+UNUSABLE_US = 2**60  # longer than any job, and safe to add to NEVER_US
+_Value = TypeVar("_Value", float, FloatArray)
+
+
+class TrainingTimes(NamedTuple):
+    association_us: Integers  # one round trip, after which a relay knows of a returned sensor
+    required_us: Integers  # for which the sensor must stay usable, or UNUSABLE_US
+    training_us: Integers  # of all steps
+
+
+def compute_mean_loss_us(transmission_us: _Value, loss_fraction: _Value, timeout_us: int) -> _Value:
+    """Return the mean delay of a message by its repeated frames, and by the last one's timeouts."""
+    return (transmission_us + timeout_us) * loss_fraction // (1 - loss_fraction)
+
+
+def compute_training_times(
+    world: World, base_version: int, sensors: Integers, relays: Integers, rate_factor: float
+) -> TrainingTimes:
+    """Return the times of `sensors` at `relays`, with `rate_factor` of their rates and the mean loss."""
+    phase, timing = world.get_phase(base_version), world.timing
+    traits, slot_us = phase.sensors, timing.slot_us
+    sizes = measure_round_messages(StepTag(0, base_version, 0, 0), world)
+    qualities = [
+        get_link_quality(world.scenario.links, "sensor", name) for name in world.relays.region_names
+    ]
+    regions = world.relays.region_index[relays]
+    latency_us = np.array([quality.latency_us for quality in qualities])[regions]
+    loss_fraction = np.array([quality.loss_fraction for quality in qualities], float)[regions]
+    byte_us = 8000 / (traits.kbit_s[sensors] * rate_factor)
+
+    def compute_message_us(compute_us: Integers | int, byte_count: int) -> FloatArray:
+        transmission_us = byte_count * byte_us
+        time_us: FloatArray = (
+            np.ceil((compute_us + transmission_us + latency_us) / slot_us) * slot_us
+        )
+        if loss_fraction.any():
+            time_us += compute_mean_loss_us(transmission_us, loss_fraction, timing.link_timeout_us)
+        return time_us
+
+    activations_us = compute_message_us(traits.step_us[sensors], sizes.activations)
+    gradient_us = compute_message_us(to_microseconds(phase.learner.relay_step_s), sizes.gradient)
+    first_us = compute_message_us(0, sizes.invitation) + activations_us
+    timeout_s = phase.scenario.round.step_timeout_s
+    timeout_us = round_up(to_microseconds(timeout_s), slot_us) if timeout_s else np.inf
+    middle_us = np.minimum(gradient_us + activations_us, timeout_us)
+    last_us = np.minimum(gradient_us + compute_message_us(0, sizes.front_weights), timeout_us)
+    first_us[(first_us > timeout_us) | (world.partition.clip_counts[sensors] == 0)] = np.inf
+    step_count = phase.scenario.training.steps_per_round
+    training_us = required_us = first_us + (step_count - 1) * middle_us + last_us
+    if step_count >= REQUIRED_EXCHANGE_COUNT:
+        required_us = first_us + (REQUIRED_EXCHANGE_COUNT - 1) * middle_us
+    return TrainingTimes(
+        2 * (latency_us // slot_us + 1) * slot_us,
+        np.minimum(required_us, UNUSABLE_US).astype(np.int64),
+        np.minimum(training_us, UNUSABLE_US).astype(np.int64),
+    )
