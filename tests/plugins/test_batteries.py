@@ -12,8 +12,8 @@ import orbitsplit
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.report import write_report
 from orbitsplit.records import events
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify import verify_run
-from orbitsplit.verify.empty_relays import list_empty_periods
 from orbitsplit.verify.progress import check_progress
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
@@ -85,15 +85,19 @@ def test_selector_sees_the_levels(depleted_run):
 
 
 def test_relay_is_exempt_only_from_its_last_depletion(depleted_run):
-    periods = list_empty_periods(RunRecords(depleted_run))
-    depletions_us = {
-        row.sensor: row.time_us for row in select_rows(depleted_run, events.BatteryDepleted)
+    records = RunRecords(depleted_run)
+    last_starts_us = {
+        row.relay: start_us for start_us, row in records.iterate_trainings() if row.clip_count
     }
-    for relay in (3, 4, 5):
-        last_us = max(depletions_us[45 + 3 * (relay - 3) + index] for index in range(3))
-        assert min(start_us for start_us, _ in periods[relay]) == last_us
-    north_us = min(depletions_us[sensor] for sensor in range(45))
-    assert all(start_us > north_us for item in periods[:3] for start_us, _ in item)
+    logged_ends_us = {
+        relay: end_us
+        for row in depleted_run.read_availability()
+        for relay, _, end_us, _ in row.iterate_periods()
+    }
+    assert len(last_starts_us) == 6
+    for relay, start_us in last_starts_us.items():
+        assert logged_ends_us[relay] == start_us
+        assert records.availability.get_relay(relay, False).find_result_us(start_us + 1) == NEVER_US
 
 
 def test_gap_of_the_only_live_region_is_no_violation(run_tiny, repository_directory, monkeypatch):

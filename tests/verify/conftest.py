@@ -25,13 +25,14 @@ from orbitsplit.protocol.stored import StoredVersion, encode_archived_version
 from orbitsplit.records import events
 from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.layout import AVAILABILITY_LOG
 from orbitsplit.records.log import encode_frame
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify import verify_run
 
 SATELLITE_COUNT, RELAY_COUNT, SENSOR_COUNT = 6, 2, 4
-END_S = 3000
+END_S, LOG_END_S = 3000, 100_000
 
 
 def compute_digest(data):
@@ -71,6 +72,8 @@ class RunBuilder:
         self.status = "finished"
         self.history, self.transmissions, self.sums, self.manifests = [], [], {}, []
         self.disk_rows = []
+        # By relay, the ranges of times at which it can start a training. None omits the log.
+        self.usable_periods_s = {relay: [(0, LOG_END_S)] for relay in range(RELAY_COUNT)}
         self._value_count = math.prod(shape)
         self.version_files = [safetensors.numpy.save({"weight": np.ones(shape, np.float32)})]
         self.facts = {
@@ -127,6 +130,14 @@ class RunBuilder:
             )
         )
 
+    def set_training_duration(self, duration_s):
+        """Give `duration_s` to the trainings that the sensors permit, and to the real ones."""
+        added_us = to_microseconds(duration_s - self.facts["training_duration_s"])
+        self.facts["training_duration_s"] = duration_s
+        for row in self.history:
+            if isinstance(row, events.TrainingStarted):
+                row.time_us -= added_us
+
     def replace_last_version(self, file):
         self.version_files[-1] = file
         self.manifests[-1]["digest"] = compute_digest(file).hex()
@@ -157,6 +168,8 @@ class RunBuilder:
         (directory / "links/links.log").write_bytes(
             encode_frame(self.transmissions + self._add_manifest_digests(self.disk_rows))
         )
+        if self.usable_periods_s is not None:
+            (directory / AVAILABILITY_LOG).write_bytes(encode_frame([self._create_availability()]))
         (directory / "events.log").write_bytes(encode_frame(self.events))
         if self.contacts is not None:
             lines = [",".join(map(str, contact)) + "\n" for contact in self.contacts]
@@ -200,6 +213,16 @@ class RunBuilder:
         verdict = self.verify_files()
         assert verdict.passed, verdict.format_text()
         return verdict
+
+    def _create_availability(self):
+        row = events.SensorAvailability(0, to_microseconds(LOG_END_S), [], [], [], [])
+        for relay, periods_s in self.usable_periods_s.items():
+            for start_s, end_s in periods_s:
+                row.relays.append(relay)
+                row.start_offsets_us.append(to_microseconds(start_s))
+                row.end_offsets_us.append(to_microseconds(end_s))
+                row.trainings_us.append(to_microseconds(self.facts["training_duration_s"]))
+        return row
 
     def _add_manifest_digests(self, rows):
         """A test lists a version by its digest, and a disk logs its manifest's too."""

@@ -35,8 +35,7 @@ def export_entries(builder, **arguments):
 
 
 def test_every_row_type_has_an_event_name():
-    resolved_types = {events.GradientsScheduled, events.ScheduleAccepted, events.TrainingComputed}
-    resolved_types.add(events.TrainingExtended)
+    resolved_types = {events.GradientsScheduled, events.ScheduleAccepted, events.TrainingExtended}
     assert set(EVENT_NAMES) == set(ROW_TYPES) - {events.Transmission} - resolved_types
 
 

@@ -58,7 +58,7 @@ def test_no_attempt_counts_while_the_relay_is_down(starved, kind, end_s, is_late
 
 
 def test_an_attempt_that_outlasts_the_staleness_limit_does_not_count(starved):
-    starved.facts["training_duration_s"] = 500.0
+    starved.set_training_duration(500.0)
     assert not list_late_waits(starved)
 
 
@@ -72,75 +72,34 @@ def test_repeated_faults_of_a_relay_cost_only_the_attempts_that_they_interrupt(
     assert bool(list_late_waits(starved)) == is_late
 
 
-def test_a_turn_without_a_step_begins_the_wait_again_only_if_sensors_can_have_failed(starved):
-    starved.facts["sensor_duty_cycles_us"] = []
-    starved.settings["mobility"] = {"mobile_fraction": 0.0}
-    add_failed_attempts(starved, staleness=0)
-    assert list_late_waits(starved)
+@pytest.mark.parametrize("staleness", [0, 1])
+@pytest.mark.parametrize(("return_s", "is_late"), [(210, True), (1500, True), (2500, False)])
+def test_attempts_count_exactly_while_the_relay_has_a_usable_sensor(
+    starved, staleness, return_s, is_late
+):
+    starved.settings["round"] = {"max_staleness_versions": 0, "step_timeout_s": 20}
     starved.add_fault("crash", SENSOR_NODES[:1], 210)
-    assert not list_late_waits(starved)
-
-
-@pytest.mark.parametrize("are_sensors_dead", [False, True])
-def test_a_stale_attempt_without_a_step_counts_only_with_live_sensors(starved, are_sensors_dead):
-    starved.settings["round"] = {"max_staleness_versions": 0}
-    add_failed_attempts(starved, staleness=1)
-    if are_sensors_dead:
-        starved.add_fault("crash", SENSOR_NODES, 210)
-    assert bool(list_late_waits(starved)) != are_sensors_dead
-
-
-@pytest.mark.parametrize(
-    ("node", "is_late"), [(SENSOR_NODES[0] - 1, True), (SENSOR_NODES[0], False)]
-)
-def test_fault_of_another_relays_sensor_does_not_begin_the_wait_again(starved, node, is_late):
-    starved.facts |= {"sensor_duty_cycles_us": [], "relay_sensor_counts": [2, 2]}
-    starved.settings["mobility"] = {"mobile_fraction": 0.0}
-    add_failed_attempts(starved, staleness=0)
-    starved.add_fault("crash", [node], 210)
+    starved.usable_periods_s[1] = [(0, 210), (return_s, 3000)]
+    add_failed_attempts(starved, staleness)
     assert bool(list_late_waits(starved)) == is_late
 
 
-@pytest.fixture
-def mobile(starved):
-    """Sensors can move, and no attempt of relay 1 completes a step. Sensor 4 has sent none."""
-    starved.facts |= {"sensor_duty_cycles_us": [], "relay_sensor_counts": [2, 3], "sensor_count": 5}
-    starved.settings["mobility"] = {"mobile_fraction": 0.1}
-    add_failed_attempts(starved, staleness=0)
-    return starved
+@pytest.mark.parametrize(("delayed_until_us", "is_late"), [(-1, True), (0, False)])
+def test_attempt_is_lost_only_if_the_links_delayed_it_to_its_end(
+    starved, delayed_until_us, is_late
+):
+    for start_us in range(210 * SECOND_US, 2800 * SECOND_US, 20 * SECOND_US):
+        end_us = start_us + 10 * SECOND_US
+        starved.history += [
+            events.TrainingStarted(start_us, 1, 1, 2),
+            events.StepDelayed(end_us - SECOND_US, 1, 1, end_us + delayed_until_us),
+            events.TrainingFinished(end_us, 1, 1, 0, 900, 0),
+        ]
+    assert bool(list_late_waits(starved)) == is_late
 
 
-def add_moves(builder, times_s):
-    """Sensor 4 alternates between the relays, and first moves to relay 0."""
-    builder.history += [
-        events.SensorMoved(time_s * SECOND_US, 4, index % 2, time_s * 1000)
-        for index, time_s in enumerate(times_s)
-    ]
-
-
-def test_turns_without_a_step_violate_f2_if_no_sensor_has_moved(mobile):
-    assert list_late_waits(mobile)
-
-
-@pytest.mark.parametrize(("end_s", "is_late"), [(400, True), (2800, False)])
-def test_move_begins_the_wait_again_only_in_its_own_turn(mobile, end_s, is_late):
-    add_moves(mobile, range(300, end_s, ROUND_S))
-    assert bool(list_late_waits(mobile)) == is_late
-
-
-@pytest.mark.parametrize(("timeout_s", "is_late"), [(100, True), (2500, False)])
-def test_unannounced_move_counts_until_the_association_timeout(mobile, timeout_s, is_late):
-    mobile.settings["mobility"] |= {"unannounced_fraction": 1.0, "association_timeout_s": timeout_s}
-    add_moves(mobile, [250])
-    assert bool(list_late_waits(mobile)) == is_late
-
-
-@pytest.mark.parametrize(
-    ("kind", "relay", "is_late"), [("pause", 0, True), ("pause", 1, False), ("crash", 0, False)]
-)
-def test_silent_sensor_counts_at_each_relay_where_it_can_be(mobile, kind, relay, is_late):
-    """Sensor 0 starts at relay 0. The constructed run has no schedule that locates it in a crash."""
-    mobile.history = [row for row in mobile.history if getattr(row, "sensor", None) != 0]
-    mobile.history.append(events.SensorMoved(5 * SECOND_US, 0, relay, 5000))
-    mobile.add_fault(kind, [RELAY_NODE + 1], 210)
-    assert bool(list_late_waits(mobile)) == is_late
+def test_wait_without_the_availability_log_is_an_omission(starved):
+    starved.usable_periods_s = None
+    assert not list_late_waits(starved)
+    (omission,) = starved.verify_files().get_check("F2").omissions
+    assert "relay-1 had contact" in omission

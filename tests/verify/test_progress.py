@@ -24,7 +24,7 @@ def remove_late_contacts(builder, relays):
         builder.add_ground_contact(relay, 1, 250, 460)
         builder.add_ground_contact(relay, 1, 1180, 3000)
     builder.events[2].pass_end_us = 460 * 10**6 if len(relays) == 2 else 3000 * 10**6
-    builder.facts["training_duration_s"] = 60.0  # too long for the contact that ends at 460 s
+    builder.set_training_duration(60.0)  # too long for the contact that ends at 460 s
 
 
 def list_violated_rules(builder):
@@ -113,49 +113,9 @@ def test_cycle_includes_a_quorum_write_and_half_a_window_per_loss(
     create_builder, training_s, victims, rules
 ):
     builder = create_builder(round_starts_s=(0, 200, 520, 700), upload_times_s={1: 500})
-    builder.facts["training_duration_s"] = training_s
+    builder.set_training_duration(training_s)
     builder.add_fault("crash", victims, 400)
     assert list_violated_rules(builder) == rules
-
-
-@pytest.mark.parametrize(("finish_s", "rules"), [(455, [2]), (465, [])])
-def test_cycle_takes_as_long_as_the_sensors_really_did(late, finish_s, rules):
-    remove_late_contacts(late, [0, 1])
-    late.facts["training_duration_s"] = 30.0
-    for row in late.history:
-        if isinstance(row, events.TrainingFinished) and row.base_version == 2:
-            row.time_us = (finish_s + 9) * 10**6  # It began 9 s after the earliest fetch.
-    assert list_violated_rules(late) == rules
-
-
-@pytest.mark.parametrize(
-    ("sensor_groups", "end_s", "rules"),
-    [
-        ([[8, 9], [10, 11]], 1165, [1]),
-        ([[8, 9], [10, 11]], 1167, []),
-        ([[8, 9], [10]], 1167, [1]),
-        ([[8], [9], [10], [11]], 1167, []),
-    ],
-)
-def test_training_resumes_one_round_trip_after_the_sensors_return(
-    late, sensor_groups, end_s, rules
-):
-    for nodes in sensor_groups:
-        late.add_fault("pause", nodes, 402, end_s)
-    assert list_violated_rules(late) == rules
-
-
-@pytest.mark.parametrize(
-    ("victims", "sensors_without_clips", "rules"), [([], [], [1]), ([12], [], []), ([], [4], [])]
-)
-def test_relay_can_train_with_a_sensor_that_it_never_invited(
-    late, victims, sensors_without_clips, rules
-):
-    late.facts |= {"sensor_count": 5, "relay_sensor_counts": [2, 3]}
-    late.facts["sensors_without_clips"] = sensors_without_clips
-    late.add_fault("pause", [8, 9], 402, 1167)
-    late.add_fault("pause", [10, 11, *victims], 402, 1167)
-    assert list_violated_rules(late) == rules
 
 
 def test_failed_attempt_does_not_lengthen_the_training(late):
@@ -167,48 +127,12 @@ def test_failed_attempt_does_not_lengthen_the_training(late):
     late.assert_violation("P4", "the interval of 3W from 400 s was eligible")
 
 
-def add_empty_attempts(builder, times_s):
-    """Only relay 0 has contact, and it reports no sensor at `times_s`."""
-    remove_late_contacts(builder, [1])
-    builder.history += [events.TrainingStarted(time_s * 10**6, 0, 2, 0) for time_s in times_s]
-
-
-@pytest.mark.parametrize(
-    ("departed_sensors", "arrival_s", "rules"),
-    [([0, 1], 800, [1]), ([0, 1], 1170, []), ([0], 1170, [1])],
-)
-def test_relay_without_a_sensor_has_no_cycle_until_one_arrives(
-    late, departed_sensors, arrival_s, rules
-):
-    add_empty_attempts(late, [441])
-    for sensor in departed_sensors:
-        late.history.append(events.SensorMoved(430 * 10**6, sensor, 1, 1))
-        late.history.append(events.SensorMoved(arrival_s * 10**6, sensor, 0, 2))
-    assert list_violated_rules(late) == rules
-
-
-@pytest.mark.parametrize(
-    ("awake_fraction", "times_s", "rules"),
-    [
-        (1.0, [441], [1]),
-        (1.0, range(441, 1190, 20), [1]),
-        (0.5, [441], [1]),
-        (0.5, range(441, 1190, 20), []),
-    ],
-)
-def test_empty_attempt_beside_an_attached_sensor_needs_a_duty_cycle_and_retries(
-    late, awake_fraction, times_s, rules
-):
-    late.settings["sensors"] = {"awake_fraction": awake_fraction}
-    add_empty_attempts(late, times_s)
-    assert list_violated_rules(late) == rules
-
-
-@pytest.mark.parametrize(("mobile_fraction", "rules"), [(0.0, [1]), (0.5, [])])
-def test_crashed_sensor_may_have_left_without_a_row(late, mobile_fraction, rules):
-    late.settings["mobility"] = {"mobile_fraction": mobile_fraction}
-    late.add_fault("crash", [8, 9], 435, 436)
-    add_empty_attempts(late, [441])
+@pytest.mark.parametrize(("end_s", "rules"), [(428, [2]), (458, [2]), (460, [])])
+@pytest.mark.parametrize("kind", ["crash", "pause"])
+def test_fault_of_a_relay_only_closes_its_contacts(late, kind, end_s, rules):
+    remove_late_contacts(late, [0, 1])
+    late.set_training_duration(30.0)
+    late.add_fault(kind, RELAY_NODES, 427, end_s)
     assert list_violated_rules(late) == rules
 
 
@@ -216,14 +140,6 @@ def test_relay_outage_does_not_stop_the_clock_of_a_delivery(builder):
     delay_adoptions(builder, 1, 390)
     builder.add_fault("link_outage", RELAY_NODES, 280, 385)
     assert list_violated_rules(builder) == [4]
-
-
-@pytest.mark.parametrize(("crash_s", "rules"), [(410, [2]), (426, [2]), (427, [])])
-def test_restarted_relay_fetches_again(late, crash_s, rules):
-    remove_late_contacts(late, [0, 1])
-    late.facts["training_duration_s"] = 30.0
-    late.add_fault("crash", RELAY_NODES, crash_s, crash_s + 1)
-    assert list_violated_rules(late) == rules
 
 
 @pytest.mark.parametrize(("loss_fraction", "rules"), [(0.0, [2]), (0.01, [2]), (0.5, [])])
@@ -293,7 +209,7 @@ def test_fetch_is_not_charged_the_losses_of_an_upload(builder, kind, rules):
 
 def test_losses_are_charged_in_rule_4_but_not_in_rule_1(create_builder):
     builder = create_builder(round_starts_s=(0, 200, 520, 700), upload_times_s={1: 500})
-    builder.facts["training_duration_s"] = 296
+    builder.set_training_duration(296)
     delay_adoptions(builder, 1, 303)
     assert list_violated_rules(builder) == [1, 4]
     for relay_node in RELAY_NODES:
@@ -346,7 +262,7 @@ def test_gap_is_eligible_although_every_relay_diverged(late):
 
 
 def test_rules_that_never_applied_are_not_reported_as_kept(late):
-    late.facts["training_duration_s"] = 300.0
+    late.set_training_duration(300.0)
     check = late.assert_clean().get_check("P4")
     assert "no interval was eligible" in check.detail
     assert list(check.measures["rule_results"].values()) == ["not_applicable"] * 2 + ["kept"] * 2
@@ -396,7 +312,7 @@ def test_loss_after_a_pass_does_not_move_the_fetch_to_the_next_pass(late, loss_s
 def test_loss_takes_its_half_window_when_it_happens(late, loss_s, rules):
     """The cycle fits the contact that ends at 460 s, unless the recovery has used that contact."""
     remove_late_contacts(late, [0, 1])
-    late.facts["training_duration_s"] = 30.0
+    late.set_training_duration(30.0)
     late.add_fault("crash", [4], loss_s)
     assert list_violated_rules(late) == rules
 

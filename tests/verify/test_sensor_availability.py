@@ -1,9 +1,9 @@
-"""P4 judges a relay's lack of sensors by their sleep schedules, batteries and faults together."""
+"""P4 takes a relay's trainings from the simulation's log of its sensors."""
 
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
 from tests.seeded.promises import ViolationError
-from tests.verify.test_progress import add_empty_attempts, list_violated_rules, remove_late_contacts
+from tests.verify.test_progress import list_violated_rules, remove_late_contacts
 
 from orbitsplit.protocol.training import trainer
 from orbitsplit.records import events
@@ -16,49 +16,57 @@ def late(create_builder):
     return create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1185})
 
 
-@pytest.mark.parametrize(
-    ("period_s", "wake_s", "awake_s", "rules"),
-    [
-        (3600, 0, 3596, [1]),
-        (3600, 800, 100, [1]),
-        (3600, 1180, 2860, []),  # asleep from 440 s to 1,180 s
-        (100, 0, 30, []),  # never awake for a whole training
-    ],
-)
-def test_an_empty_attempt_counts_only_while_the_sensors_sleep(
-    late, period_s, wake_s, awake_s, rules
-):
-    late.settings["sensors"] = {"awake_fraction": awake_s / period_s}
-    cycle_us = [time_s * SECOND_US for time_s in (period_s, wake_s, awake_s)]
-    late.facts["sensor_duty_cycles_us"] = [cycle_us] * late.facts["sensor_count"]
-    add_empty_attempts(late, range(441, 1190, 20))
+def remove_late_trainings(builder):
+    builder.history = [
+        row
+        for row in builder.history
+        if not (isinstance(row, events.TrainingFinished) and row.base_version == 2)
+    ]
+
+
+@pytest.mark.parametrize(("return_s", "rules"), [(800, [1]), (1166, [1]), (1168, [])])
+def test_relay_has_no_cycle_until_a_sensor_is_usable(late, return_s, rules):
+    remove_late_trainings(late)
+    late.usable_periods_s = {0: [(0, 400), (return_s, 3000)], 1: [(0, 400)]}
     assert list_violated_rules(late) == rules
 
 
-def test_a_sensor_that_was_never_invited_refutes_an_empty_attempt(late):
-    late.facts |= {"sensor_count": 5, "relay_sensor_counts": [5, 0]}
-    add_empty_attempts(late, range(441, 1190, 20))
-    for sensor in (0, 1):
-        late.history.append(events.SensorMoved(430 * SECOND_US, sensor, 1, 1))
-        late.history.append(events.SensorMoved(1170 * SECOND_US, sensor, 0, 2))
+def test_relays_word_and_the_faults_of_sensors_do_not_refute_the_log(late):
+    remove_late_trainings(late)
+    late.add_fault("crash", [8, 9, 10, 11], 435, 436)
+    for time_s in range(410, 1190, 20):
+        late.history += [
+            events.TrainingStarted(time_s * SECOND_US, relay, 2, 0) for relay in (0, 1)
+        ]
     assert list_violated_rules(late) == [1]
-    late.facts["sensors_without_clips"] = [4]
-    assert list_violated_rules(late) == []
 
 
-@pytest.mark.parametrize(
-    ("is_depleted", "rules"),
-    [
-        (True, []),
-        (False, [1]),
-    ],
-)
-def test_a_relay_cannot_train_with_one_depleted_and_one_crashed_sensor(late, is_depleted, rules):
-    remove_late_contacts(late, [1])
-    late.add_fault("crash", [8], 402, 1167)
-    if is_depleted:
-        late.history.append(events.BatteryDepleted(402 * SECOND_US, 1))
+@pytest.mark.parametrize(("delay_s", "rules"), [(24, [2]), (34, [])])
+def test_training_does_not_advance_while_the_links_delay_every_sensor(late, delay_s, rules):
+    """The contacts end at 460 s."""
+    remove_late_contacts(late, [0, 1])
+    remove_late_trainings(late)
+    late.set_training_duration(30.0)
+    for relay in (0, 1):
+        late.history.append(
+            events.StepDelayed(415 * SECOND_US, relay, 2, (415 + delay_s) * SECOND_US)
+        )
     assert list_violated_rules(late) == rules
+
+
+def test_gap_without_the_log_is_a_violation_only_if_a_relay_really_trained(late):
+    late.usable_periods_s = None
+    assert list_violated_rules(late) == [1]
+    remove_late_trainings(late)
+    check = late.verify_files().get_check("P4")
+    assert check.result == "partial"
+    assert "no version was committed from 400 s to 1200 s" in check.detail
+
+
+def test_run_without_the_log_and_without_a_delay_needs_no_guess(builder):
+    builder.usable_periods_s = None
+    verdict = builder.assert_clean()
+    assert verdict.get_check("P4").result == verdict.get_check("F2").result == "kept"
 
 
 def test_a_job_records_the_duty_cycles_that_refute_its_relays(tmp_path, monkeypatch):

@@ -4,8 +4,9 @@ import pytest
 from tests.protocol.harness import create_ring_scenario, create_trial, run_job
 
 from orbitsplit.records.run import Run
+from orbitsplit.scenario import apply_overrides
 from orbitsplit.units import SECOND_US
-from orbitsplit.verify.empty_relays import list_silent_periods
+from orbitsplit.verify import verify_run
 from orbitsplit.verify.run_records import RunRecords
 
 CRASH = {"targets": ["sensor-1"], "at_s": 600, "duration_s": 20}
@@ -35,11 +36,33 @@ def test_sensor_whose_first_row_is_a_move_gives_its_destination_no_earlier_cycle
 
 
 @pytest.mark.parametrize("later_trace", [None, "time_s,sensor,relay\n200,1,1\n", "invalid"])
-def test_move_during_a_crash_is_taken_only_from_the_jobs_own_trace(tmp_path, later_trace):
+def test_move_during_a_crash_is_known_without_the_trace(tmp_path, later_trace):
     """Sensor 1 returns to relay 0 while it is down, and can train there from its restart."""
     scenario = create_mobile_scenario(tmp_path, ["200,1,1", "610,1,0"], [PAUSE, CRASH])
     create_trial(scenario, 1200, "scheduled").run(tmp_path / "run")
     if later_trace:
         (tmp_path / "moves.csv").write_text(later_trace)
-    periods_us = list_silent_periods(RunRecords(Run(tmp_path / "run")))[0]
-    assert periods_us[-1] == ((600 if later_trace else 400) * SECOND_US, 620 * SECOND_US)
+    records = RunRecords(Run(tmp_path / "run"))
+    result_us = records.availability.get_relay(0, False).find_result_us(400 * SECOND_US)
+    assert result_us == (621 + records.facts.training_duration_s) * SECOND_US
+
+
+def test_crashed_sensor_gives_no_false_violation_without_the_input_files(tmp_path):
+    scenario = create_mobile_scenario(tmp_path, ["200,1,1"], [OUTAGE, PAUSE, CRASH])
+    create_trial(scenario, 1200).run(tmp_path / "run")
+    expected = verify_run(tmp_path / "run").to_dict()
+    for path in tmp_path.glob("*.csv"):
+        path.unlink()
+    assert verify_run(tmp_path / "run").to_dict() == expected
+
+
+def test_attachments_shorter_than_a_step_give_no_false_violation(tmp_path):
+    """Until 600 s, each sensor moves every 10 s, and `training.sensor_step_s` is 20."""
+    moves = [
+        f"{time_s},{sensor},{(sensor // 2 + time_s // 10) % 2}"
+        for time_s in range(10, 610, 10)
+        for sensor in range(4)
+    ]
+    scenario = create_mobile_scenario(tmp_path, moves, [])
+    trial = run_job(apply_overrides(scenario, {"training.sensor_step_s": 20}), 800)
+    assert trial.versions[1].time_us > 600 * SECOND_US

@@ -7,8 +7,6 @@ from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial,
 from tests.seeded.contact_plans import write_contact_plan
 from tests.seeded.promises import ViolationError
 from tests.verify.test_inclusion_waits import list_late_waits, starved  # noqa: F401
-from tests.verify.test_progress import list_violated_rules
-from tests.verify.test_unlisted_allowances import add_computed_rows, select_rows
 
 from orbitsplit.experiment.job.summary import describe_run
 from orbitsplit.records import events
@@ -53,31 +51,6 @@ def test_cycle_is_no_faster_than_the_relays_own_fastest_sensor(tmp_path):
     write_contact_plan(tmp_path / "plan.csv", map(",".join, rows))
     times_us = [version.time_us for version in run_job(scenario, 1500).versions]
     assert max(b - a for a, b in itertools.pairwise(times_us)) > 3 * WINDOW_S * SECOND_US
-
-
-@pytest.mark.parametrize(
-    ("settings", "slowed_nodes", "rules"),
-    [
-        ({}, [], [1]),
-        ({}, [8], [1]),
-        ({}, [8, 10], []),
-        ({"links": {"impairments": [{"tier": "sensor", "loss_fraction": 0.5}]}}, [], []),
-    ],
-)
-def test_training_that_waits_for_one_slow_sensor_of_two_violates_p4(
-    create_builder, settings, slowed_nodes, rules
-):
-    """Each relay's fastest sensor needs 25 s unless it is slowed, and its slowest 800 s."""
-    builder = create_builder(
-        round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1199}, settings=settings
-    )
-    builder.facts |= {"relay_min_training_durations_s": [25.0, 25.0], "relay_sensor_counts": [2, 2]}
-    for node in slowed_nodes:
-        builder.add_fault("link_outage", [node], 400, 1200, rate_factor=0.01)
-    for row in select_rows(builder, events.TrainingFinished | events.ContributionSent, 2):
-        row.time_us = 1199 * SECOND_US
-    add_computed_rows(builder, 800)
-    assert list_violated_rules(builder) == rules
 
 
 def create_uneven_scenario(directory, traits):

@@ -13,8 +13,8 @@ from orbitsplit.records.log import encode_frame
 from orbitsplit.units import SECOND_US
 
 
-def add_attempt(builder, base_version, start_s, computed_s=None, end_s=None):
-    """Add an attempt of relay 1, of which timeouts and transfers explain 40 s."""
+def add_attempt(builder, base_version, start_s, computed_s=None, end_s=None, busy_s=40):
+    """Add an attempt of relay 1, whose links were busy for `busy_s`."""
     builder.history.append(events.TrainingStarted(start_s * SECOND_US, 1, base_version, 2))
     if end_s:
         builder.history.append(
@@ -22,7 +22,7 @@ def add_attempt(builder, base_version, start_s, computed_s=None, end_s=None):
         )
     if computed_s:
         row = events.TrainingComputed(
-            computed_s * SECOND_US, 1, base_version, b"", 0, 40 * SECOND_US
+            computed_s * SECOND_US, 1, base_version, b"", 0, busy_s * SECOND_US
         )
         (builder.write_files() / "history/relay-1.log").write_bytes(encode_frame([row]))
 
@@ -33,25 +33,18 @@ def test_relay_that_idles_after_the_workers_result_violates_f2(starved, end_s): 
     assert list_late_waits(starved)
 
 
+def test_one_slow_training_excuses_only_the_attempts_near_it(starved):  # noqa: F811
+    add_attempt(starved, 1, 210, computed_s=810, end_s=810, busy_s=600)
+    (violation,) = list_late_waits(starved)
+    assert violation.endswith("ended at 2000 s")
+
+
 @pytest.mark.parametrize("crash_s", [None, 2700])
 def test_training_that_never_ends_violates_f2(starved, crash_s):  # noqa: F811
-    starved.facts["max_training_duration_s"] = 40.0
     add_attempt(starved, 1, 210)
     if crash_s:
         starved.add_fault("crash", [RELAY_NODE], crash_s)
     assert list_late_waits(starved)
-
-
-@pytest.mark.parametrize(("logged_s", "is_late"), [(210, False), (209, True)])
-def test_unfinished_training_counts_as_far_as_its_own_transfers_explain(
-    starved,  # noqa: F811
-    logged_s,
-    is_late,
-):
-    starved.facts["max_training_duration_s"] = 40.0
-    add_attempt(starved, 1, 210)
-    starved.history.append(events.TrainingExtended(logged_s * SECOND_US, 1, 1, 5000 * SECOND_US))
-    assert bool(list_late_waits(starved)) == is_late
 
 
 @pytest.mark.parametrize("slowed_s", [None, 0, 1])
@@ -67,19 +60,10 @@ def test_slow_first_step_that_a_crash_interrupts_is_no_violation(tmp_path, slowe
         faults.append(outage | {"at_s": slowed_s, "duration_s": 3000})
     overrides = {"fleet.regions": regions, "faults": faults, "round.max_staleness_versions": 100}
     trial = run_job(create_ring_scenario(tmp_path, relay_count=2, overrides=overrides), 3200)
-    rows = select_rows(trial.read_history(), events.TrainingExtended)
-    durations_us = [trial.world.timing.max_training_us, *(row.max_duration_us for row in rows)]
-    assert max(durations_us) > 3000 * SECOND_US
-    assert {row.relay for row in rows} == ({0} if slowed_s is None else {1})
-    assert all(row.max_duration_us < 100 * SECOND_US for row in rows if row.relay == 0)
-
-
-def test_slow_sensor_of_another_relay_explains_no_unfinished_training(starved):  # noqa: F811
-    starved.facts["max_training_duration_s"] = 5000.0
-    add_attempt(starved, 1, 210)
-    assert not list_late_waits(starved)
-    starved.history.append(events.TrainingExtended(210 * SECOND_US, 1, 1, 40 * SECOND_US))
-    assert list_late_waits(starved)
+    finished = select_rows(trial.read_history(), events.TrainingFinished)
+    assert {row.relay for row in finished if row.time_us < 3000 * SECOND_US and row.clip_count} == {
+        0
+    }
 
 
 @pytest.mark.parametrize("end_s", [None, 2701])

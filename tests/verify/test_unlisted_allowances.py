@@ -39,16 +39,15 @@ def select_rows(builder, row_type, base_version):
     ]
 
 
-def add_computed_rows(builder, explained_s=40, idle_s=0):
-    """Add the workers' results. The timeouts and transfers of a training explain `explained_s`."""
-    durations_us = explained_s * SECOND_US, idle_s * SECOND_US
+def add_computed_rows(builder, busy_s=40):
+    """Add the workers' results. The links of each training were busy for `busy_s`."""
     digests = {
         (row.relay, row.base_version): row.payload_digest
         for row in builder.history
         if isinstance(row, events.ContributionSent)
     }
     rows = [
-        events.TrainingComputed(row.time_us, *key, digests[key], 200, *durations_us)
+        events.TrainingComputed(row.time_us, *key, digests[key], 200, busy_s * SECOND_US)
         for row in builder.history
         if isinstance(row, events.TrainingFinished) and (key := (row.relay, row.base_version))
     ]
@@ -157,28 +156,19 @@ def test_brief_pause_adds_no_half_window_to_a_delivery(builder):
 def test_briefly_eligible_interval_is_found(late):
     """Only an interval that starts from 400.12 s to 400.29 s holds both the fetch and the upload."""
     remove_late_contacts(late, [0, 1])
-    late.facts["training_duration_s"] = 200.0
+    late.set_training_duration(200.0)
     late.contacts = [(*row[:3], 401.3, row[4]) if row[3] == 460 else row for row in late.contacts]
     late.add_ground_contact(0, 3, 698.1, 699.2)
     assert 2 in list_violated_rules(late)
 
 
-def test_relay_that_idles_after_its_last_step_violates_p4(create_builder):
+@pytest.mark.parametrize("busy_s", [40, 800])
+def test_relay_that_idles_or_awaits_a_slower_sensor_violates_p4(create_builder, busy_s):
     late = create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1199})
     for row in select_rows(late, events.TrainingFinished | events.ContributionSent, 2):
         row.time_us = 1199 * SECOND_US  # Its only step was applied at 425 s.
-    assert list_violated_rules(late) == []  # as before format 4, without the workers' results
-    add_computed_rows(late)
+    add_computed_rows(late, busy_s)
     assert list_violated_rules(late) == [1]
-
-
-@pytest.mark.parametrize(("idle_s", "rules"), [(0, []), (700, [1])])
-def test_wait_for_a_dropped_sensor_does_not_prolong_the_cycle(create_builder, idle_s, rules):
-    late = create_builder(round_starts_s=(0, 200, 400, 1200, 1400), upload_times_s={2: 1199})
-    for row in select_rows(late, events.TrainingFinished | events.ContributionSent, 2):
-        row.time_us = 1199 * SECOND_US
-    add_computed_rows(late, 800, idle_s)
-    assert list_violated_rules(late) == rules
 
 
 def test_planned_training_far_above_every_real_one_hides_no_gap(late):
@@ -195,12 +185,10 @@ def test_pass_window_far_above_every_pass_hides_no_gap(late):
 def test_lost_control_message_is_charged_to_one_transfer(late):
     """The fetch and the upload take 1 s each, and the loss counts as W/64, or 1.56 s."""
     remove_late_contacts(late, [0, 1])
-    late.facts["training_duration_s"] = 1.0
+    late.set_training_duration(1.0)
     late.contacts = [(*row[:3], 400, row[4]) if row[3] == 460 else row for row in late.contacts]
     late.add_ground_contact(0, 2, 600, 605.5)
     late.contacts = [row for row in late.contacts if row[2] != 1180]
-    for row in select_rows(late, events.TrainingFinished, 2):
-        row.time_us = 411 * SECOND_US
     add_losses(late, 6, [(600, 605)])
     assert 2 in list_violated_rules(late)
 

@@ -1,7 +1,8 @@
 """The deadlines of P4's four rules.
 
 A relay's cycle assumes idle links, and transfers that resume in the next contact. An exemption
-stops the clocks and closes the ground contacts while it lasts, and has no other effect.
+stops the clocks and closes the ground contacts while it lasts, and has no other effect. Nor has a
+relay's own fault: it closes that relay's contacts, and interrupts no training.
 """
 
 import bisect
@@ -17,8 +18,7 @@ from orbitsplit.records.events import (
     ContributionRefused,
 )
 from orbitsplit.units import NEVER_US
-from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_round_trip_us
-from orbitsplit.verify.empty_relays import list_empty_periods, list_silent_periods
+from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.ground_links import GroundLinks, RateLimit
@@ -33,11 +33,6 @@ from orbitsplit.verify.intervals import (
 )
 from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords, format_time
-from orbitsplit.verify.trainings import (
-    iterate_busy_trainings,
-    list_hindered_periods,
-    list_training_durations_us,
-)
 from orbitsplit.verify.transfers import Transfers
 
 # Where a relay's cycle misses 3W by very little, the search tries a step of W / this.
@@ -74,7 +69,10 @@ def measure_cycle_costs(
 
 
 class Deadlines:
-    """The deadlines under the exemptions of `exempt_range`, if any, and `log_gaps`."""
+    """The deadlines under the exemptions of `exempt_range`, if any, and `log_gaps`.
+
+    With `assumes_sensors`, a relay can train wherever the log of its sensors has no row.
+    """
 
     def __init__(
         self,
@@ -82,7 +80,9 @@ class Deadlines:
         contacts: Contacts,
         exempt_range: Interval | None,
         log_gaps: Sequence[Interval] = (),
+        assumes_sensors: bool = True,
     ) -> None:
+        self._assumes_sensors = assumes_sensors
         self._records = records
         self._contacts = contacts
         self._window_us = records.pass_window_us
@@ -251,30 +251,12 @@ class Deadlines:
         return max(cycle, recovering_cycle, key=attrgetter("committed_us"))
 
     def _plan_steps(self, transfers: Transfers, relay: int, time_us: int, delay_us: int) -> Cycle:
-        faults = self._records.faults
-        training_us = self._trainings_us[relay]
-        relay_faults = faults.list_node_faults(self._records.node_table.get_relay_node(relay))
-        fetched_us = transfers.find_fetch_end_us(relay, time_us)
-        for fault in relay_faults:
-            if (
-                fault.kind == "crash"
-                and fault.time_us < fetched_us + training_us
-                and time_us < fault.end_us
-            ):
-                time_us = fault.end_us  # The relay has lost the version.
-                fetched_us = transfers.find_fetch_end_us(relay, time_us)
-        time_us = fetched_us
-        pauses = [(fault.time_us, fault.end_us) for fault in relay_faults if fault.kind == "pause"]
-        if relay in self._diverged_relays:
-            pauses.append((self._records.commit_times_us[self._records.latest_version], NEVER_US))
-        for first_us, last_us in sorted(pauses + self._sensor_outages[relay]):
-            if first_us < time_us + training_us and time_us < last_us:
-                time_us = last_us
-        trained_us = time_us + training_us
-        # Slow sensors would have delayed this training as they did a real one.
-        for first_us, last_us in self._training_periods[relay]:
-            if first_us < time_us + training_us and time_us < last_us:
-                trained_us = max(trained_us, last_us - max(first_us - time_us, 0))
+        records, fetched_us = self._records, transfers.find_fetch_end_us(relay, time_us)
+        sensors = records.availability.get_relay(relay, self._assumes_sensors)
+        trained_us = sensors.find_result_us(fetched_us)
+        last_commit_us = records.commit_times_us[records.latest_version]
+        if relay in self._diverged_relays and trained_us > last_commit_us:
+            trained_us = NEVER_US
         uploaded_us = transfers.find_upload_end_us(relay, trained_us, fetched_us)
         committed_us = self._add_time(uploaded_us, self._costs.quorum_write_us + delay_us)
         return Cycle(fetched_us, trained_us, uploaded_us, committed_us)
@@ -352,21 +334,6 @@ class Deadlines:
         )
 
     @cached_property
-    def _sensor_outages(self) -> list[list[Interval]]:
-        """By relay, when all of its sensors are silent, or it has none.
-
-        A relay learns of their return only by asking them, which takes one round trip.
-        """
-        records = self._records
-        round_trip_us = compute_round_trip_us(records.scenario, "sensor")
-        return [
-            [(first_us, last_us + round_trip_us) for first_us, last_us in empty + silent]
-            for empty, silent in zip(
-                list_empty_periods(records), list_silent_periods(records), strict=True
-            )
-        ]
-
-    @cached_property
     def _diverged_relays(self) -> set[int]:
         """The relays of a failed job that cannot train on its last version: the result is not valid.
 
@@ -380,28 +347,3 @@ class Deadlines:
             and row.reason in DEFECTS
             and row.base_version == records.latest_version
         }
-
-    @cached_property
-    def _trainings_us(self) -> list[int]:
-        return list_training_durations_us(self._records)
-
-    @cached_property
-    def _training_periods(self) -> list[list[Interval]]:
-        """By relay, each completed training that took over the planned time, without a crash.
-
-        One is omitted if the relay could have used its fastest sensor at the planned rate.
-        """
-        records = self._records
-        periods: list[list[Interval]] = [[] for _ in range(records.node_table.relay_count)]
-        for relay, (start_us, end_us) in iterate_busy_trainings(records):
-            node = records.node_table.get_relay_node(relay)
-            if end_us - start_us > self._trainings_us[relay] and not records.faults.has_crashed(
-                node, start_us, end_us
-            ):
-                periods[relay].append((start_us, end_us))
-        if not any(periods):
-            return periods
-        return [
-            [period for period in own if find_time_inside(hindered, period[0]) <= period[1]]
-            for own, hindered in zip(periods, list_hindered_periods(records), strict=True)
-        ]

@@ -77,7 +77,7 @@ class InclusionBound:
         )
         # P4 lets every round last W. It may force the commits that make a longer attempt stale.
         round_count = min(scenario.round.max_staleness_versions + 1, MAX_ATTEMPT_WINDOW_COUNT)
-        self._max_attempt_s = to_seconds(round_count * pass_window_us)
+        self.max_attempt_s = to_seconds(round_count * pass_window_us)
         step_us = pass_window_us // SAMPLES_PER_PASS_WINDOW + 1
         self._samples_s = np.arange(0, horizon_us, step_us) / SECOND_US
 
@@ -85,34 +85,35 @@ class InclusionBound:
         self,
         relay: int,
         starts_s: FloatArray,
-        training_s: float,
+        add_training: Callable[[FloatArray], FloatArray],
         loss_factor: float,
         add_commits: Callable[[FloatArray, int], FloatArray],
         excluded: Sequence[Interval] = (),
-        crash_counts: float | FloatArray = 0,
+        lost_turn_counts: float | FloatArray = 0,
     ) -> FloatArray:
         """Return the deadline of a wait from each of `starts_s`, or infinity after the horizon.
 
+        `add_training` maps ascending times to the ends of the trainings that may start then.
         `add_commits` maps times to those of the given number of commits later. An attempt does not
-        count if it overlaps one of the merged periods in `excluded`. A crash ends the relay's turn,
-        so each of a wait's `crash_counts` adds the turns again.
+        count if it overlaps one of the merged periods in `excluded`. Each of
+        a wait's `lost_turn_counts` adds the turns again.
         """
         fetch_count = loss_factor * self._costs.fetch_byte_count
         upload_count = loss_factor * self._costs.upload_byte_count
         shared_downlink = self._downlinks.build_capacity(relay, is_shared=True)
         shared_uplink = self._uplinks.build_capacity(relay, is_shared=True)
         # The two directions queue concurrently, so the slower one determines a turn.
-        turn_counts = TURN_COUNT * (1 + crash_counts)
+        turn_counts = TURN_COUNT * (1 + lost_turn_counts)
         times_s = np.maximum(
             shared_downlink.compute_end_s(starts_s, turn_counts * fetch_count),
             shared_uplink.compute_end_s(starts_s, turn_counts * upload_count),
         )
         samples_s = self._samples_s
         downlink = self._downlinks.build_capacity(relay)
-        trained_s = downlink.compute_end_s(samples_s, TRANSFER_COUNT * fetch_count) + training_s
+        trained_s = add_training(downlink.compute_end_s(samples_s, TRANSFER_COUNT * fetch_count))
         uplink = self._uplinks.build_capacity(relay)
         ends_s = uplink.compute_end_s(trained_s + self._reply_s, TRANSFER_COUNT * upload_count)
-        ends_s[ends_s - samples_s > self._max_attempt_s] = np.inf
+        ends_s[ends_s - samples_s > self.max_attempt_s] = np.inf
         for first_us, last_us in excluded:
             ends_s[(samples_s < to_seconds(last_us)) & (to_seconds(first_us) < ends_s)] = np.inf
         next_ends_s = np.append(np.minimum.accumulate(ends_s[::-1])[::-1], np.inf)

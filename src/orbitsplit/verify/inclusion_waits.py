@@ -1,15 +1,16 @@
 """F2: a relay that has contact and can train is included within the bound of `inclusion_bound.py`.
 
 A wait begins with the job, or at the relay's last inclusion. It begins again after a cold start,
-and after a turn in which the relay itself had nothing valid to contribute. A crash or a pause of the
-relay costs the attempt that it interrupts, and a crash also its turn.
+and after a result that was not valid. A crash or a pause of the relay costs the attempt that it
+interrupts. A crash also costs its turn, and so does a first step whose messages were all late.
 """
 
 import bisect
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from functools import cached_property
+from collections.abc import Iterator
+from functools import cached_property, partial
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -18,15 +19,10 @@ from orbitsplit.contacts.rows import CONTACT_DTYPE, create_rows
 from orbitsplit.records import events
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
+from orbitsplit.verify.availability import describe_unlogged_findings
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
-from orbitsplit.verify.empty_relays import (
-    list_empty_periods,
-    list_mobility_periods,
-    list_silent_periods,
-)
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
-from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.ground_links import GroundLinks
 from orbitsplit.verify.inclusion_bound import (
     ATTEMPT_COUNT,
@@ -34,10 +30,9 @@ from orbitsplit.verify.inclusion_bound import (
     count_attempt_versions,
     has_inclusion_bound,
 )
-from orbitsplit.verify.intervals import Interval, find_time_inside, merge_intervals
+from orbitsplit.verify.intervals import Interval, measure_overlap_us, merge_intervals
 from orbitsplit.verify.links import Contacts, FloatArray
 from orbitsplit.verify.run_records import RunRecords, format_time
-from orbitsplit.verify.trainings import iterate_credited_attempts, iterate_credited_trainings
 from orbitsplit.verify.verdict import Check
 
 
@@ -52,6 +47,12 @@ def check_inclusion_waits(records: RunRecords, check: Check) -> None:
     contacts, scenario = records.contacts, records.scenario
     if contacts is None:  # `check_budgets` reports that.
         return
+    availability, relays = records.availability, range(records.node_table.relay_count)
+    idle_relays = list(itertools.filterfalse(availability.has_opportunity, relays))
+    if idle_relays and availability.is_complete():
+        check.notes.append(
+            f"{len(idle_relays):,} relays never had a usable sensor, such as relay-{idle_relays[0]}"
+        )
     edges_us = [
         min(records.commit_times_us.get(entry.version, records.stop_us), records.stop_us)
         for entry in scenario.before_fork
@@ -72,21 +73,24 @@ class _WaitChecker:
         self._version_count = count_attempt_versions(phase, records.node_table.relay_count)
         self._commits_us = sorted(records.commit_times_us.values())
         self._commits_s = np.append(np.array(self._commits_us) / SECOND_US, np.inf)
-        self._trainings_s = _measure_trainings_s(records, iterate_credited_trainings(records))
-        self._attempts_s = _measure_trainings_s(records, iterate_credited_attempts(records))
 
     def check_period(self, period: Interval, check: Check) -> None:
         """The bound is first computed without exemptions, which suffices unless it was missed."""
         records = self._records
         waits = [wait for wait in self._iterate_waits(period) if self._can_be_late(wait)]
         waits = [wait for wait, _ in self._iterate_late_waits(waits, has_exemptions=False)]
-        for wait, deadline_us in self._iterate_late_waits(waits, has_exemptions=True):
-            check.add_finding(
-                f"relay-{wait.relay} had contact, but was in no version from "
-                f"{format_time(wait.start_us)} to {format_time(wait.end_us)}; the bound on its "
-                f"wait ended at {format_time(deadline_us)}",
-                records.interruptions.has_relay_gap(wait.relay, wait.start_us, wait.end_us),
+        assumed = proven = dict(self._iterate_late_waits(waits, has_exemptions=True))
+        if not records.availability.is_complete():
+            proven = dict(
+                self._iterate_late_waits(list(assumed), has_exemptions=True, assumes_sensors=False)
             )
+        for wait, deadline_us in proven.items():
+            check.add_finding(
+                _describe_wait(wait, deadline_us), records.interruptions.has_relay_gap(*wait)
+            )
+        check.omissions += describe_unlogged_findings(
+            [_describe_wait(wait, assumed[wait]) for wait in assumed if wait not in proven]
+        )
 
     def _can_be_late(self, wait: _Wait) -> bool:
         first, end = (bisect.bisect_left(self._commits_us, time_us) for time_us in wait[1:])
@@ -101,7 +105,7 @@ class _WaitChecker:
             yield from (_Wait(relay, *pair) for pair in itertools.pairwise(edges_us))
 
     def _list_wait_starts_us(self) -> defaultdict[int | None, list[int]]:
-        """Return by relay its inclusions, and its turns without a result that could be merged."""
+        """Return by relay its inclusions, and its results that could not be merged."""
         records, starts_us = self._records, defaultdict[int | None, list[int]](list)
         for version, manifest in records.manifests.items():
             for entry in manifest.contributions:
@@ -109,60 +113,10 @@ class _WaitChecker:
         for refusal in records.get_rows(events.ContributionRefused):
             if refusal.reason != "stale":
                 starts_us[refusal.relay].append(refusal.time_us)
-        for relay, periods in enumerate(list_empty_periods(records)):
-            starts_us[relay] += itertools.chain.from_iterable(periods)
-        silent_periods = list_silent_periods(records)
-        for row in records.get_rows(events.TrainingFinished):
-            is_silent = find_time_inside(silent_periods[row.relay], row.time_us) == row.time_us
-            if not row.clip_count and (
-                is_silent or (self._can_lose_sensors(row) and not self._is_abandoned(row))
-            ):
-                starts_us[row.relay].append(row.time_us)
         return starts_us
 
-    def _can_lose_sensors(self, row: events.TrainingFinished) -> bool:
-        """Return whether a fault, a move or a setting can have kept the sensors from their step."""
-        records, phase, node_table = self._records, self._phase, self._records.node_table
-        start_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
-        counts = records.facts.relay_sensor_counts
-        first_sensor = node_table.get_sensor_node(sum(counts[: row.relay]))
-        # Without `relay_sensor_counts`, any sensor may be one of this relay's.
-        sensors = range(
-            first_sensor, first_sensor + (counts[row.relay] if counts else node_table.sensor_count)
-        )
-        # A sensor that has arrived since this commit can have a later version, and then declines.
-        base_us = min(start_us, records.commit_times_us.get(row.base_version, start_us))
-        return bool(
-            records.facts.sensor_duty_cycles_us != []
-            or phase.energy.deplete_batteries
-            or phase.round.step_timeout_s
-            or any(item.tier == "sensor" and item.late_fraction for item in phase.links.impairments)
-            or any(
-                node == node_table.get_relay_node(row.relay) or node in sensors
-                for fault in records.faults.faults
-                if is_disconnecting(fault)
-                and fault.time_us <= row.time_us
-                and start_us <= fault.end_us
-                for node in fault.nodes
-            )
-            or find_time_inside(self._mobility_periods[row.relay], base_us) <= row.time_us
-        )
-
-    @cached_property
-    def _mobility_periods(self) -> list[list[Interval]]:
-        return list_mobility_periods(self._records)
-
-    def _is_abandoned(self, row: events.TrainingFinished) -> bool:
-        """Return whether the first training on its base version had gone stale when it ended."""
-        records = self._records
-        start_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
-        last_fresh = row.base_version + self._phase.round.max_staleness_versions
-        is_stale = records.find_latest_version(row.time_us) > last_fresh
-        # A longer one has had the time for a step, so its sensors have failed.
-        return is_stale and 0 < to_seconds(row.time_us - start_us) < self._trainings_s[row.relay]
-
     def _iterate_late_waits(
-        self, waits: list[_Wait], has_exemptions: bool
+        self, waits: list[_Wait], has_exemptions: bool, assumes_sensors: bool = True
     ) -> Iterator[tuple[_Wait, int]]:
         if not waits:
             return
@@ -179,19 +133,25 @@ class _WaitChecker:
                 for fault in faults
                 if fault.kind in ("crash", "pause")
             ]
-            crashes = [fault for fault in faults if fault.kind == "crash"]
-            crash_counts = [
-                sum(item.time_us < wait.end_us and wait.start_us <= item.end_us for item in crashes)
+            late_steps = self._late_first_steps[relay]
+            lost_turns = late_steps + [
+                (item.time_us, item.end_us) for item in faults if item.kind == "crash"
+            ]
+            lost_turn_counts = [
+                sum(
+                    first_us < wait.end_us and wait.start_us <= last_us
+                    for first_us, last_us in lost_turns
+                )
                 for wait in relay_waits
             ]
             deadlines_s = bound.compute_deadlines_s(
                 relay,
                 np.array([wait.start_us for wait in relay_waits]) / SECOND_US,
-                self._attempts_s[relay],
+                partial(self._add_training, relay, assumes_sensors, bound.max_attempt_s),
                 compute_loss_factor(records.scenario, region_name),
                 self._add_commits,
-                merge_intervals(excluded + downtimes),
-                np.array(crash_counts, float),
+                merge_intervals(excluded + downtimes + late_steps),
+                np.array(lost_turn_counts, float),
             )
             for wait, deadline_s in zip(relay_waits, deadlines_s.tolist(), strict=True):
                 if deadline_s * SECOND_US + 1 < wait.end_us:
@@ -224,16 +184,49 @@ class _WaitChecker:
         )
         return bound, excluded
 
+    def _add_training(
+        self, relay: int, assumes_sensors: bool, max_attempt_s: float, times_s: FloatArray
+    ) -> FloatArray:
+        """No training is shorter than a real one within `max_attempt_s` of it."""
+        durations_s = np.zeros(len(times_s))
+        for start_s, duration_s in self._busy_trainings_s[relay]:
+            edges_s = start_s - max_attempt_s, start_s + duration_s + max_attempt_s
+            near = slice(*np.searchsorted(times_s, edges_s))
+            durations_s[near] = np.maximum(durations_s[near], duration_s)
+        sensors = self._records.availability.get_relay(relay, assumes_sensors)
+        return sensors.compute_results_s(times_s, durations_s)
+
+    @cached_property
+    def _busy_trainings_s(self) -> defaultdict[int, list[tuple[float, float]]]:
+        """By relay, each training's start, and for how long its links or sensors were busy."""
+        trainings_s = defaultdict(list)
+        for start_us, row in self._records.iterate_trainings():
+            results = self._records.computed_trainings.get((row.relay, row.base_version), ())
+            index = bisect.bisect_left(results, row.time_us, key=attrgetter("time_us"))
+            for result in results[index : index + 1]:
+                busy_us = min(result.busy_us, row.time_us - start_us)
+                trainings_s[row.relay].append((to_seconds(start_us), to_seconds(busy_us)))
+        return trainings_s
+
+    @cached_property
+    def _late_first_steps(self) -> defaultdict[int, list[Interval]]:
+        """By relay, each training without a result in which the links delayed every sensor."""
+        delays, periods = self._records.availability.delays, defaultdict(list)
+        for start_us, row in self._records.iterate_trainings():
+            if not row.clip_count and measure_overlap_us(
+                delays[row.relay], row.time_us - 1, row.time_us
+            ):
+                periods[row.relay].append((start_us, row.time_us))
+        return periods
+
     def _add_commits(self, times_s: FloatArray, count: int) -> FloatArray:
         indices = np.searchsorted(self._commits_s, times_s, side="right") + count - 1
         return self._commits_s.take(indices, mode="clip")
 
 
-def _measure_trainings_s(
-    records: RunRecords, trainings: Iterable[tuple[int, Interval]]
-) -> list[float]:
-    """Return by relay the planned training's duration, or that of the longest of its `trainings`."""
-    durations_s = [records.facts.training_duration_s] * records.node_table.relay_count
-    for relay, (start_us, end_us) in trainings:
-        durations_s[relay] = max(durations_s[relay], to_seconds(end_us - start_us))
-    return durations_s
+def _describe_wait(wait: _Wait, deadline_us: int) -> str:
+    return (
+        f"relay-{wait.relay} had contact, but was in no version from "
+        f"{format_time(wait.start_us)} to {format_time(wait.end_us)}; the bound on its "
+        f"wait ended at {format_time(deadline_us)}"
+    )

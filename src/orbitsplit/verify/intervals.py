@@ -36,9 +36,12 @@ def find_time_inside(intervals: list[Interval], time_us: int) -> int:
 
 
 def measure_overlap_us(intervals: list[Interval], start_us: int, end_us: int) -> int:
-    """Return how much of the range is in the disjoint `intervals`."""
+    """Return how much of the range is in the sorted, disjoint `intervals`."""
+    first = bisect.bisect_right(intervals, start_us, key=itemgetter(1))
+    end = bisect.bisect_left(intervals, end_us, key=itemgetter(0))
     return sum(
-        max(0, min(last_us, end_us) - max(first_us, start_us)) for first_us, last_us in intervals
+        max(0, min(last_us, end_us) - max(first_us, start_us))
+        for first_us, last_us in intervals[first:end]
     )
 
 

@@ -13,6 +13,7 @@ from operator import itemgetter
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
+from orbitsplit.verify.availability import describe_unlogged_findings
 from orbitsplit.verify.deadlines import Deadline, Deadlines
 from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.links import Contacts
@@ -50,6 +51,7 @@ class _RuleChecker:
         self._applied_rules: set[int] = set()
         self._violated_rules: set[int] = set()
         self._exempt_count = 0
+        self._unlogged_findings: list[str] = []
 
     def check_commit_gaps(self) -> None:
         """Rules 1 and 2. The eligible part of a gap starts with its first eligible interval."""
@@ -155,6 +157,7 @@ class _RuleChecker:
             )
         if idle_rules:
             check.notes.append(f"rules that never applied: {', '.join(map(str, idle_rules))}")
+        check.omissions += describe_unlogged_findings(self._unlogged_findings)
         check.applies = bool(self._applied_rules)
         results = {rule: "not_applicable" if rule in idle_rules else "kept" for rule in RULES}
         results |= dict.fromkeys(self._violated_rules, "violated")
@@ -182,19 +185,26 @@ class _RuleChecker:
         if deadline is None or not is_missed(deadline):
             self._exempt_count += 1
             return deadline
+        create_proven = partial(self._create_deadlines, (start_us, end_us), assumes_sensors=False)
+        if not self._records.availability.is_complete():
+            assumed, deadline = deadline, find_deadline(create_proven())
+            if deadline is None or not is_missed(deadline):
+                self._unlogged_findings.append(_describe_miss(assumed, message))
+                return assumed
         # Only the part of the wait outside the unsynced periods is known to lack the row.
         log_gaps = self._records.interruptions.history_periods
-        has_log_gap = bool(log_gaps) and not is_missed(
-            find_deadline(self._create_deadlines((start_us, end_us), log_gaps))
-        )
-        self._check.add_finding(
-            f"rule {deadline.rule}: {message}; the deadline was {format_time(deadline.time_us)}, "
-            f"because {deadline.reason}",
-            has_log_gap,
-        )
+        has_log_gap = bool(log_gaps) and not is_missed(find_deadline(create_proven(log_gaps)))
+        self._check.add_finding(_describe_miss(deadline, message), has_log_gap)
         if not has_log_gap:
             self._violated_rules.add(deadline.rule)
         return deadline
+
+
+def _describe_miss(deadline: Deadline, message: str) -> str:
+    return (
+        f"rule {deadline.rule}: {message}; the deadline was {format_time(deadline.time_us)}, "
+        f"because {deadline.reason}"
+    )
 
 
 def report_missing_contacts(records: RunRecords, check: Check, subject: str) -> None:

@@ -26,12 +26,13 @@ from orbitsplit.records.scheduled_rounds import DriverRow
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import resolve_files
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
+from orbitsplit.verify.availability import Availability
+from orbitsplit.verify.cycle import compute_round_trip_us
 from orbitsplit.verify.faults import FaultTimeline, Loss
 from orbitsplit.verify.interruptions import Interruptions
 from orbitsplit.verify.intervals import Interval
 from orbitsplit.verify.links import Contacts, collect_transmissions, load_contacts
 from orbitsplit.verify.measures import Adoption, list_commit_times
-from orbitsplit.verify.move_schedules import MoveSchedules, compute_move_schedules
 from orbitsplit.verify.roles import Roles
 from orbitsplit.verify.verdict import RunState
 
@@ -52,18 +53,11 @@ class RunFacts(msgspec.Struct):
     update_byte_count: int
     version_byte_count: int
     round_duration_s: float | None = None  # None in early formats
-    # The planned timeouts of all steps. None if the run began without `TrainingExtended` rows.
-    max_training_duration_s: float | None = None
-    relay_min_training_durations_s: list[float] = []  # with its fastest sensor; from format 4
     frozen_names: list[str] = []
     wide_buffer_names: list[str] = []
     fine_buffer_names: list[str] = []
     parameter_aliases: dict[str, str] = {}
     region_names: list[str] = []
-    relay_sensor_counts: list[int] = []  # at the start, when sensors are numbered by relay
-    sensors_without_clips: list[int] = []
-    # By sensor: period, wake time and time awake. Empty if none sleeps; None before format 4.
-    sensor_duty_cycles_us: list[tuple[int, int, int]] | None = None
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
     contacts_start_us: int = 0  # Before it, an earlier release may have had other contacts and W.
 
@@ -174,10 +168,31 @@ class RunRecords:
         )
 
     @cached_property
-    def move_schedules(self) -> MoveSchedules:
-        return compute_move_schedules(
-            self.scenario, self.run.path, self.node_table, self.faults, self.end_us
+    def availability(self) -> Availability:
+        """A real training counts, as the log's do, from one round trip after its sensors were there."""
+        round_trip_us = compute_round_trip_us(self.scenario, "sensor")
+        delays = (row for row in self._driver_rows if isinstance(row, events.StepDelayed))
+        return Availability(
+            self.run.read_availability(),
+            (
+                (row.relay, (start_us, row.time_us + round_trip_us))
+                for start_us, row in self.iterate_trainings()
+                if row.clip_count
+            ),
+            ((row.relay, (row.time_us, row.end_us)) for row in delays),
+            to_microseconds(self.facts.training_duration_s),
+            self.stop_us,
         )
+
+    def iterate_trainings(self) -> Iterator[tuple[int, events.TrainingFinished]]:
+        """Yield each training that has ended, with its start."""
+        starts_us: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
+        for started in self.get_rows(events.TrainingStarted):
+            bisect.insort(starts_us[started.relay, started.base_version], started.time_us)
+        for row in self.get_rows(events.TrainingFinished):
+            own_us = starts_us[row.relay, row.base_version]
+            if index := bisect.bisect_left(own_us, row.time_us):
+                yield own_us[index - 1], row
 
     @cached_property
     def involved_losses(self) -> list[Loss]:
@@ -225,12 +240,11 @@ class RunRecords:
     @cached_property
     def computed_trainings(self) -> dict[tuple[int, int], list[events.TrainingComputed]]:
         """The workers' results, by relay and base version."""
-        return self._group_driver_rows(events.TrainingComputed)
-
-    @cached_property
-    def training_extensions(self) -> dict[tuple[int, int], list[events.TrainingExtended]]:
-        """By relay and base version."""
-        return self._group_driver_rows(events.TrainingExtended)
+        groups = defaultdict(list)
+        for row in self._driver_rows:
+            if isinstance(row, events.TrainingComputed):
+                groups[row.relay, row.base_version].append(row)
+        return dict(groups)
 
     def count_payload_bytes(self, key: PayloadKey) -> int:
         """Return the payload's size. With the user's codec, that is the size of a worker's result.
@@ -339,14 +353,6 @@ class RunRecords:
         is_intact = manifest and self.compute_version_digest(version) == manifest.digest
         return self.read_version_file(version) if is_intact else None
 
-    def _group_driver_rows(self, row_type: type[RowType]) -> dict[tuple[int, int], list[RowType]]:
-        groups: defaultdict[tuple[int, int], list[RowType]] = defaultdict(list)
-        for row in self._driver_rows:
-            key = row.relay, row.base_version
-            if isinstance(row, row_type):
-                groups[key].append(row)
-        return dict(groups)
-
     def _read_link_rows(self) -> None:
         disk_rows: list[events.DiskChanged | events.DiskListed] = []
 
@@ -354,7 +360,7 @@ class RunRecords:
             for row in self.run.read_link_rows():
                 if type(row) is events.DiskChanged or type(row) is events.DiskListed:
                     disk_rows.append(row)
-                else:
+                elif type(row) is not events.SensorAvailability:  # `availability` streams those.
                     yield row
 
         store = RowStore(divert_disk_rows())

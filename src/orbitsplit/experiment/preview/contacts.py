@@ -4,6 +4,7 @@ Faults, losses and control traffic are ignored.
 """
 
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -149,7 +150,7 @@ def forecast_wait_bounds_s(
         deadlines_s = bound.compute_deadlines_s(
             relay,
             starts_s,
-            _estimate_relay_training_s(world, relay),
+            partial(np.add, _estimate_relay_training_s(world, relay)),
             _compute_relay_loss_factor(world, relay),
             lambda times_s, count: times_s + count * to_seconds(round_us),
         )
