@@ -402,12 +402,26 @@ def test_partition_stops_the_clock_if_it_separates_the_quorum(late, nodes, end_s
     assert late.verify_files().get_check("P4").passed == is_kept
 
 
-@pytest.mark.parametrize(("satellite", "is_kept"), [(1, True), (5, False)])
-def test_partition_in_the_contact_plan(late, satellite, is_kept):
-    late.contacts = [
-        row for row in late.contacts if row[4] != 10000 or f"satellite-{satellite}" not in row
+def remove_crosslinks(builder, satellites):
+    builder.contacts = [
+        row
+        for row in builder.contacts
+        if row[4] != 10000 or not any(f"satellite-{satellite}" in row for satellite in satellites)
     ]
-    assert late.verify_files().get_check("P4").passed == is_kept
+
+
+@pytest.mark.parametrize("satellites", [[1], [5], [0, 2, 3]])
+@pytest.mark.parametrize("paused_satellites", [[], [5]])
+def test_partition_in_the_contact_plan_exempts_nothing(late, satellites, paused_satellites):
+    remove_crosslinks(late, satellites)
+    late.add_fault("pause", paused_satellites, 400, 1200)
+    assert 1 in list_violated_rules(late)
+
+
+def test_fault_that_takes_the_quorum_exempts_beside_a_planned_partition(late):
+    remove_crosslinks(late, [5])
+    late.add_fault("partition", [0, 2, 3], 500, 950)
+    assert list_violated_rules(late) == []
 
 
 def test_slow_aggregator_exempts_nothing(late):

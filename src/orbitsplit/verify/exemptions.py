@@ -2,6 +2,7 @@
 
 They are a third loss within 3W, and a partition that separates the replicas' quorum from the
 satellites that the relays can reach. A job that is killed and resumed has lost every satellite.
+A partition that the contacts have without any fault exempts nothing.
 """
 
 import itertools
@@ -24,7 +25,7 @@ _SAMPLES_PER_PASS_WINDOW = 16
 
 class Exemptions(NamedTuple):
     periods: list[Interval]  # merged; each includes W/2 for recovery
-    partitions: list[RateLimit]  # the live satellites that could not reach the quorum
+    partitions: list[RateLimit]  # the live satellites that a fault kept from the quorum
 
 
 def find_exemptions(
@@ -80,7 +81,7 @@ def _sample_partitions(
     for time_us, next_us in itertools.pairwise(sorted(times_us)):
         components = list_components(records, crosslinks, time_us)
         live = set().union(*components)
-        quorum_side = find_quorum_side(records, components, time_us)
+        quorum_side = _find_unexempted_side(records, crosslinks, components, time_us)
         in_view = uplinks.select_overlapping(time_us, time_us)
         covered_count, served_count = (
             len(np.unique(in_view.source[np.isin(in_view.destination, list(satellites))]))
@@ -90,6 +91,19 @@ def _sample_partitions(
             served_count < covered_count and 2 * served_count < relay_count
         )
         yield time_us, next_us, sorted(live - quorum_side), is_separated
+
+
+def _find_unexempted_side(
+    records: RunRecords, crosslinks: Contacts, components: list[set[int]], time_us: int
+) -> set[int]:
+    """Return the live satellites that no fault separates from a quorum, although the plan may."""
+    live, quorum_side = set().union(*components), find_quorum_side(records, components, time_us)
+    if len(components) <= 1:
+        return quorum_side
+    planned = _split_satellites(crosslinks, time_us, set(records.node_table.routers))
+    if planned_side := find_quorum_side(records, planned, time_us):
+        return quorum_side and quorum_side | (live - planned_side)
+    return find_quorum_side(records, [live], time_us)
 
 
 def list_components(
@@ -108,6 +122,11 @@ def list_components(
                 np.isin(crosslinks.source, fault.nodes)
                 == np.isin(crosslinks.destination, fault.nodes)
             )
+    return _split_satellites(crosslinks, time_us, remaining)
+
+
+def _split_satellites(crosslinks: Contacts, time_us: int, satellites: set[int]) -> list[set[int]]:
+    remaining = set(satellites)
     neighbors, components = crosslinks.list_neighbors(time_us, remaining), []
     while remaining:
         components.append(remaining.intersection(count_hops(neighbors, min(remaining))))
