@@ -13,8 +13,7 @@ from tests.experiment.test_write_errors import FAILING_JOB
 from orbitsplit import load_scenario
 from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
-from orbitsplit.records.layout import DIVERGENCE_FILE
-from orbitsplit.records.written_lengths import delete_written_lengths, get_length_directory
+from orbitsplit.records.layout import DIVERGENCE_FILE, WRITTEN_LENGTHS_FILE
 
 LOG_NAME = "history/relay-0.log"
 # No log is synced after the start. The file `length` gets the length of LOG_NAME at version 1.
@@ -71,10 +70,7 @@ def test_rows_that_a_disk_lost_without_a_reboot_are_an_omission(tmp_path, is_del
 def test_rows_that_a_disk_lost_before_a_move_are_an_omission(tmp_path):
     directory = run_killed_job(tmp_path / "run")
     os.truncate(directory / LOG_NAME, int((tmp_path / "length").read_text()))
-    try:
-        assert resume_with_cold_start(directory.rename(tmp_path / "moved")).passed
-    finally:
-        delete_written_lengths(directory)
+    assert resume_with_cold_start(directory.rename(tmp_path / "moved")).passed
 
 
 def test_rows_that_a_relay_never_wrote_are_a_violation(tmp_path):
@@ -89,40 +85,29 @@ def test_rows_that_a_relay_never_wrote_are_a_violation_after_a_move(tmp_path):
     assert resume_with_cold_start(directory).get_check("P2").result == "violated"
 
 
-def test_rows_that_a_disk_lost_are_an_omission_in_a_new_container(tmp_path):
+def test_rows_that_a_disk_lost_with_their_lengths_are_an_omission(tmp_path):
     directory = run_killed_job(tmp_path / "run")
     os.truncate(directory / LOG_NAME, int((tmp_path / "length").read_text()))
-    shutil.rmtree(get_length_directory(directory))  # A container has its own /dev/shm.
+    os.truncate(directory / WRITTEN_LENGTHS_FILE, 0)
     verdict = resume_with_cold_start(directory)
     assert verdict.passed, verdict.format_text()
     assert verdict.get_check("P2").result == "partial"
 
 
-def test_copy_reads_the_lengths_and_leaves_them_to_its_original(tmp_path):
+def test_copy_has_its_own_lengths_after_the_originals_resume(tmp_path):
     directory = run_killed_job(tmp_path / "run", drops_rows=True)
-    for path in (shutil.copytree(directory, tmp_path / "copy"), directory):
+    for path in (directory, shutil.copytree(directory, tmp_path / "copy")):
         assert resume_with_cold_start(path).get_check("P2").result == "violated"
 
 
 def test_resume_after_a_move_deletes_the_lengths(tmp_path):
     directory = run_killed_job(tmp_path / "run").rename(tmp_path / "moved")
     assert resume_with_cold_start(directory).get_check("P2").result == "kept"
-    assert not get_length_directory(tmp_path / "run").exists()
-
-
-def test_another_job_deletes_the_expired_lengths_of_a_deleted_run(tmp_path):
-    kept, deleted = (run_killed_job(tmp_path / name) for name in ("kept", "deleted"))
-    for directory in (kept, deleted):
-        os.utime(get_length_directory(directory), (0, 0))
-    shutil.rmtree(deleted)
-    resume_run(tmp_path / "other")
-    assert get_length_directory(kept).exists()
-    delete_written_lengths(kept)
-    assert not get_length_directory(deleted).exists()
+    assert not (directory / WRITTEN_LENGTHS_FILE).exists()
 
 
 def test_kill_without_a_loss_leaves_no_omission(tmp_path):
     verdict = resume_with_cold_start(run_killed_job(tmp_path / "run"))
     assert verdict.passed, verdict.format_text()
     assert verdict.get_check("P2").result == "kept"
-    assert not get_length_directory(tmp_path / "run").exists()
+    assert not (tmp_path / "run" / WRITTEN_LENGTHS_FILE).exists()

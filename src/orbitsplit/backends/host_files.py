@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 from orbitsplit.backends.node_disk import NodeDisk, erase_disk, read_snapshot
@@ -14,7 +15,7 @@ from orbitsplit.records.files import write_atomically, write_once
 from orbitsplit.records.layout import HISTORY_DIRECTORY, NODE_DIRECTORY, SNAPSHOT_DIRECTORY
 from orbitsplit.records.log import LogWriter, decode_rows
 from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT
-from orbitsplit.records.written_lengths import find_length_path
+from orbitsplit.records.written_lengths import LengthWriter
 from orbitsplit.simulation.drivers import format_history_name
 from orbitsplit.simulation.sensor_group import format_group_name
 from orbitsplit.simulation.storage import DiskLostError
@@ -28,17 +29,21 @@ class LogFiles:
         self._run_directory = run_directory
         self._open_limit = open_limit
         self._writers: dict[str, LogWriter] = {}  # least recently used first
-        # Of the logs that were checked for a torn tail, which reads the whole file.
-        self._length_paths: dict[str, Path | None] = {}
+        # The logs that were checked for a torn tail, which reads the whole file.
+        self._intact_names: set[str] = set()
+        self._lengths = LengthWriter(run_directory)
 
     def get_writer(self, name: str) -> LogWriter:
         if (writer := self._writers.pop(name, None)) is None:
-            is_intact = name in self._length_paths
-            length_path = self._length_paths.get(name) or find_length_path(
-                self._run_directory, name
+            record_length = (
+                partial(self._lengths.record_length, name)
+                if name.startswith(HISTORY_DIRECTORY)
+                else None
             )
-            writer = LogWriter(self._run_directory / name, is_intact, length_path)
-            self._length_paths[name] = length_path
+            writer = LogWriter(
+                self._run_directory / name, name in self._intact_names, record_length
+            )
+            self._intact_names.add(name)
             if len(self._writers) >= max(self._open_limit, 1):
                 self._writers.pop(next(iter(self._writers))).close()
         self._writers[name] = writer
@@ -56,6 +61,7 @@ class LogFiles:
     def close(self) -> None:
         while self._writers:
             self._writers.popitem()[1].close()
+        self._lengths.close()
 
 
 class RunFiles:

@@ -54,7 +54,8 @@ LINK_LOG_PATTERN = f"{LINK_DIRECTORY}/*.log"
 LOG_PATTERNS = (EVENT_LOG, HISTORY_LOG_PATTERN, LINK_LOG_PATTERN)
 CLOCK_FILE = "clock.json"
 WATERMARK_FILE = "watermark.json"
-FINAL_WATERMARK_FILE = "final-watermark.json"  # replaces it when the job ends
+WRITTEN_LENGTHS_FILE = "written-lengths"  # of the history logs, until the job ends
+FINAL_WATERMARK_FILE = "final-watermark.json"  # replaces the watermark when the job ends
 
 CHECKPOINT_DIRECTORY = "checkpoints"
 CHECKPOINT_BLOB_DIRECTORY = f"{CHECKPOINT_DIRECTORY}/blobs"

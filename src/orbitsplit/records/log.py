@@ -13,7 +13,7 @@ import itertools
 import os
 import struct
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from types import TracebackType
 from typing import Self, Union
@@ -23,7 +23,6 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
-from orbitsplit.records.written_lengths import record_written_length
 
 ROW_TYPES: tuple[type[Row], ...] = tuple(
     value
@@ -186,10 +185,13 @@ class LogWriter:
     """The only writer of one log. Opening an existing log truncates its torn tail."""
 
     def __init__(
-        self, path: Path, is_intact: bool = False, length_path: Path | None = None
+        self,
+        path: Path,
+        is_intact: bool = False,
+        record_length: Callable[[int], None] | None = None,
     ) -> None:
-        """With `length_path`, each write records the log's length there."""
-        self.path, self._length_path = path, length_path
+        """`record_length` gets the log's length after each write."""
+        self.path, self._record_length = path, record_length
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         data = b"" if is_intact else path.read_bytes()
         valid_length = max((end for _, end in _split_frames(path, data)), default=0)
@@ -206,8 +208,8 @@ class LogWriter:
         offset = os.write(self._descriptor, frames)
         while offset < len(frames):  # After a short write on a full disk, this raises OSError.
             offset += os.write(self._descriptor, frames[offset:])
-        if self._length_path:
-            record_written_length(self._length_path, os.lseek(self._descriptor, 0, os.SEEK_END))
+        if self._record_length:
+            self._record_length(os.lseek(self._descriptor, 0, os.SEEK_END))
 
     def sync(self) -> None:
         os.fsync(self._descriptor)

@@ -7,7 +7,6 @@ was interrupted, and any part of a log beyond the recorded byte count may be mis
 
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Annotated
 
 import msgspec
 
@@ -15,7 +14,6 @@ from orbitsplit.errors import InputError
 from orbitsplit.records.events import LogsInterrupted
 from orbitsplit.records.layout import FINAL_WATERMARK_FILE, WATERMARK_FILE, find_record_root
 from orbitsplit.records.log import measure_whole_frames
-from orbitsplit.records.written_lengths import RECORD_ID_PATTERN
 
 UNKNOWN_BOOT_ID = "unknown"  # It differs from every real one, so absent rows count as lost.
 
@@ -28,7 +26,7 @@ class Watermark(msgspec.Struct):
     byte_counts: dict[str, int]  # synced, by the log's path within the run directory
     format_version: int = 3  # Earlier releases did not store it.
     # Of the written lengths, until a resume has compared the logs with them.
-    length_record_id: Annotated[str, msgspec.Meta(pattern=RECORD_ID_PATTERN)] = ""
+    length_record_id: str = ""
 
     def has_frame_ends(self) -> bool:
         """Before format 4, a byte count could divide a frame that was still being written."""

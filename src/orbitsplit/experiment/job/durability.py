@@ -187,7 +187,7 @@ def record_shortened_logs(run_directory: Path) -> None:
         watermark.boot_id = current.boot_id = UNKNOWN_BOOT_ID
         _write_watermark(root, watermark)
     _write_watermark(run_directory, msgspec.structs.replace(current, length_record_id=""))
-    delete_written_lengths(run_directory, record_id)
+    delete_written_lengths(run_directory)
 
 
 def replace_log(run_directory: Path, name: str, content: bytes) -> None:
