@@ -38,6 +38,17 @@ def read_contacts(path):
     return contacts
 
 
+def export_history(directory, *options):
+    return list(map(json.loads, run_command("history", directory, *options).splitlines()))
+
+
+def group_by_event(rows):
+    groups = defaultdict(list)
+    for row in rows:
+        groups[row["event"]].append(row)
+    return groups
+
+
 class RunRecords:
     """The public records of one run directory."""
 
@@ -51,23 +62,17 @@ class RunRecords:
         self.entries = [
             (item["version"], entry) for item in self.manifests for entry in item["contributions"]
         ]
-        self.history = list(map(json.loads, run_command("history", directory).splitlines()))
-        self.links = list(
-            map(json.loads, run_command("history", directory, "--links").splitlines())
-        )
-        self.fleet_events = defaultdict(list)
-        for line in run_command("history", directory, "--fleet").splitlines():
-            row = json.loads(line)
-            self.fleet_events[row["event"]].append(row)
+        self.history, self.links = export_history(directory), export_history(directory, "--links")
+        self.events = group_by_event(self.history)
+        self.fleet_events = group_by_event(export_history(directory, "--fleet"))
+        self.sensor_events = group_by_event(export_history(directory, "--availability"))
         self.info = json.loads((directory / "run.json").read_text())
         self.window_s = self.summary["pass_window_s"]
         self.satellites = [f"satellite-{index}" for index in range(self.info["satellite_count"])]
         relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])
         self.relays = [f"relay-{index}" for index in range(relay_count)]
         self.metrics = list(csv.DictReader((directory / "metrics.csv").read_text().splitlines()))
-        self.events, self.contacts = defaultdict(list), read_contacts(directory / "contacts.csv")
-        for row in self.history:
-            self.events[row["event"]].append(row)
+        self.contacts = read_contacts(directory / "contacts.csv")
         self.crosslinks = {
             link: spans
             for link, spans in self.contacts.items()

@@ -5,19 +5,11 @@ Where that leaves a choice, such as between parallel contacts, the slower one is
 
 import bisect
 import math
-from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
-from timeliness import (
-    Coverage,
-    apply_faults,
-    get_loss_fraction,
-    get_stop_s,
-    is_in_contact,
-    list_involved_losses,
-    send_bytes,
-)
+from spans import is_in_contact, send_bytes
+from timeliness import Coverage, get_loss_fraction, get_stop_s, list_involved_losses
 
 TURN_COUNT, ATTEMPT_COUNT = 2, 4
 ROUND_TRIP_BYTE_COUNT = 256
@@ -36,68 +28,19 @@ def list_wait_starts(run, commit_times_s):
     return starts_s
 
 
-def is_abandoned(run, row, first_start_s):
-    """Return whether the training of `row` ended stale, before its planned duration had passed."""
-    stale_version = row["base_version"] + run.scenario["round"]["max_staleness_versions"] + 1
-    return 0 < row["time_s"] - first_start_s < run.info["training_duration_s"] and any(
-        item["version"] >= stale_version and item["time_s"] <= row["time_s"]
-        for item in run.manifests
-    )
-
-
-def can_sensors_hinder(run, relay, start_s, end_s):
-    """Return whether a fault or a setting can have slowed or stopped the sensors of `relay`."""
-    scenario, links = run.scenario, run.scenario["links"]
-    mobility = scenario.get("mobility", {})
-    return bool(
-        links["loss_fraction"]
-        or any(entry["tier"] == "sensor" for entry in links.get("impairments", ()))
-        or mobility.get("mobile_fraction")
-        or mobility.get("trace_path")
-        or run.info.get("sensor_duty_cycles_us") != []
-        or run.events["battery_depleted"]
-        or scenario.get("round", {}).get("step_timeout_s")
-        or any(
-            node == relay or node.startswith("sensor")
-            for row in run.fleet_events["fault_fired"]
-            if row["time_s"] <= end_s
-            and (row["kind"] == "move" or start_s <= (row["end_s"] or math.inf))
-            for node in row["nodes"]
+def list_busy_spans(run, trainings):
+    """Return the start of each of one relay's `trainings`, and the end of its links' busy time."""
+    spans = []
+    for training in trainings:
+        busy_times_s = (
+            row["busy_s"]
+            for row in run.sensor_events["training_computed"]
+            if row["time_s"] >= training["time_s"]
+            and all(row[key] == training[key] for key in ("client", "base_version"))
         )
-    )
-
-
-def measure_trainings(run):
-    """Return by relay its longest training less pauses, and the periods after its empty ones.
-
-    Without a hindrance, no training outlasts its timeouts, and each completes a step.
-    """
-    pauses = defaultdict(list)
-    for row in run.fleet_events["fault_fired"]:
-        for node in row["nodes"] if row["kind"] == "pause" else ():
-            pauses[node].append((row["time_s"], row["end_s"] or math.inf, 0))
-    longest_s = defaultdict(lambda: run.info["training_duration_s"])
-    empty_spans, started_s, first_starts_s = defaultdict(list), {}, {}
-    rows = run.events["training_finished"] + run.events["training_started"]
-    for row in sorted(rows, key=lambda row: row["time_s"]):
-        relay, time_s, spans = row["client"], row["time_s"], empty_spans[row["client"]]
-        first_start_s = first_starts_s.setdefault((relay, row.get("base_version")), time_s)
-        is_empty = row.get("sensor_count") == 0
-        if row["event"] == "training_started":
-            started_s[relay] = time_s
-            if spans:
-                spans[-1][1] = min(spans[-1][1], time_s)
-        else:
-            unpaused = apply_faults([(started_s.get(relay, time_s), time_s, 1, "")], pauses[relay])
-            duration_s = sum(span[1] - span[0] for span in unpaused)
-            if can_sensors_hinder(run, relay, first_start_s, time_s):
-                is_empty = not (row["clip_count"] or is_abandoned(run, row, first_start_s))
-            else:
-                duration_s = min(duration_s, run.info.get("max_training_duration_s", math.inf))
-            longest_s[relay] = max(longest_s[relay], duration_s)
-        if is_empty:
-            spans.append([time_s, math.inf])
-    return longest_s, empty_spans
+        start_s = training["start_s"]
+        spans.append((start_s, min(start_s + next(busy_times_s, 0), training["time_s"])))
+    return spans
 
 
 def share_budget(run, spans, direction):
@@ -120,7 +63,7 @@ def count_attempt_versions(run):
     return group_count * (settings["max_staleness_versions"] + 2)
 
 
-def find_wait_deadline(run, coverage, commits_s, relay, training_s, start_s, end_s):
+def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
     """Return when the wait of `relay` from `start_s` must end, or a time from `end_s` on."""
     window_s, factor = run.window_s, 1 / (1 - get_loss_fraction(run, relay))
     trim_s = window_s / 24
@@ -136,8 +79,15 @@ def find_wait_deadline(run, coverage, commits_s, relay, training_s, start_s, end
         for row in faults
         if row["kind"] in ("crash", "pause")
     ]
-    crash_count = sum(kind == "crash" and a < end_s and start_s <= b for a, b, kind in downtimes)
-    turn_count = TURN_COUNT * (1 + crash_count)  # A crash ends the relay's turn.
+    sensors = coverage.sensors
+    late_ends_s = {span[1] for span in sensors.delays[relay]}
+    downtimes += [
+        (row["start_s"], row["time_s"], "late")
+        for row in sensors.trainings[relay]
+        if not row["clip_count"] and row["time_s"] in late_ends_s
+    ]
+    lost_count = sum(kind != "pause" and a < end_s and start_s <= b for a, b, kind in downtimes)
+    turn_count = TURN_COUNT * (1 + lost_count)  # A crash or a late first step ends the turn.
     time_s = max(
         send_bytes(share_budget(run, spans, direction), start_s, turn_count * byte_count, 0)[0]
         for spans, direction, byte_count in (
@@ -150,9 +100,18 @@ def find_wait_deadline(run, coverage, commits_s, relay, training_s, start_s, end
     excluded = [(loss_s, loss_s + window_s / 2) for loss_s, _ in list_involved_losses(run)]
     excluded += coverage.exemptions + downtimes
 
+    busy_spans = list_busy_spans(run, sensors.trainings[relay])
+
+    def finish_training(time_s):
+        starts_s, ends_s = zip(
+            *sensors.list_options(relay, time_s), (math.inf, math.inf), strict=True
+        )
+        real_s = [b - a for a, b in busy_spans if a - max_attempt_s <= time_s < b + max_attempt_s]
+        return max(min(ends_s), min(starts_s) + max(real_s, default=0))
+
     def finish_attempt(time_s):
         for first_s in np.arange(min(time_s, end_s), end_s, window_s / SAMPLES_PER_WINDOW):
-            trained_s = send_bytes(downlink, first_s, 2 * fetch_count, 0)[0] + training_s
+            trained_s = finish_training(send_bytes(downlink, first_s, 2 * fetch_count, 0)[0])
             reply_s = (
                 window_s / 12 + coverage.round_trip_s + coverage.compute_quorum_write_s(first_s)
             )
@@ -182,17 +141,13 @@ def check_inclusion_waits(run):
     forks = run.scenario.get("before_fork", ())  # The settings above are those of the last phase.
     first_s = max((commit_times_s.get(fork["version"], stop_s) for fork in forks), default=0)
     cold_starts_s = [row["time_s"] for row in run.fleet_events["cold_started"]]
-    trainings_s, empty_spans = measure_trainings(run)
     for relay, starts_s in list_wait_starts(run, commit_times_s).items():
-        spans = empty_spans[relay] + coverage.silent_spans.get(relay, [])
-        edges_s = {first_s, stop_s, *cold_starts_s, *starts_s, *(s for span in spans for s in span)}
+        edges_s = {first_s, stop_s, *cold_starts_s, *starts_s}
         for start_s, end_s in pairwise(sorted(s for s in edges_s if first_s <= s <= stop_s)):
             count = bisect.bisect_left(commits_s, end_s) - bisect.bisect_left(commits_s, start_s)
-            if count < ATTEMPT_COUNT or is_in_contact(spans, start_s, start_s):
+            if count < ATTEMPT_COUNT:
                 continue
             run.counts["long waits"] += 1
-            deadline_s = find_wait_deadline(
-                run, coverage, commits_s, relay, trainings_s[relay], start_s, end_s
-            )
+            deadline_s = find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s)
             if deadline_s < end_s:
                 yield f"{relay} waited from {start_s} s to {end_s} s, but was due at {deadline_s} s"

@@ -7,9 +7,10 @@ transmissions or for the bytes that a gateway had not forwarded.
 import math
 from collections import defaultdict
 from itertools import pairwise
-from operator import itemgetter
 
 import numpy as np
+from sensors import Sensors
+from spans import advance_clock, apply_faults, count_bytes, is_in_contact, send_bytes
 
 WINDOW_TOLERANCE = 0.15
 QUORUM_SIZE = 3
@@ -28,150 +29,6 @@ def list_node_faults(run):
             for node in row["nodes"]:
                 faults[node].append((row["time_s"], row["end_s"] or math.inf, factor))
     return faults
-
-
-def list_attached_sensors(run, relay, time_s):
-    """Return the sensors that have trained, and whose own last row before `time_s` names `relay`."""
-    rows = sorted(run.events["step_sent"] + run.events["sensor_moved"], key=itemgetter("time_s"))
-    relays = {row["client"]: row["relay"] for row in rows if row["time_s"] <= time_s}
-    return {row["client"] for row in run.events["step_sent"] if relays.get(row["client"]) == relay}
-
-
-def list_depleted_spans(run):
-    """By relay, from a depletion that it was told of and that left it no sensor, until it has one."""
-    spans, reported_s = defaultdict(list), {}
-    depletions_s = {row["client"]: row["time_s"] for row in run.events["battery_depleted"]}
-    rows = run.events["batteries_reported"] + run.events["training_started"] if depletions_s else []
-    for row in sorted(rows, key=lambda row: row["time_s"]):
-        relay, time_s = row["client"], row["time_s"]
-        is_open = bool(spans[relay]) and spans[relay][-1][1] == math.inf
-        if row["event"] == "training_started":
-            if not (row["sensor_count"] or is_open or relay not in reported_s) and all(
-                depletions_s.get(sensor, math.inf) <= time_s
-                for sensor in list_attached_sensors(run, relay, time_s)
-            ):
-                spans[relay].append([reported_s[relay], math.inf])
-        elif all(depletions_s.get(sensor, math.inf) <= time_s for sensor in row["sensors"]):
-            reported_s[relay] = time_s
-        else:
-            reported_s.pop(relay, None)
-            if is_open:
-                spans[relay][-1][1] = time_s
-    return spans
-
-
-def list_silent_spans(run, faults):
-    """By relay, when each of its sensors is depleted, crashed, paused or cut off.
-
-    A relay whose sensors are all depleted is left to `list_depleted_spans`.
-    """
-    outages = {
-        node: [item for item in items if not item[2]]
-        for node, items in faults.items()
-        if node.startswith("sensor")
-    }
-    depletions_s = {row["client"]: row["time_s"] for row in run.events["battery_depleted"]}
-    edges_s = {edge for items in outages.values() for item in items for edge in item[:2]}
-    if not edges_s:
-        return {}
-    counts = run.info.get("relay_sensor_counts", ())
-    homes = (relay for relay, count in zip(run.relays, counts, strict=False) for _ in range(count))
-    relays = {f"sensor-{index}": relay for index, relay in enumerate(homes)}
-    rows = sorted(run.events["step_sent"] + run.events["sensor_moved"], key=itemgetter("time_s"))
-    edges_s |= {*depletions_s.values(), *(row["time_s"] for row in run.events["sensor_moved"])}
-    unusable = {f"sensor-{index}" for index in run.info.get("sensors_without_clips", ())}
-    spans, index = defaultdict(list), 0
-    for start_s, end_s in pairwise(sorted(edges_s)):
-        silent = {node for node, items in outages.items() if is_in_contact(items, start_s, start_s)}
-        while index < len(rows) and rows[index]["time_s"] <= start_s:
-            relays[rows[index]["client"]] = rows[index]["relay"]
-            index += 1
-        if not silent:
-            continue
-        able_relays = {
-            relay
-            for sensor, relay in relays.items()
-            if sensor not in silent
-            and sensor not in unusable
-            and start_s < depletions_s.get(sensor, math.inf)
-        }
-        for relay in {relays[sensor] for sensor in silent & relays.keys()} - able_relays:
-            spans[relay].append((start_s, end_s))
-    return spans
-
-
-def compute_training_durations_s(run):
-    """By relay, the planned duration, or that of its longest training with all steps if less.
-
-    A fork keeps the planned duration, because its phases can differ in `steps_per_round`.
-    """
-    rows = run.events["gradients_sent"] + run.events["training_finished"]
-    rows = [] if run.scenario.get("before_fork") else rows + run.events["training_started"]
-    started_s, whole_keys, longest_s = {}, set(), {}
-    for row in sorted(rows, key=itemgetter("time_s")):
-        relay, key = row["client"], (row["client"], row["base_version"])
-        if row["event"] == "training_started":
-            started_s[key] = row["time_s"]
-            whole_keys.discard(key)
-        elif row["event"] == "gradients_sent":
-            if key in started_s and row["step"] + 1 == run.scenario["training"]["steps_per_round"]:
-                whole_keys.add(key)
-        elif key in whole_keys and row["clip_count"]:
-            longest_s[relay] = max(longest_s.get(relay, 0), row["time_s"] - started_s[key])
-    floors_s = run.info.get("relay_min_training_durations_s") or [0] * len(run.relays)
-    return {
-        relay: min(max(run.info["training_duration_s"], floor_s), longest_s.get(relay, math.inf))
-        for relay, floor_s in zip(run.relays, floors_s, strict=True)
-    }
-
-
-def apply_faults(spans, faults):
-    """Return the parts of the (start_s, end_s, kbit_s, satellite) `spans` that `faults` leave open."""
-    for first_s, last_s, factor in faults:
-        spans = [
-            (*part, satellite)
-            for start_s, end_s, kbit_s, satellite in spans
-            for part in (
-                (start_s, min(end_s, first_s), kbit_s),
-                (max(start_s, first_s), min(end_s, last_s), kbit_s * factor),
-                (max(start_s, last_s), end_s, kbit_s),
-            )
-            if part[0] < part[1] and part[2]
-        ]
-    return spans
-
-
-def send_bytes(spans, time_s, byte_count, idle_s):
-    """Return when `byte_count` bytes have crossed the sorted `spans`, and the parts that they used.
-
-    The spans are used one at a time, and their first `idle_s` carry nothing.
-    """
-    used = []
-    for start_s, end_s, kbit_s, satellite in spans:
-        time_s = max(time_s, start_s)
-        if time_s < end_s:
-            time_s, idle_s = min(time_s + idle_s, end_s), max(idle_s - (end_s - time_s), 0)
-            finish_s = time_s + byte_count / (kbit_s * 125)
-            used.append((time_s, min(finish_s, end_s), kbit_s, satellite))
-            if finish_s <= end_s:
-                return finish_s, used
-            byte_count, time_s = byte_count - (end_s - time_s) * kbit_s * 125, end_s
-    return math.inf, used
-
-
-def count_bytes(spans, start_s, end_s):
-    return sum(
-        125 * kbit_s * max(min(last_s, end_s) - max(first_s, start_s), 0)
-        for first_s, last_s, kbit_s, _ in spans
-    )
-
-
-def advance_clock(exemptions, time_s, duration_s):
-    """Return when a clock that stops during the sorted `exemptions` has run for `duration_s`."""
-    for first_s, last_s, _ in exemptions:
-        if time_s < last_s and first_s <= time_s + duration_s:
-            time_s, duration_s = last_s, duration_s - max(first_s - time_s, 0)
-    return time_s + duration_s
 
 
 def is_involved(run, satellite, time_s):
@@ -213,8 +70,15 @@ def get_loss_fraction(run, relay):
     return fraction
 
 
-def is_in_contact(spans, start_s, end_s):
-    return any(span[0] <= end_s and start_s < span[1] for span in spans)
+def compute_round_trip_s(run, tier):
+    """Each way, a message arrives at the first slot boundary after its latency."""
+    links = run.scenario["links"]
+    latencies_s = [
+        item.get("latency_s", 0) for item in links.get("impairments", ()) if item["tier"] == tier
+    ]
+    return (
+        2 * (1000 * max(latencies_s, default=0) // links["slot_ms"] + 1) * links["slot_ms"] / 1000
+    )
 
 
 class Coverage:
@@ -261,7 +125,7 @@ class Coverage:
         self.crosslink_bytes_per_s = 125 * np.median(
             [span[2] for spans in run.crosslinks.values() for span in spans]
         )
-        self.lost_rows, self.untrainable_spans = defaultdict(list), list_depleted_spans(run)
+        self.lost_rows, self.diverged_s = defaultdict(list), {}
         for row in run.fleet_events["transmission_lost"]:
             self.lost_rows[min(row["source"], row["destination"])].append(row)  # by relay
         for row in run.events["contribution_refused"]:  # A relay trains once on each version.
@@ -270,10 +134,8 @@ class Coverage:
                 and row["reason"] in ("non_finite", "out_of_range")
                 and row["base_version"] == len(run.manifests) - 1
             ):
-                commit_s = run.get_commit_times()[row["base_version"]]
-                self.untrainable_spans[row["client"]].append([commit_s, math.inf])
-        self.silent_spans = list_silent_spans(run, self.faults)
-        self.trainings_s = compute_training_durations_s(run)
+                self.diverged_s[row["client"]] = run.get_commit_times()[row["base_version"]]
+        self.sensors = Sensors(run, compute_round_trip_s(run, "sensor"))
         self.recoveries = []  # no version is served or merged during each loss's W / 2
         for time_s, _ in self.losses:
             start_s = max([time_s, *(item[1] for item in self.recoveries)])
@@ -365,13 +227,9 @@ class Coverage:
         return self.finish_transfer(relay, "fetch", time_s, closures, has_allowances)
 
     def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
-        time_s = fetched_s = self.finish_fetch(relay, time_s, closures, has_allowances)
-        training_s = self.trainings_s[relay]
-        for start_s, end_s in self.silent_spans.get(relay, ()):
-            if start_s < time_s + training_s and time_s < end_s + self.round_trip_s:
-                time_s = end_s + self.round_trip_s  # The relay must ask to learn of their return.
-        time_s += training_s
-        if any(start_s < time_s < end_s for start_s, end_s in self.untrainable_spans[relay]):
+        fetched_s = self.finish_fetch(relay, time_s, closures, has_allowances)
+        time_s = self.sensors.finish_training(relay, fetched_s)
+        if time_s > self.diverged_s.get(relay, math.inf):
             return math.inf
         return self.finish_transfer(relay, "upload", time_s, closures, has_allowances, fetched_s)
 

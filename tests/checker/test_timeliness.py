@@ -28,7 +28,7 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
     links |= {"satellite_uplink_kbit_s": 100, "satellite_downlink_kbit_s": 100}
     fleet_events = defaultdict(list)
     fleet_events["replicas_changed"].append({"time_s": 0, "satellites": SATELLITES[:5]})
-    return SimpleNamespace(
+    run = SimpleNamespace(
         window_s=640,
         satellites=SATELLITES,
         relays=["relay-0"],
@@ -38,7 +38,6 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
         info={
             "version_byte_count": 10_000,
             "update_byte_count": 10_000,
-            "training_duration_s": 20,
             "region_names": ["region"],
             "relay_regions": [0],
         },
@@ -51,6 +50,16 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
         counts=Counter(),
         get_commit_times=lambda: {1: 0},
     )
+    set_usable_periods(run, [(0, END_S)])
+    return run
+
+
+def set_usable_periods(run, periods_s, training_s=20):
+    periods = [
+        {"relay": "relay-0", "start_s": start_s, "end_s": end_s, "training_s": training_s}
+        for start_s, end_s in periods_s
+    ]
+    run.sensor_events = defaultdict(list, sensors_available=[{"periods": periods}])
 
 
 def add_losses(run, count, kind="version"):

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from tests.checker.test_timeliness import END_S, add_fault, create_run
+from tests.checker.test_timeliness import END_S, add_fault, create_run, set_usable_periods
 from tests.faults.geometries import draw_overrides, run_geometry
 
 import orbitsplit
@@ -33,20 +33,18 @@ def test_diverged_job_fails_only_the_check_of_its_summary(repository_directory, 
     assert [line.partition(":")[0] for line in failures] == ["FAIL Docs"], result.stdout
 
 
-def create_run_with_two_sensors():
+def add_training(run, version, start_s, end_s, clip_count=0, busy_s=20):
+    row = {"client": "relay-0", "base_version": version, "clip_count": clip_count}
+    for event, time_s in (("training_started", start_s), ("training_finished", end_s)):
+        run.events[event].append(row | {"event": event, "time_s": time_s})
+    run.sensor_events["training_computed"].append(row | {"time_s": end_s, "busy_s": busy_s})
+
+
+def test_relay_has_no_cycle_while_the_log_shows_no_usable_sensor(import_module):
     run = create_run([(0, END_S)])
-    run.info |= {"relay_sensor_counts": [2], "sensors_without_clips": []}
-    run.events["step_sent"] = [
-        {"client": f"sensor-{index}", "relay": "relay-0", "time_s": 1} for index in (0, 1)
-    ]
-    return run
-
-
-def test_relay_with_a_depleted_and_a_crashed_sensor_has_no_cycle(import_module):
-    run = create_run_with_two_sensors()
     add_fault(run, "crash", ["sensor-0"], 50, 5000)
     assert import_module("timeliness").Coverage(run).is_eligible(100)
-    run.events["battery_depleted"].append({"client": "sensor-1", "time_s": 50})
+    set_usable_periods(run, [(0, 30), (5001, END_S)])
     coverage = import_module("timeliness").Coverage(run)
     assert not coverage.is_eligible(100)
     assert coverage.is_eligible(4000)
@@ -95,24 +93,20 @@ def test_lost_control_message_is_charged_to_one_transfer(import_module):
     assert coverage.finish_cycle("relay-0", 0) == pytest.approx(52)
 
 
-@pytest.mark.parametrize(
-    "planned", [{"training_duration_s": 5000}, {"relay_min_training_durations_s": [5000]}]
-)
-def test_cycle_trains_no_longer_than_the_longest_whole_training(import_module, planned):
-    """The fetch and the upload take 11 s each, and the only real training 30 s."""
+def test_cycle_trains_no_longer_than_a_real_training(import_module):
+    """The fetch and the upload take 11 s each, and the real training 30 s and a round trip."""
     run, create_coverage = create_run([(0, END_S)]), import_module("timeliness").Coverage
-    run.info |= planned
-    run.scenario["training"] = {"steps_per_round": 2}
-
-    def add_row(event, fields):
-        run.events[event].append({"event": event, "client": "relay-0", "base_version": 0} | fields)
-
-    add_row("training_started", {"time_s": 10, "sensor_count": 1})
-    add_row("gradients_sent", {"time_s": 20, "step": 0})
-    add_row("training_finished", {"time_s": 40, "clip_count": 8})
+    set_usable_periods(run, [(0, END_S)], training_s=5000)
+    add_training(run, 0, 11, 12)
     assert create_coverage(run).finish_cycle("relay-0", 0) == pytest.approx(5022)
-    add_row("gradients_sent", {"time_s": 30, "step": 1})
-    assert create_coverage(run).finish_cycle("relay-0", 0) == pytest.approx(52)
+    add_training(run, 0, 12, 42, clip_count=8)
+    assert create_coverage(run).finish_cycle("relay-0", 0) == pytest.approx(54)
+
+
+def test_training_stops_while_the_links_delay_every_sensor(import_module):
+    run = create_run([(0, END_S)])
+    run.sensor_events["step_delayed"].append({"client": "relay-0", "time_s": 20, "end_s": 27})
+    assert import_module("timeliness").Coverage(run).finish_cycle("relay-0", 0) == pytest.approx(49)
 
 
 def test_pass_window_is_compared_with_the_first_hours_of_orbits(import_module, tmp_path):
@@ -142,32 +136,27 @@ def test_faults_of_a_relay_do_not_restart_the_wait(import_module, kind, period_s
     assert bool(list(import_module("inclusion").check_inclusion_waits(run))) == is_late
 
 
-def test_unhindered_training_without_a_step_hides_no_wait(import_module):
-    run, check_waits = create_starved_run(), import_module("inclusion").check_inclusion_waits
-    run.info |= {"sensor_duty_cycles_us": [], "max_training_duration_s": 40}
+@pytest.mark.parametrize(("busy_s", "is_late"), [(40, True), (599, False)])
+def test_long_training_counts_only_while_its_links_were_busy(import_module, busy_s, is_late):
+    run = create_starved_run()
     for version in range(0, 99, 3):
-        for event, fields in (
-            ("training_started", {"time_s": 200 * version + 1, "sensor_count": 1}),
-            ("training_finished", {"time_s": 200 * version + 600, "clip_count": 0}),
-        ):
-            row = {"event": event, "client": "relay-0", "base_version": version}
-            run.events[event].append(row | fields)
-    assert list(check_waits(run))
+        add_training(run, version, 200 * version + 1, 200 * version + 600, busy_s=busy_s)
+    assert bool(list(import_module("inclusion").check_inclusion_waits(run))) == is_late
+
+
+@pytest.mark.parametrize("duration_s", [5, 30])
+def test_only_the_log_excuses_trainings_without_a_step(import_module, duration_s):
+    run, check_waits = create_starved_run(), import_module("inclusion").check_inclusion_waits
     add_fault(run, "crash", ["sensor-0"], 0, END_S)
+    for version in range(99):
+        add_training(run, version, 200 * version + 201 - duration_s, 200 * version + 201)
+    assert list(check_waits(run))
+    set_usable_periods(run, [])
     assert not list(check_waits(run))
 
 
-def test_training_abandoned_as_stale_does_not_restart_the_wait(import_module):
-    def list_late_waits(duration_s):
-        run = create_starved_run()
-        for version in range(99):
-            row, end_s = {"client": "relay-0", "base_version": version}, 200 * version + 201
-            for event, fields in (
-                ("training_started", {"time_s": end_s - duration_s, "sensor_count": 1}),
-                ("training_finished", {"time_s": end_s, "clip_count": 0}),
-            ):
-                run.events[event].append(row | fields | {"event": event})
-        return list(import_module("inclusion").check_inclusion_waits(run))
-
-    assert not list_late_waits(30)  # It had the time for a step, so its sensors have failed.
-    assert list_late_waits(5)
+def test_brief_crashes_of_every_relay_leave_an_interval_eligible(import_module):
+    run = create_run([(0, END_S)])
+    for time_s in range(405, 2400, 15):
+        add_fault(run, "crash", ["relay-0"], time_s, time_s + 1)
+    assert import_module("timeliness").Coverage(run).is_eligible(400)

@@ -115,17 +115,14 @@ def test_gap_of_the_only_live_region_is_no_violation(run_tiny, repository_direct
         return list(importlib.import_module("timeliness").check_commit_gaps(records))
 
     assert not list_late_commits()
-    # A live sensor at each relay contradicts the relay's claim that it has none.
-    steps = records.events["step_sent"]
-    live_steps = [row | {"client": f"live-{row['relay']}"} for row in steps]
-    records.events["step_sent"] = steps + live_steps
+    # With the usable sensors of the job's start, the same gap is a violation.
+    for period in records.sensor_events["sensors_available"][0]["periods"]:
+        period["end_s"] = run.summary["simulated_time_s"]
     assert list_late_commits()
-    records.events["step_sent"] = steps
-    # Without the sensors' own rows, the relays' claims exempt nothing.
-    records.events["battery_depleted"].clear()
-    assert list_late_commits()
+    row = next(run.read_availability())
+    row.end_us, row.end_offsets_us = NEVER_US, [NEVER_US] * len(row.relays)
+    monkeypatch.setattr(run, "read_availability", lambda: [row])
     product_records, check = RunRecords(run), Check("P4", "")
-    product_records.get_rows(events.BatteryDepleted).clear()
     check_progress(product_records, check)
     assert check.violations
 

@@ -1,9 +1,6 @@
 """One long attempt that no sensor explains does not remove the bound on a relay's wait."""
 
-import importlib
-
 import pytest
-from tests.checker.test_timeliness import END_S, add_fault, create_run
 from tests.protocol.harness import create_ring_scenario, run_job
 from tests.seeded.promises import select_rows
 from tests.verify.test_inclusion_waits import RELAY_NODE, list_late_waits, starved  # noqa: F401
@@ -72,14 +69,3 @@ def test_pause_in_a_training_excuses_no_earlier_wait(starved, end_s):  # noqa: F
     add_attempt(starved, 10, 2000, computed_s=end_s, end_s=end_s)
     (violation,) = list_late_waits(starved)
     assert violation.endswith("ended at 1000 s")
-
-
-def test_independent_checker_counts_no_pause_as_training(monkeypatch, pytestconfig):
-    monkeypatch.syspath_prepend(pytestconfig.rootpath / "checker")
-    run = create_run([(0, END_S)])
-    add_fault(run, "pause", ["relay-0"], 1010, 9000)
-    add_fault(run, "pause", ["relay-0"], 2000, 3000)
-    for event, time_s in (("training_started", 1000), ("training_finished", 9490)):
-        row = {"event": event, "client": "relay-0", "time_s": time_s, "clip_count": 8}
-        run.events[event].append(row)
-    assert importlib.import_module("inclusion").measure_trainings(run)[0]["relay-0"] == 500

@@ -1,0 +1,56 @@
+"""What each relay's sensors permitted, from `history --availability`."""
+
+import math
+from collections import defaultdict
+from operator import itemgetter
+
+from spans import advance_clock
+
+
+def list_trainings(run):
+    """Return each training that ended, as its row of `training_finished` with a `start_s`."""
+    rows, starts_s, trainings = run.events["training_finished"], {}, []
+    for row in sorted(rows + run.events["training_started"], key=itemgetter("time_s")):
+        key = row["client"], row["base_version"]
+        if row["event"] == "training_started":
+            starts_s[key] = row["time_s"]
+        elif key in starts_s:
+            trainings.append(row | {"start_s": starts_s.pop(key)})
+    return trainings
+
+
+class Sensors:
+    """Where the log has no row, only a training with a result shows that its relay could train."""
+
+    def __init__(self, run, round_trip_s):
+        self.periods = defaultdict(list)  # by relay: (first start_s, last start_s, training_s)
+        for row in run.sensor_events["sensors_available"]:
+            for item in row["periods"]:
+                own, start_s = self.periods[item["relay"]], item["start_s"]
+                if own and own[-1][1:] == (start_s, item["training_s"]):
+                    start_s = own.pop()[0]
+                own.append((start_s, item["end_s"], item["training_s"]))
+        self.delays = defaultdict(list)
+        for row in run.sensor_events["step_delayed"]:
+            self.delays[row["client"]].append((row["time_s"], row["end_s"], 0))
+        self.trainings = defaultdict(list)
+        for row in list_trainings(run):
+            self.trainings[row["client"]].append(row)
+        self.round_trip_s = round_trip_s
+
+    def list_options(self, relay, time_s, delays=()):
+        """Return the start and the end of each way to train from `time_s` on."""
+        logged = [
+            (max(start_s, time_s), advance_clock(delays, max(start_s, time_s), training_s))
+            for start_s, end_s, training_s in self.periods[relay]
+            if time_s < end_s
+        ]
+        return logged + [
+            (row["start_s"], row["time_s"] + self.round_trip_s)
+            for row in self.trainings[relay]
+            if row["clip_count"] and time_s <= row["start_s"]
+        ]
+
+    def finish_training(self, relay, time_s):
+        options = self.list_options(relay, time_s, self.delays[relay])
+        return min((end_s for _, end_s in options), default=math.inf)

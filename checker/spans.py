@@ -1,0 +1,56 @@
+"""Arithmetic on spans of time, each a tuple that begins with `start_s` and `end_s`."""
+
+import math
+
+
+def apply_faults(spans, faults):
+    """Return the parts of the (start_s, end_s, kbit_s, satellite) `spans` that `faults` leave open."""
+    for first_s, last_s, factor in faults:
+        spans = [
+            (*part, satellite)
+            for start_s, end_s, kbit_s, satellite in spans
+            for part in (
+                (start_s, min(end_s, first_s), kbit_s),
+                (max(start_s, first_s), min(end_s, last_s), kbit_s * factor),
+                (max(start_s, last_s), end_s, kbit_s),
+            )
+            if part[0] < part[1] and part[2]
+        ]
+    return spans
+
+
+def send_bytes(spans, time_s, byte_count, idle_s):
+    """Return when `byte_count` bytes have crossed the sorted `spans`, and the parts that they used.
+
+    The spans are used one at a time, and their first `idle_s` carry nothing.
+    """
+    used = []
+    for start_s, end_s, kbit_s, satellite in spans:
+        time_s = max(time_s, start_s)
+        if time_s < end_s:
+            time_s, idle_s = min(time_s + idle_s, end_s), max(idle_s - (end_s - time_s), 0)
+            finish_s = time_s + byte_count / (kbit_s * 125)
+            used.append((time_s, min(finish_s, end_s), kbit_s, satellite))
+            if finish_s <= end_s:
+                return finish_s, used
+            byte_count, time_s = byte_count - (end_s - time_s) * kbit_s * 125, end_s
+    return math.inf, used
+
+
+def count_bytes(spans, start_s, end_s):
+    return sum(
+        125 * kbit_s * max(min(last_s, end_s) - max(first_s, start_s), 0)
+        for first_s, last_s, kbit_s, _ in spans
+    )
+
+
+def advance_clock(exemptions, time_s, duration_s):
+    """Return when a clock that stops during the sorted `exemptions` has run for `duration_s`."""
+    for first_s, last_s, _ in exemptions:
+        if time_s < last_s and first_s <= time_s + duration_s:
+            time_s, duration_s = last_s, duration_s - max(first_s - time_s, 0)
+    return time_s + duration_s
+
+
+def is_in_contact(spans, start_s, end_s):
+    return any(span[0] <= end_s and start_s < span[1] for span in spans)
