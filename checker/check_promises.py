@@ -12,6 +12,7 @@ import tempfile
 import tomllib
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from pathlib import Path
 
 from promise_checks import CHECKS, compute_digest
@@ -71,13 +72,17 @@ class RunRecords:
         self.satellites = [f"satellite-{index}" for index in range(self.info["satellite_count"])]
         relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])
         self.relays = [f"relay-{index}" for index in range(relay_count)]
-        self.metrics = list(csv.DictReader((directory / "metrics.csv").read_text().splitlines()))
+        self.exempt_periods = []  # of faults beyond the promises that only a test knows
         self.contacts = read_contacts(directory / "contacts.csv")
         self.crosslinks = {
             link: spans
             for link, spans in self.contacts.items()
             if all(name.startswith("satellite") for name in link)
         }
+
+    @cached_property
+    def metrics(self):
+        return list(csv.DictReader((self.directory / "metrics.csv").read_text().splitlines()))
 
     def get_strategy(self, version):
         return self.get_settings(version)["strategy"]

@@ -380,8 +380,8 @@ def list_exemptions(run):
             if row["kind"] == "partition" and separates_quorum(run, set(row["nodes"]), time_s)
         ]
     exemptions = []
-    for first_s, last_s in sorted(periods):
-        last_s += window_s / 2
+    periods = [(first_s, last_s + window_s / 2) for first_s, last_s in periods]
+    for first_s, last_s in sorted(periods + run.exempt_periods):
         if exemptions and first_s <= exemptions[-1][1]:
             first_s, previous_s, _ = exemptions.pop()
             last_s = max(last_s, previous_s)

@@ -44,6 +44,7 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
         fleet_events=fleet_events,
         events=defaultdict(list),
         links=[],
+        exempt_periods=[],
         manifests=[],
         entries=[],
         summary={"simulated_time_s": END_S},

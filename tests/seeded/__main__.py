@@ -11,6 +11,7 @@ import sys
 import time
 import traceback
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 from tests.seeded.promises import ViolationError
@@ -35,13 +36,13 @@ REQUIRED_BRANCHES = {
 }  # fmt: skip
 
 
-def run_seed(seed):
+def run_seed(seed, compares_checkers=False):
     """Return the seed, its first violation of each promise, its branch counts and its CPU time."""
     started_s, violations, branch_counts = time.process_time(), {}, Counter()
     try:
         trial = Trial(seed)
         branch_counts = trial.world.branch_counts
-        trial.run()
+        trial.run(None, compares_checkers)
     except ViolationError as error:
         for text in error.args:
             violations.setdefault(text.partition(":")[0], text)
@@ -51,26 +52,27 @@ def run_seed(seed):
     return seed, violations, branch_counts, time.process_time() - started_s
 
 
-def replay_seed(seed, run_directory):
+def replay_seed(seed, run_directory, compares_checkers):
     trial = Trial(seed)
     print(
         f"{trial.profile}: W = {trial.world.timing.pass_window_us / 1e6:g} s, "
         f"{trial.world.node_table}, a record crosses a link in {trial.specification.crossing_s:.3g} s"
     )
     try:
-        trial.run(run_directory)
+        trial.run(run_directory, compares_checkers)
     except ViolationError as error:
         sys.exit("\n".join(error.args))
 
 
-def run_campaign(seeds, worker_count):
+def run_campaign(seeds, worker_count, compares_checkers):
     failure_count, branch_counts, promise_counts, cpu_times_s = 0, Counter(), Counter(), Counter()
     gc.freeze()
     gc.set_threshold(
         200_000
     )  # A trial keeps its rows, so frequent collections cost 10% and free little.
     with multiprocessing.get_context("fork").Pool(worker_count, maxtasksperchild=200) as pool:
-        for seed, violations, counts, cpu_s in pool.imap_unordered(run_seed, seeds):
+        run_trial = partial(run_seed, compares_checkers=compares_checkers)
+        for seed, violations, counts, cpu_s in pool.imap_unordered(run_trial, seeds):
             branch_counts += counts
             cpu_times_s[get_profile(seed)] += cpu_s
             promise_counts.update(violations.keys())
@@ -102,15 +104,20 @@ def main():
         help="skip the seeds of the others",
     )
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument(
+        "--checker",
+        action="store_true",
+        help="have checker/ judge P4 and F2 too, and list each disagreement",
+    )
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--output", type=Path, help="a new run directory, with --replay")
     arguments = parser.parse_args()
     if arguments.replay is not None:
-        replay_seed(arguments.replay, arguments.output)
+        replay_seed(arguments.replay, arguments.output, arguments.checker)
         return
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     selected = [seed for seed in seeds if get_profile(seed) in arguments.profiles]
-    run_campaign(selected, arguments.workers)
+    run_campaign(selected, arguments.workers, arguments.checker)
 
 
 if __name__ == "__main__":

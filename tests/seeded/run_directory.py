@@ -11,6 +11,7 @@ from orbitsplit.experiment.job.summary import describe_run
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.log import encode_frame
 from orbitsplit.scenario import format_scenario
+from orbitsplit.units import to_seconds
 
 
 def write_run_directory(directory, world, files, logs, versions, end_us, status):
@@ -19,7 +20,9 @@ def write_run_directory(directory, world, files, logs, versions, end_us, status)
         (directory / name).mkdir(parents=True)
     (directory / "scenario.toml").write_text(format_scenario(world.scenario))
     (directory / "run.json").write_text(json.dumps(describe_run(world)))
-    (directory / "summary.json").write_text(json.dumps({"status": status}))
+    summary = {"status": status, "simulated_time_s": to_seconds(end_us)}
+    summary["pass_window_s"] = to_seconds(world.timing.pass_window_us)
+    (directory / "summary.json").write_text(json.dumps(summary))
     world.plan.write_contacts_csv(directory / "contacts.csv", end_us + world.timing.slot_us)
     for name, rows in logs.items():
         if rows:

@@ -12,6 +12,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 from tests.seeded import promises
+from tests.seeded.agreement import find_disagreements
 from tests.seeded.fakes import CrashingBackend, MemoryFiles
 from tests.seeded.promises import ViolationError, require, select_rows
 from tests.seeded.run_directory import write_run_directory
@@ -53,8 +54,11 @@ class Trial:
         self._max_transmission_count = None
         self.events, self.versions = [], []
 
-    def run(self, run_directory=None):
-        """Raise ViolationError for a violation. The record is kept only in `run_directory`."""
+    def run(self, run_directory=None, compares_checkers=False):
+        """Raise ViolationError for a violation. The record is kept only in `run_directory`.
+
+        With `compares_checkers`, a disagreement of `verify` and `checker/` is a violation too.
+        """
         with self._directory as temporary:
             if self.profile == "long_routes":
                 self._limit_transmissions()
@@ -79,6 +83,11 @@ class Trial:
                 run_directory, self.world, self._files, logs, self.versions, end_us, status
             )
             violations += self._find_violations(run_directory, status == "finished")
+            if compares_checkers:
+                range_us = (
+                    (0, NEVER_US) if self.specification.has_time_bounds else self._judged_range_us
+                )
+                violations += list(find_disagreements(run_directory, violations, range_us))
         if violations:
             raise ViolationError(*violations)
 
