@@ -7,6 +7,7 @@ import sys
 
 import pytest
 from msgspec.structs import replace
+from tests.protocol.harness import create_ring_scenario, create_trial
 
 from orbitsplit.records import events
 from orbitsplit.records.layout import FINAL_WATERMARK_FILE
@@ -221,3 +222,12 @@ def test_pass_window_above_every_recorded_pass_is_rejected(repository_directory,
     facts["pass_window_s"] *= 1.5
     (tmp_path / "run.json").write_text(json.dumps(facts))
     assert "pass_window_s" in verify_run(tmp_path).get_check("P4").violations[0]
+
+
+def test_pass_window_above_the_planned_one_is_rejected_without_the_plans_file(tmp_path):
+    create_trial(create_ring_scenario(tmp_path), 200).run(tmp_path / "run")
+    (tmp_path / "plan.csv").unlink()
+    path = tmp_path / "run/run.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"pass_window_s": 125.0}))
+    (violation,) = verify_run(tmp_path / "run").get_check("P4").violations
+    assert violation.endswith("the plan's median pass is 120 s")

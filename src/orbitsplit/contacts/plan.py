@@ -9,7 +9,8 @@ import hashlib
 import itertools
 import math
 import struct
-from collections.abc import Collection, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
 from operator import attrgetter
 from pathlib import Path
 
@@ -44,7 +45,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import SECOND_US, round_up
 
 __all__ = ["Contact", "ContactPlan", "RegionPass", "build_contact_plan"]
 
@@ -73,12 +74,14 @@ class ContactPlan:
         seed: int = 0,
         failure_fraction: float = 0.0,
         early_end_fraction: float = 0.0,
+        pass_durations_us: Iterable[int] = (),
     ) -> None:
         self.blocks = blocks
         self.node_table = blocks.source.node_table
         self._router_count = len(self.node_table.routers)
         self.plane_index = blocks.source.plane_index
         self.pass_window_us = pass_window_us
+        self.pass_counts = Counter(pass_durations_us)  # of the passes whose median W is
         self._failure_key = hashlib.sha256(f"contact-failures:{seed}".encode()).digest()
         self._failure_fraction = failure_fraction
         self._early_end_fraction = early_end_fraction
@@ -417,6 +420,10 @@ def build_contact_plan(
         scenario.seed,
         links.contact_failure_fraction,
         links.contact_early_end_fraction,
+        [
+            round_up(duration_us, links.slot_ms * 1000)
+            for duration_us in durations_us or [window_us]
+        ],
     )
 
 

@@ -1,7 +1,8 @@
 """W is not longer than the contact plan makes it, because every deadline grows with it.
 
 A job can end within the plan's first hours, whose median pass W is. So unless the passes in
-`contacts.csv` confirm W, the plan is built again from the job's scenario and files.
+`contacts.csv` confirm W, it is compared with the planned passes in `run.json`. Formats 1 to 4 lack
+those, so their plan is built again, if that needs no file.
 """
 
 import numpy as np
@@ -9,8 +10,8 @@ import numpy as np
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import build_relays
-from orbitsplit.units import to_seconds
-from orbitsplit.verify.input_files import locate_input_files
+from orbitsplit.scenario import list_input_files
+from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify.links import Contacts, IntArray
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.verdict import Check
@@ -48,10 +49,15 @@ def check_pass_window(records: RunRecords, check: Check, contacts: Contacts) -> 
 
 
 def _compute_planned_window_us(records: RunRecords) -> int:
-    """Raise InputError if a file of the plan has changed or is missing."""
-    prefixes = ("fleet.", "constellation.")
-    with locate_input_files(records.scenario, records.run.path, prefixes) as scenario:
-        return build_contact_plan(scenario, build_relays(scenario)).pass_window_us
+    """Raise InputError if the run directory does not show the planned passes."""
+    scenario, counts = records.scenario, records.facts.planned_pass_counts
+    if counts:
+        durations_s = np.repeat(list(map(float, counts)), list(counts.values()))
+        return to_microseconds(float(np.median(durations_s)))
+    for key in list_input_files(scenario):
+        if key.startswith(("fleet.", "constellation.")):
+            raise InputError(f"the plan needs the file of {key}")
+    return build_contact_plan(scenario, build_relays(scenario)).pass_window_us
 
 
 def _list_pass_durations(records: RunRecords, contacts: Contacts) -> tuple[IntArray, int]:

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
 from operator import attrgetter, itemgetter
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 import numpy as np
@@ -37,6 +37,7 @@ from orbitsplit.verify.roles import Roles
 from orbitsplit.verify.verdict import RunState
 
 RowType = TypeVar("RowType", bound=events.Row)
+Count = Annotated[int, msgspec.Meta(ge=1)]
 PayloadKey = tuple[str, str]  # contribution id and payload digest in hex
 
 
@@ -57,6 +58,7 @@ class RunFacts(msgspec.Struct):
     wide_buffer_names: list[str] = []
     fine_buffer_names: list[str] = []
     parameter_aliases: dict[str, str] = {}
+    planned_pass_counts: dict[Annotated[str, msgspec.Meta(pattern=r"^\d+\.\d+$")], Count] = {}
     region_names: list[str] = []
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
     contacts_start_us: int = 0  # Before it, an earlier release may have had other contacts and W.

@@ -80,6 +80,10 @@ def describe_run(world: World) -> dict[str, Any]:
         "preprocessing": msgspec.to_builtins(describe_preprocessing(world.dataset)),
         "stop_split": get_stop_split(world.dataset),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
+        "planned_pass_counts": {
+            str(to_seconds(duration_us)): count
+            for duration_us, count in sorted(world.plan.pass_counts.items())
+        },
         "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),
         "wide_buffer_names": learner.wide_buffer_names,
