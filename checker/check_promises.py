@@ -103,7 +103,12 @@ class RunRecords:
         """Return the durations of the passes that define W.
 
         Those of orbits are the whole ones in the first four hours, or in the first that have any.
+        A plan that needs a file is not exported again, because that file may have changed.
         """
+        counts = self.info.get("planned_pass_counts")
+        keys = [*self.scenario["fleet"], *self.scenario["constellation"]]
+        if counts and any(key.endswith("path") for key in keys):
+            return list(map(float, Counter(counts).elements()))
         with tempfile.TemporaryDirectory() as temporary:
             path = Path(temporary, "plan.csv")
             run_command("export-contacts", self.directory / "scenario.toml", "--output", path)
