@@ -183,7 +183,9 @@ def record_shortened_logs(run_directory: Path) -> None:
     if not ((current := read_watermark(run_directory)) and (record_id := current.length_record_id)):
         return
     root = find_record_root(run_directory, WATERMARK_FILE)
-    if may_have_shortened_log(run_directory, record_id) and (watermark := read_watermark(root)):
+    # Format 4 kept its record outside the run directory.
+    is_shortened = current.format_version >= 5 and may_have_shortened_log(run_directory, record_id)
+    if is_shortened and (watermark := read_watermark(root)):
         watermark.boot_id = current.boot_id = UNKNOWN_BOOT_ID
         _write_watermark(root, watermark)
     _write_watermark(run_directory, msgspec.structs.replace(current, length_record_id=""))
