@@ -68,6 +68,7 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
         pytest.param(20658, id="first_upload_during_a_change_of_replicas"),
         pytest.param(40079, id="slow_links_that_fit_the_budget_together"),
         pytest.param(1000100132, id="only_one_upload_fits_the_rest_of_the_pass"),
+        pytest.param(1000100303, id="other_relays_requests_delay_the_first_upload"),
         *(pytest.param(seed, id=f"little_slack_{seed}") for seed in (45, 55, 59, 69, 81, 83, 116)),
     ],
 )
@@ -146,7 +147,6 @@ def test_promises_hold_with_planned_partitions(seed, tmp_path):
     "seed",
     [
         pytest.param(3462, id="gateway_that_rejoins_after_a_planned_partition"),
-        pytest.param(1000100303, id="other_relays_requests_delay_the_first_upload"),
         pytest.param(10557, id="first_replicas_in_one_component"),
         pytest.param(10435, id="new_replicas_in_one_component"),
     ],

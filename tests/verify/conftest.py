@@ -74,6 +74,7 @@ class RunBuilder:
         self.disk_rows = []
         # By relay, the ranges of times at which it can start a training. None omits the log.
         self.usable_periods_s = {relay: [(0, LOG_END_S)] for relay in range(RELAY_COUNT)}
+        self.fastest_training_s = None  # in that log, if it is not the planned duration
         self._value_count = math.prod(shape)
         self.version_files = [safetensors.numpy.save({"weight": np.ones(shape, np.float32)})]
         self.facts = {
@@ -221,7 +222,9 @@ class RunBuilder:
                 row.relays.append(relay)
                 row.start_offsets_us.append(to_microseconds(start_s))
                 row.end_offsets_us.append(to_microseconds(end_s))
-                row.trainings_us.append(to_microseconds(self.facts["training_duration_s"]))
+                row.trainings_us.append(
+                    to_microseconds(self.fastest_training_s or self.facts["training_duration_s"])
+                )
         return row
 
     def _add_manifest_digests(self, rows):

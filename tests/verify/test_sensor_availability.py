@@ -54,6 +54,15 @@ def test_training_does_not_advance_while_the_links_delay_every_sensor(late, dela
     assert list_violated_rules(late) == rules
 
 
+@pytest.mark.parametrize(("relays", "rules"), [([], [1]), ([0, 1], [])])
+def test_only_rule_1_expects_a_training_faster_than_the_usual_one(late, relays, rules):
+    """The fastest sensors need 30 s. The median sensor and every real training need 400 s."""
+    remove_late_contacts(late, relays)
+    late.set_training_duration(400.0)
+    late.fastest_training_s = 30
+    assert list_violated_rules(late) == rules
+
+
 def test_gap_without_the_log_is_a_violation_only_if_a_relay_really_trained(late):
     late.usable_periods_s = None
     assert list_violated_rules(late) == [1]

@@ -40,7 +40,7 @@ class RelayAvailability:
         ends_us = (item.end_us for item in self._opportunities)
         self._max_ends_us = list(itertools.accumulate(ends_us, max))
 
-    def find_result_us(self, time_us: int) -> int:
+    def find_result_us(self, time_us: int, min_duration_us: int = 0) -> int:
         """Return the earliest end of a training that starts from `time_us` on, or NEVER_US."""
         result_us, opportunities = NEVER_US, self._opportunities
         for index in range(bisect.bisect_right(self._max_ends_us, time_us), len(opportunities)):
@@ -48,12 +48,13 @@ class RelayAvailability:
             if start_us >= result_us:
                 break
             if time_us < end_us:
-                end_us = add_running_time(self._delays, max(start_us, time_us), training_us)
+                duration_us = max(training_us, min_duration_us)
+                end_us = add_running_time(self._delays, max(start_us, time_us), duration_us)
                 result_us = min(result_us, end_us)
         return result_us
 
     def compute_results_s(self, times_s: FloatArray, min_durations_s: FloatArray) -> FloatArray:
-        """Like `find_result_us` for the ascending `times_s`, with a lower limit instead of the delays."""
+        """Like `find_result_us` for the ascending `times_s`, but without the delays."""
         columns = np.array(self._opportunities, float).reshape(-1, 3).T / SECOND_US
         starts_s, ends_s, trainings_s = columns
         following = np.searchsorted(starts_s, times_s)

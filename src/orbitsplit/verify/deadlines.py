@@ -17,7 +17,7 @@ from orbitsplit.records.events import (
     DEFECTS,
     ContributionRefused,
 )
-from orbitsplit.units import NEVER_US
+from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.faults import is_disconnecting
@@ -167,10 +167,9 @@ class Deadlines:
 
     def plan_cycle(self, relay: int, time_us: int, rule: int = 2) -> Cycle:
         """Return the cycle of `relay` from `time_us`, with the allowances of `rule`."""
-        transfers = self._lossless_transfers if rule == 1 else self._allowed_transfers
         end_us = self._add_time(time_us, 3 * self._window_us)
         loss_count = len(self._list_losses(time_us, end_us))
-        return self._plan_cycle(transfers, relay, time_us, loss_count)
+        return self._plan_cycle(rule, relay, time_us, loss_count)
 
     def _add_time(self, time_us: int, duration_us: int) -> int:
         return add_running_time(self._stopped, time_us, duration_us)
@@ -240,20 +239,24 @@ class Deadlines:
             half_us //= 2
         return time_us + safe_step_us
 
-    def _plan_cycle(
-        self, transfers: tuple[Transfers, Transfers], relay: int, time_us: int, loss_count: int
-    ) -> Cycle:
+    def _plan_cycle(self, rule: int, relay: int, time_us: int, loss_count: int) -> Cycle:
         """Spend each loss's W/2 at the end or at the loss, whichever delays the cycle more."""
-        cycle = self._plan_steps(transfers[0], relay, time_us, loss_count * self._window_us // 2)
+        transfers = self._lossless_transfers if rule == 1 else self._allowed_transfers
+        plan_steps = partial(
+            self._plan_steps, relay, time_us, 0 if rule == 1 else self._usual_trainings_us[relay]
+        )
+        cycle = plan_steps(transfers[0], loss_count * self._window_us // 2)
         if not loss_count:
             return cycle
-        recovering_cycle = self._plan_steps(transfers[1], relay, time_us, 0)
+        recovering_cycle = plan_steps(transfers[1], 0)
         return max(cycle, recovering_cycle, key=attrgetter("committed_us"))
 
-    def _plan_steps(self, transfers: Transfers, relay: int, time_us: int, delay_us: int) -> Cycle:
+    def _plan_steps(
+        self, relay: int, time_us: int, min_training_us: int, transfers: Transfers, delay_us: int
+    ) -> Cycle:
         records, fetched_us = self._records, transfers.find_fetch_end_us(relay, time_us)
         sensors = records.availability.get_relay(relay, self._assumes_sensors)
-        trained_us = sensors.find_result_us(fetched_us)
+        trained_us = sensors.find_result_us(fetched_us, min_training_us)
         last_commit_us = records.commit_times_us[records.latest_version]
         if relay in self._diverged_relays and trained_us > last_commit_us:
             trained_us = NEVER_US
@@ -347,3 +350,17 @@ class Deadlines:
             and row.reason in DEFECTS
             and row.base_version == records.latest_version
         }
+
+    @cached_property
+    def _usual_trainings_us(self) -> list[int]:
+        """By relay, the planned training with the median sensor, or its longest real one if shorter.
+
+        A relay draws its sensors, so rule 2 does not expect it to fit a pass with only the fastest.
+        """
+        records, longest_us = self._records, dict[int, int]()
+        for start_us, row in records.iterate_trainings():
+            if row.clip_count:
+                longest_us[row.relay] = max(longest_us.get(row.relay, 0), row.time_us - start_us)
+        planned_us = to_microseconds(records.facts.training_duration_s)
+        relays = range(records.node_table.relay_count)
+        return [min(planned_us, longest_us.get(relay, planned_us)) for relay in relays]
