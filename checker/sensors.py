@@ -36,21 +36,29 @@ class Sensors:
         self.trainings = defaultdict(list)
         for row in list_trainings(run):
             self.trainings[row["client"]].append(row)
-        self.round_trip_s = round_trip_s
+        self.round_trip_s, self.planned_s = round_trip_s, run.info["training_duration_s"]
 
-    def list_options(self, relay, time_s, delays=()):
+    def list_options(self, relay, time_s, delays=(), min_s=0):
         """Return the start and the end of each way to train from `time_s` on."""
         logged = [
-            (max(start_s, time_s), advance_clock(delays, max(start_s, time_s), training_s))
+            (
+                max(start_s, time_s),
+                advance_clock(delays, max(start_s, time_s), max(training_s, min_s)),
+            )
             for start_s, end_s, training_s in self.periods[relay]
             if time_s < end_s
         ]
         return logged + [
-            (row["start_s"], row["time_s"] + self.round_trip_s)
+            (row["start_s"], max(row["time_s"] + self.round_trip_s, row["start_s"] + min_s))
             for row in self.trainings[relay]
             if row["clip_count"] and time_s <= row["start_s"]
         ]
 
-    def finish_training(self, relay, time_s):
-        options = self.list_options(relay, time_s, self.delays[relay])
+    def finish_training(self, relay, time_s, is_usual):
+        """A usual training takes the planned time, or that of the relay's longest one if less."""
+        real_s = [
+            row["time_s"] - row["start_s"] for row in self.trainings[relay] if row["clip_count"]
+        ]
+        min_s = min(self.planned_s, max(real_s, default=math.inf)) if is_usual else 0
+        options = self.list_options(relay, time_s, self.delays[relay], min_s)
         return min((end_s for _, end_s in options), default=math.inf)

@@ -228,7 +228,7 @@ class Coverage:
 
     def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
         fetched_s = self.finish_fetch(relay, time_s, closures, has_allowances)
-        time_s = self.sensors.finish_training(relay, fetched_s)
+        time_s = self.sensors.finish_training(relay, fetched_s, is_usual=has_allowances)
         if time_s > self.diverged_s.get(relay, math.inf):
             return math.inf
         return self.finish_transfer(relay, "upload", time_s, closures, has_allowances, fetched_s)

@@ -38,6 +38,7 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
         info={
             "version_byte_count": 10_000,
             "update_byte_count": 10_000,
+            "training_duration_s": 20,
             "region_names": ["region"],
             "relay_regions": [0],
         },
