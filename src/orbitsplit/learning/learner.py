@@ -56,7 +56,8 @@ _ROUND_FACTORY_KEYS = (
 )
 BATCH_NORM_POLICY = (
     "batch statistics in training (front: one sensor's batch; back: the batch of a step); "
-    "running statistics are averaged, outside the server optimiser"
+    "running statistics are averaged, outside the server optimiser; "
+    "adaptive and fedmuon take smaller steps on the parameters that precede them"
 )
 
 
@@ -103,6 +104,7 @@ class Learner:
         self._unbound_model = model
         self._pickled_model: Array | None = None  # of a user's model, in a copy
         self.buffer_names, self.model_fingerprint = model.buffer_names, model.fingerprint
+        self.parameter_roles = model.parameter_roles
         self.wide_buffer_names, self.fine_buffer_names = select_buffer_words(
             scenario, model, tensors
         )
@@ -219,6 +221,7 @@ class Learner:
             aliases=self.aliases,
             wide_buffer_names=self.wide_buffer_names,
             fine_buffer_names=self.fine_buffer_names,
+            parameter_roles=self.parameter_roles,
         )
 
     @functools.cached_property

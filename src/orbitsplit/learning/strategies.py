@@ -20,6 +20,7 @@ from orbitsplit.learning.merge.preconditioners import (
     infer_channel_shapes,
     update_preconditioner,
 )
+from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles, compute_step_gain
 from orbitsplit.scenario.sections.learning import Strategy
 from orbitsplit.threads import map_in_threads
 
@@ -28,9 +29,9 @@ __all__ = ["MergeStrategy", "RoundSummary", "Tensors", "build_strategy"]
 ADAM_SECOND_DECAY = 0.99
 ADAM_EPSILON = 1e-5
 PEAK_COUNT_DECAY = 0.9
-FULL_STEP_FAN_IN = 512
 FULL_STEP_CONTRIBUTION_COUNT = 12
 TARGET_COSINE = 0.4
+UPSTREAM_TARGET_COSINE = 0.2  # of a model with upstream parameters, whose momentum is longer
 PROGRESS_GAIN = 2.5
 MIN_PROGRESS_RATE = -0.5
 REFINEMENT_COUNT = 2
@@ -139,6 +140,7 @@ class FedMuon:
     learning_rate: float
     momentum: float
     decay_versions: float
+    roles: ParameterRoles = NO_ROLES
     orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
@@ -162,6 +164,7 @@ class FedMuon:
             direction = _compute_direction(
                 (first + blend * (change - first)) * mask,
                 self.orthogonalize or orthogonalize_matrix,
+                compute_step_gain(name, parameters[name], self.roles),
             )
             parameters[name] += step_size * direction * mask
             state[f"first.{name}"] = first.astype(np.float32)
@@ -187,6 +190,7 @@ class AdaptiveMuon:
     learning_rate: float
     momentum: float
     decay_versions: float | None
+    roles: ParameterRoles = NO_ROLES
     orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
@@ -205,7 +209,6 @@ class AdaptiveMuon:
         peak_count = max(count, PEAK_COUNT_DECAY * float(state["peak_count"]))
         full_count = max(peak_count / 2, min(summary.relay_count, FULL_STEP_CONTRIBUTION_COUNT))
         participation = min(1.0, count / full_count)
-        blend = participation * (1 - self.momentum)
         shapes, directions, masks = infer_channel_shapes(parameters), {}, {}
         cosines: dict[str, float] = {}
         row_shares: Tensors = {}
@@ -232,9 +235,13 @@ class AdaptiveMuon:
                 if not _is_zero(first):
                     whitened = map(preconditioner.whiten_tensor, (change, first))
                     cosines[name] = _compute_cosine(*whitened)
+            blend = participation * (1 - self.momentum)
+            if name in self.roles.upstream_names:
+                blend /= 2  # An oscillation would invalidate the statistics of every version.
             first = first + blend * (change - first)
             lookahead = (first + blend * (change - first)) * masks[name]
-            directions[name] = _compute_direction(lookahead, orthogonalize)
+            gain = compute_step_gain(name, parameters[name], self.roles)
+            directions[name] = _compute_direction(lookahead, orthogonalize, gain)
             state[f"first.{name}"] = first.astype(np.float32)
             return squared_norm
 
@@ -250,7 +257,8 @@ class AdaptiveMuon:
             progress = control.detect_new_data(progress, participation, summary.mean_staleness)
             if cosines:
                 total = sum(cosines[name] for name in mean_change if name in cosines)
-                rate = _compute_progress_rate(total / len(cosines), summary.mean_staleness)
+                target = UPSTREAM_TARGET_COSINE if self.roles.upstream_names else TARGET_COSINE
+                rate = _compute_progress_rate(total / len(cosines), target, summary.mean_staleness)
                 progress = max(0.0, progress + participation * rate / (1 + progress))
             divisor = 1 + progress
             damping = control.compute_damping(divisor)
@@ -285,20 +293,24 @@ def _map_tensors(function: Callable[[str], Any], tensors: Tensors) -> list[Any]:
     return map_in_threads(function, sorted(tensors, key=lambda name: -tensors[name].size))
 
 
-def _compute_progress_rate(cosine: float, staleness: float) -> float:
+def _compute_progress_rate(cosine: float, target_cosine: float, staleness: float) -> float:
     # A stale change has not seen the latest steps, so it agrees with them more than it should.
-    target_cosine = TARGET_COSINE * (1 + staleness / (1 + staleness))
+    target_cosine *= 1 + staleness / (1 + staleness)
     return max(PROGRESS_GAIN * (target_cosine - cosine), MIN_PROGRESS_RATE)
 
 
-def build_strategy(settings: Strategy) -> MergeStrategy:
+def build_strategy(settings: Strategy, roles: ParameterRoles = NO_ROLES) -> MergeStrategy:
     """Return the built-in strategy that `settings.optimizer` names."""
     default_momentum = {"adaptive": 0.6, "fedmuon": 0.5}.get(settings.optimizer, 0.9)
     momentum = default_momentum if settings.momentum is None else settings.momentum
     if settings.optimizer == "adaptive":
-        return AdaptiveMuon(settings.learning_rate or 0.03, momentum, settings.decay_versions)
+        return AdaptiveMuon(
+            settings.learning_rate or 0.03, momentum, settings.decay_versions, roles
+        )
     if settings.optimizer == "fedmuon":
-        return FedMuon(settings.learning_rate or 0.015, momentum, settings.decay_versions or 2.0)
+        return FedMuon(
+            settings.learning_rate or 0.015, momentum, settings.decay_versions or 2.0, roles
+        )
     if settings.optimizer == "fedadam":
         return FedAdam(settings.learning_rate or 0.005, momentum)
     if settings.optimizer == "fedavgm":
@@ -306,14 +318,14 @@ def build_strategy(settings: Strategy) -> MergeStrategy:
     return FedAvg(settings.learning_rate or 1.0)
 
 
-def _compute_direction(momentum: Array, orthogonalize: Callable[[Array], Array]) -> Array:
-    """Return a step of root mean square 1, or less for a fan-in above `FULL_STEP_FAN_IN`."""
+def _compute_direction(
+    momentum: Array, orthogonalize: Callable[[Array], Array], gain: float
+) -> Array:
+    """Return a step of root mean square `gain`."""
     if _is_zero(momentum):
         return np.zeros_like(momentum)
-    gain = 1.0
     if momentum.ndim >= 2:
         matrix = momentum.reshape(len(momentum), -1)
-        gain = min(1.0, np.sqrt(FULL_STEP_FAN_IN / matrix.shape[1]))
         momentum = orthogonalize(matrix).reshape(momentum.shape)
     direction: Array = gain / np.sqrt(np.mean(momentum * momentum)) * momentum
     return direction

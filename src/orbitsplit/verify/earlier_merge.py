@@ -10,6 +10,7 @@ from orbitsplit.learning.layout import Array, Buffer, Tensors, format_tensors, p
 from orbitsplit.learning.merge.buffers import BufferHistory
 from orbitsplit.learning.merge.merger import MergedEntry, Merger
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
+from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.plugins.codecs import PluginPayloadCodec
 from orbitsplit.learning.strategies import MergeStrategy
 from orbitsplit.learning.version_format import VersionFormat
@@ -24,7 +25,7 @@ class EarlierMerger(Merger):
     """Revision 2 of the merge, which formats 3 and 4 had by default."""
 
     @staticmethod
-    def build_strategy(settings: Strategy) -> MergeStrategy:
+    def build_strategy(settings: Strategy, roles: ParameterRoles = NO_ROLES) -> MergeStrategy:
         return build_earlier_strategy(settings, revision=2)
 
     def select_format_3_codec(self) -> None:
@@ -72,7 +73,7 @@ class _Revision1Merger(EarlierMerger):
     """A buffer has one word, and becomes its parent plus the mean change."""
 
     @staticmethod
-    def build_strategy(settings: Strategy) -> MergeStrategy:
+    def build_strategy(settings: Strategy, roles: ParameterRoles = NO_ROLES) -> MergeStrategy:
         return build_earlier_strategy(settings, revision=1)
 
     def _rebuild_history(self, version: int, load_version: Callable[[int], Tensors]) -> Tensors:

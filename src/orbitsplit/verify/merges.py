@@ -319,16 +319,18 @@ def _load_mergers(
             )
             if earlier and history.needs_migration():
                 return _Mergers(earlier, earlier, history.first_current_version)
+            strategy = build_strategy(scenario.strategy, facts.parameter_roles)
             current = Merger(
                 scenario,
                 initial_file,
                 facts.buffer_names,
                 facts.relay_count,
-                None if is_exact else build_audit_strategy(build_strategy(scenario.strategy)),
+                None if is_exact else build_audit_strategy(strategy),
                 version_format,
                 facts.parameter_aliases,
                 facts.wide_buffer_names,
                 facts.fine_buffer_names,
+                facts.parameter_roles,
             )
             return _Mergers(earlier, current, history.first_current_version)
         except InputError as error:

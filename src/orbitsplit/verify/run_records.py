@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 
 from orbitsplit.errors import InputError
+from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.records import events, partial_versions
 from orbitsplit.records.format_history import read_format_history
 from orbitsplit.records.layout import CONTACTS_FILE, RUN_FILE, SCENARIO_FILE, VERSION_DIRECTORY
@@ -57,6 +58,7 @@ class RunFacts(msgspec.Struct):
     frozen_names: list[str] = []
     wide_buffer_names: list[str] = []
     fine_buffer_names: list[str] = []
+    parameter_roles: ParameterRoles = NO_ROLES
     parameter_aliases: dict[str, str] = {}
     planned_pass_counts: dict[Annotated[str, msgspec.Meta(pattern=r"^\d+\.\d+$")], Count] = {}
     region_names: list[str] = []

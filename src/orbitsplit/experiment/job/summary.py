@@ -89,6 +89,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "wide_buffer_names": learner.wide_buffer_names,
         "fine_buffer_names": learner.fine_buffer_names,
         "frozen_names": learner.version_format.frozen_names,
+        "parameter_roles": msgspec.to_builtins(learner.parameter_roles),
         "parameter_aliases": learner.aliases,
         "model": learner.describe_model(),
         "model_fingerprint": list(learner.model_fingerprint),

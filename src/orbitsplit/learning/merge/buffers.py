@@ -12,6 +12,7 @@ from orbitsplit.learning.layout import Array, Tensors
 
 HISTORY_PREFIX = "buffer_history/"  # then VERSION/NAME, if NAME differs in the next version
 NEGATIVE_VARIANCE_DIVISOR = 256
+STATISTIC_SUFFIXES = ("running_mean", "running_var")
 
 
 class BufferHistory:
@@ -92,6 +93,11 @@ def remove_statistics_lag(
             round_fraction = step_count / (float(base[counter_name]) + step_count)
         else:
             round_fraction = 1 - max(1 - momentum, 0) ** step_count
-        for name in (f"{prefix}.running_mean", f"{prefix}.running_var"):
-            if name in changes:
-                changes[name] /= round_fraction
+        for name in changes.keys() & {f"{prefix}.{suffix}" for suffix in STATISTIC_SUFFIXES}:
+            changes[name] /= round_fraction
+
+
+def remove_average_lag(changes: Tensors, momenta: Mapping[str, float], step_count: int) -> None:
+    """Like `remove_statistics_lag`, for the moving averages of `momenta`, which have no counter."""
+    for name in changes.keys() & momenta.keys():
+        changes[name] /= 1 - (1 - momenta[name]) ** max(step_count, 1)

@@ -40,6 +40,7 @@ from orbitsplit.learning.merge.buffers import BufferHistory, list_channel_buffer
 from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.fixed_point import FixedPointFormat
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer, has_large_value
+from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.plugins.algorithm import (
     EXTRAS_PREFIX,
     describe_shapes,
@@ -108,6 +109,7 @@ class Merger:
         aliases: Mapping[str, str] | None = None,
         wide_buffer_names: Collection[str] = (),
         fine_buffer_names: Collection[str] = (),
+        parameter_roles: ParameterRoles = NO_ROLES,
     ) -> None:
         """`strategy` replaces the scenario's, for an audit. By default no tensor is frozen.
 
@@ -174,7 +176,9 @@ class Merger:
         if self._strategy_factory:
             self._has_custom_weights = "get_weight" in list_strategy_methods(self._strategy_factory)
         else:
-            self._builtin_strategy = strategy or self.build_strategy(scenario.strategy)
+            self._builtin_strategy = strategy or self.build_strategy(
+                scenario.strategy, parameter_roles
+            )
             self._has_custom_weights = False
         # The built-in strategies give equal tensors equal steps.
         self._strategy_names = (
@@ -201,6 +205,7 @@ class Merger:
                 aliases,
                 wide_buffer_names,
                 fine_buffer_names,
+                parameter_roles,
             )
             for phase in scenario.list_phases()[:-1]
         ]

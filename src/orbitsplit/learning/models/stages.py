@@ -15,6 +15,7 @@ import numpy as np
 from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import Array, FloatArray, Layout, Tensors
+from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.models.flops import FlopCount
 
 EVALUATION_BATCH_SIZE = 64
@@ -304,6 +305,9 @@ class SplitModel:
     has_channels_last_input: bool
     batch_norm_momenta: dict[str, float | None]  # by the prefix of the layer's tensors
     has_channels_last_activations: bool = True  # if those at the cut are images
+    # By name, of the running statistics of other layers than BatchNorm: the momentum of one step
+    statistic_momenta: dict[str, float] = dataclasses.field(default_factory=dict)
+    parameter_roles: ParameterRoles = NO_ROLES
     has_probability_output: bool = False
     division: Division | None = None
     tied_names: Sequence[Sequence[str]] = ()  # the names of each tensor that has several

@@ -109,6 +109,7 @@ def split_user_model(
     frozen_names = tuple(filter(reference.is_constant, candidates))
     division = _select_division(traced, reference, frozen_names)
     division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
+    roles, momenta = reference.analyze_statistics(plain_model.batch_norm_momenta)
     # The factory may change its module, so its last call precedes the guard's snapshot.
     fingerprint = compute_fingerprint(create_module(None), input_shape, plain_model.initial_tensors)
     model = traced.split(division, is_guarded=True)
@@ -120,6 +121,8 @@ def split_user_model(
         flop_counts=(front, back),
         constant_buffer_names=constant_names,
         fingerprint=fingerprint,
+        statistic_momenta=momenta,
+        parameter_roles=roles,
     )
 
 

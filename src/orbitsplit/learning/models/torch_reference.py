@@ -6,6 +6,7 @@ halves changes the result, whatever holds it.
 """
 
 import functools
+from collections.abc import Container
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +15,8 @@ from torch import nn
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES
+from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import load_state
@@ -21,6 +24,7 @@ from orbitsplit.learning.models.torch_flops import FlopCounter
 from orbitsplit.learning.models.torch_operators import copy_to_default_layout
 from orbitsplit.learning.models.torch_stage import get_gradient
 from orbitsplit.learning.models.torch_state import State, describe_state
+from orbitsplit.learning.models.torch_statistics import find_parameter_roles, measure_momenta
 from orbitsplit.learning.remainders import restore_precision
 from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.scenario.sections.learning import Training
@@ -227,6 +231,40 @@ class Reference:
             raise self._describe_failure(error) from error
         clip_count = step_count * len(step.images)
         return front.get_mean(clip_count), back.get_mean(clip_count)
+
+    def analyze_statistics(
+        self, batch_norm_prefixes: Container[str]
+    ) -> tuple[ParameterRoles, dict[str, float]]:
+        """Return `SplitModel.parameter_roles` and `SplitModel.statistic_momenta`."""
+        module, step = self._module, self._steps[-1]
+        names = [
+            name
+            for name in self._buffer_names
+            if name.endswith(STATISTIC_SUFFIXES) and not self.is_constant(name)
+        ]
+        if not names:
+            return NO_ROLES, {}
+
+        def compute_logits() -> torch.Tensor:
+            self._load_tensors(module, step, is_training=True)
+            images = torch.tensor(step.images)
+            activations = _run_half(module, slice(self._cut), images, step.front_seed)
+            return _run_half(module, slice(self._cut, None), activations, step.back_seed)
+
+        def update_statistics(statistics: Tensors) -> Tensors:
+            outputs = self._train_module(module, step._replace(tensors=step.tensors | statistics))
+            return {name: outputs[f"the value of {name}"] for name in statistics}
+
+        others = {
+            name: step.tensors[name]
+            for name in names
+            if name.rpartition(".")[0] not in batch_norm_prefixes
+        }
+        try:
+            roles = find_parameter_roles(module, names, compute_logits)
+            return roles, measure_momenta(others, update_statistics) if others else {}
+        except (Exception, SystemExit) as error:
+            raise self._describe_failure(error) from error
 
     def is_constant(self, name: str) -> bool:
         """Return whether no step changed the tensor `name`."""

@@ -108,7 +108,7 @@ class _ServerOptimizer:
         self._merger = learner.merger
         self._views = {name: views[name] for name in learner.merger.parameter_names}
         self.base = self._copy_parameters()
-        self._strategy = build_strategy(learner.strategy_settings)
+        self._strategy = build_strategy(learner.strategy_settings, learner.parameter_roles)
         self._state = self._strategy.create_state(self._copy_parameters())
         self._learning_rate = learner.setup.settings.learning_rate
         self._relay_count, self._step_count = relay_count, 0

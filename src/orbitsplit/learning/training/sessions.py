@@ -26,7 +26,7 @@ from orbitsplit.learning.layout import (
     view_bytes,
     view_file_tensors,
 )
-from orbitsplit.learning.merge.buffers import remove_statistics_lag
+from orbitsplit.learning.merge.buffers import remove_average_lag, remove_statistics_lag
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
 from orbitsplit.learning.models.stages import Batch, Chain, SplitModel
@@ -182,6 +182,7 @@ class BackSession:
         self._large_bases = {name: tensors[name].copy() for name in setup.merger.large_buffers}
         self._generator = random.Random(seed)
         self._halves: dict[int | None, ModelHalf] = {}  # by sensor in SplitFed V1
+        self._step_count = self._batch_count = 0
         self.front: Buffer = view_bytes(self._base_front)
         self.invitation: Buffer = self.front  # what a `FrontSession` starts from
 
@@ -191,6 +192,8 @@ class BackSession:
         It is None if the back detaches its input.
         """
         scheme = self._setup.settings.scheme
+        self._step_count += 1
+        self._batch_count += len(batches)
         if scheme not in ("splitfed_v1", "splitfed_v2"):
             return self._train_half(None, batches)
         order = self._generator.sample(range(len(batches)), len(batches))
@@ -214,13 +217,21 @@ class BackSession:
         if self._setup.settings.scheme != "central":  # It merges no buffers.
             _check_buffers(model.front, self._base_front, front_terms, large_buffers)
             _check_buffers(model.back, self._base_back, back_terms, large_buffers)
-        changes = self._compute_changes(model.front, self._base_front, front_terms)
-        changes |= self._compute_changes(model.back, self._base_back, back_terms)
-        if self._setup.has_lag_correction:
-            base = model.front.layout.view_tensors(self._base_front)
-            base |= model.back.layout.view_tensors(self._base_back)
-            remove_statistics_lag(changes, base, model.batch_norm_momenta)
-        return self._encode_changes(changes)
+        front_changes = self._compute_changes(model.front, self._base_front, front_terms)
+        back_changes = self._compute_changes(model.back, self._base_back, back_terms)
+        if self._setup.has_lag_correction and model.buffer_names:
+            is_sequential = self._setup.settings.scheme == "splitfed_v2"
+            back_step_count = self._batch_count if is_sequential else self._step_count
+            self._remove_lag(model.front, self._base_front, front_changes, self._step_count)
+            self._remove_lag(model.back, self._base_back, back_changes, back_step_count)
+        return self._encode_changes(front_changes | back_changes)
+
+    def _remove_lag(
+        self, chain: Chain, base: FloatArray, changes: Tensors, step_count: int
+    ) -> None:
+        model = self._setup.model
+        remove_statistics_lag(changes, chain.layout.view_tensors(base), model.batch_norm_momenta)
+        remove_average_lag(changes, model.statistic_momenta, step_count)
 
     def _compute_changes(self, chain: Chain, base: FloatArray, terms: Terms) -> Tensors:
         """Return the mean change of each tensor of `chain`, and the flags of its large buffers."""
