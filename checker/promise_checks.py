@@ -111,7 +111,13 @@ def check_merge_arithmetic(run):
             name: changes.pop(name) for name in list(changes) if name.startswith(EXTRAS_PREFIX)
         }
         parent = versions[max(versions)]
-        optimizer.apply_settings(run.get_strategy(number) | {"revision": facts["merge_revision"]})
+        optimizer.apply_settings(
+            run.get_strategy(number)
+            | {
+                "revision": facts["merge_revision"],
+                "parameter_roles": facts.get("parameter_roles", {}),
+            }
+        )
         finite_parent = {name: np.nan_to_num(parent[name], True, 0, 0, 0) for name in changes}
         steps = optimizer.compute_steps(
             finite_parent, changes, len(entries), staleness / total_weight

@@ -43,11 +43,22 @@ def whiten_tensor(tensor, shape, roots):
     return result.reshape(tensor.shape)
 
 
-def compute_direction(tensor, shape, roots, refinement_count):
-    gain, matrix = 1, tensor
+def compute_gain(tensor, is_upstream, is_output):
+    if tensor.ndim < 2:
+        return 0.25 if is_upstream else 1
+    column_count = tensor.size // len(tensor)
+    gain = min(1, np.sqrt(512 / column_count))
+    if is_upstream:
+        mean_square = max(np.mean(tensor.astype(np.float64) ** 2), 0.25 / column_count)
+        return min(gain, 7 * np.sqrt(min(1, column_count / 144) * mean_square))
+    return max(gain, min(4, 512 / column_count)) if is_output else gain
+
+
+def compute_direction(tensor, shape, roots, refinement_count, gain):
+    matrix = tensor
     if tensor.ndim >= 2:
         matrix = whiten_tensor(tensor.reshape(len(tensor), -1), shape, roots)
-        gain, is_tall = min(1, np.sqrt(512 / matrix.shape[1])), matrix.shape[0] > matrix.shape[1]
+        is_tall = matrix.shape[0] > matrix.shape[1]
         matrix = normalize_tensor(matrix.T if is_tall else matrix)
         for _ in range(5):
             gram = round_to_grid(matrix @ matrix.T)
@@ -84,6 +95,9 @@ class ServerOptimizer:
             self.convergence = None
         self.name, self.is_adaptive = settings["optimizer"], settings["optimizer"] == "adaptive"
         self.revision = settings["revision"]
+        roles = settings.get("parameter_roles", {}) if self.revision > 2 else {}
+        self.upstream_names = roles.get("upstream_names", ())
+        self.output_names = roles.get("output_names", ())
         if self.is_adaptive and self.revision > 2 and not self.convergence:
             self.convergence = ConvergenceState(self.progress, max(self.last_norm, self.peak_norm))
         self.learning_rate = settings.get("learning_rate", DEFAULT_LEARNING_RATES[self.name])
@@ -98,8 +112,10 @@ class ServerOptimizer:
         fraction = min(1, 2 * count / self.peak_count)
         if self.is_adaptive:
             fraction = min(1, count / max(self.peak_count / 2, min(self.relay_count, 12)))
-        blend, directions, cosines = fraction * (1 - self.momentum), {}, []
+        directions, cosines = {}, []
         for name, change in changes.items():
+            is_upstream = name in self.upstream_names
+            blend = fraction * (1 - self.momentum) / (2 if is_upstream and self.is_adaptive else 1)
             moment, shape, roots = self.moments.get(name, 0 * change), change.shape, {}
             if self.is_adaptive and not change.any():
                 continue
@@ -113,7 +129,10 @@ class ServerOptimizer:
             self.moments[name] = moment.astype(np.float32).astype(np.float64)
             lookahead = self.mask_tensor(moment + blend * (change - moment), change)
             if lookahead.any():
-                directions[name] = compute_direction(lookahead, shape, roots, 2 * self.is_adaptive)
+                gain = compute_gain(parent[name], is_upstream, name in self.output_names)
+                directions[name] = compute_direction(
+                    lookahead, shape, roots, 2 * self.is_adaptive, gain
+                )
         if self.is_adaptive and self.revision > 1:
             self.restart_progress(changes, count, fraction, staleness)
         divisor = self.update_progress(fraction, cosines, staleness)
@@ -171,7 +190,7 @@ class ServerOptimizer:
             self.progress += fraction
         else:
             if cosines:
-                target = 0.4 * (1 + staleness / (1 + staleness))
+                target = (0.2 if self.upstream_names else 0.4) * (1 + staleness / (1 + staleness))
                 rate = max(2.5 * (target - sum(cosines) / len(cosines)), -0.5)
                 self.progress = max(0, self.progress + fraction * rate / (1 + self.progress))
             divisor = 1 + self.progress

@@ -12,6 +12,7 @@ import pytest
 import safetensors.numpy
 
 import orbitsplit
+from orbitsplit.learning.merge.step_gains import ParameterRoles
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
 from orbitsplit.scenario.sections.learning import Strategy
 from orbitsplit.verify.earlier_steps import build_earlier_strategy, estimate_convergence_state
@@ -360,6 +361,37 @@ def test_server_step_is_recomputed_through_convergence_and_a_migration(
         assert all(np.array_equal(parent[name], expected[name]) for name in parent)
         max_novelty = max(max_novelty, np.max(state.get("row_novelty.weight", 0)))
     assert (max_novelty > 0.5) == (decay_versions is None and first_current_version < 50)
+
+
+@pytest.mark.usefixtures("checker")
+@pytest.mark.parametrize("optimizer", ["adaptive", "fedmuon"])
+@pytest.mark.parametrize("revision", [2, 3])
+def test_server_step_is_recomputed_with_parameter_roles_from_format_5(optimizer, revision):
+    generator, settings = np.random.default_rng(0), Strategy(optimizer=optimizer)
+    upstream = {
+        "large": generator.normal(0, 5, (4, 600)),
+        "scale": np.ones(4),
+        "stem": generator.normal(0, 0.3, (4, 1, 3, 3)),
+        "zero": np.zeros((4, 200)),
+    }
+    roles = {"upstream_names": tuple(upstream), "output_names": ("narrow", "medium", "wide")}
+    widths = {"hidden": 8, "medium": 200, "narrow": 8, "wide": 600}
+    parent = upstream | {name: np.ones((3, width)) for name, width in widths.items()}
+    independent = importlib.import_module("server_steps").ServerOptimizer(20)
+    independent.apply_settings(
+        {"optimizer": optimizer, "revision": revision, "parameter_roles": roles}
+    )
+    strategy = build_strategy(settings, ParameterRoles(**roles))
+    if revision < 3:
+        strategy = build_earlier_strategy(settings, revision)
+    state = strategy.create_state(parent)
+    for version in range(1, 6):
+        changes = {name: generator.normal(size=value.shape) for name, value in parent.items()}
+        steps = independent.compute_steps(parent, changes, 20, 0.0)
+        expected = {name: parent[name] + steps[name] for name in parent}
+        summary = RoundSummary(version, 20, 20, 20)
+        parent, state = strategy.update_parameters(parent, changes, state, summary)
+        assert all(np.array_equal(parent[name], expected[name]) for name in parent)
 
 
 BATCH_NORM_MODEL = """
