@@ -98,12 +98,21 @@ def test_fitted_model_of_an_earlier_release_is_not_restarted():
     assert server.commit_versions([1e-4, 2e-3, 2e-3]).max() < 0.1
 
 
-def test_recall_of_a_long_job_does_not_collapse(repository_directory, tmp_path):
+def test_late_region_is_learned_without_a_fall_of_macro_recall(repository_directory, tmp_path):
+    south = {"name": "south", "latitude_deg": -25, "longitude_deg": -60, "relay_count": 1}
     overrides = {
-        "data.synthetic.class_count": 8,
-        "data.synthetic.test_clips_per_class": 250,
-        "data.species_per_relay": 5,
-        "stop.max_versions": 150,
+        "fleet.regions": [
+            {"name": "north", "latitude_deg": 35, "longitude_deg": 20, "relay_count": 5},
+            south | {"exclusive_species": [0]},
+        ],
+        "faults": [
+            {"kind": "link_outage", "at_s": 0, "duration_s": 30000, "targets": ["region:south"]}
+        ],
+        "data.synthetic.class_count": 16,
+        "data.synthetic.test_clips_per_class": 100,
+        "data.species_per_relay": 6,
+        "model.conv_channels": [8, 16],
+        "stop.max_versions": 73,
     }
     scenario_path = repository_directory / "tests/scenarios/tiny.toml"
     run = run_job(scenario_path, tmp_path, overrides=overrides, process_limit=1, report=False)
@@ -111,6 +120,7 @@ def test_recall_of_a_long_job_does_not_collapse(repository_directory, tmp_path):
     recalls = [row["macro_recall"] for row in run.metrics]
     decreases = [
         statistics.median(recalls[version - 20 : version]) - recalls[version]
-        for version in range(40, 151)
+        for version in range(30, 74)
     ]
     assert max(decreases) < 0.04
+    assert run.metrics[60]["recall_0"] == 0 and run.metrics[73]["recall_0"] > 0.3
