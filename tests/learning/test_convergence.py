@@ -90,12 +90,20 @@ def test_two_versions_of_outliers_do_not_damp_the_later_steps(scale):
     assert size == pytest.approx(1 / (1 + server.state["progress"]), rel=0.1)
 
 
-def test_fitted_model_of_an_earlier_release_is_not_restarted():
+def test_recurring_outliers_of_known_classes_keep_the_step_small():
+    server = Server()
+    server.commit_versions([1] * 150)
+    for _ in range(3):
+        assert server.commit_versions([1] * 30 + [50, 50]).max() < 0.07
+
+
+def test_fitted_model_of_an_earlier_release_restarts_only_for_a_new_class():
     server = Server(build_earlier_strategy(SETTINGS, 2))
-    server.fit_training_set()
+    server.fit_training_set(WITHOUT_LAST_CLASS)
     server.strategy, initial = build_strategy(SETTINGS), Server().state
     server.state = initial | estimate_convergence_state(server.state, initial) | server.state
-    assert server.commit_versions([1e-4, 2e-3, 2e-3]).max() < 0.1
+    assert server.commit_versions([WITHOUT_LAST_CLASS * 2e-3] * 2).max() < 0.1
+    assert server.commit_versions([1, 1])[-1] > 2
 
 
 def test_late_region_is_learned_without_a_fall_of_macro_recall(repository_directory, tmp_path):

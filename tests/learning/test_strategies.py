@@ -187,9 +187,9 @@ def test_adaptive_step_restarts_when_the_change_grows_abruptly(
 ):
     sizes = measure_step_sizes(
         Strategy(learning_rate=1, **settings),
-        [1, -1] * 20 + [-last_scale] * 2,
-        contribution_counts=[100] * 40 + [last_count] * 2,
+        [1, -1] * 200 + [-last_scale] * 2,
+        contribution_counts=[100] * 400 + [last_count] * 2,
     )
-    assert sizes[39] < 0.1
-    assert sizes[40] < 0.1 or last_scale > 12  # One version alone needs a rise of 3 x 4.
-    assert sizes[-1] > 0.17 if is_restarted else sizes[-1] < 0.1
+    assert sizes[399] < 0.03
+    assert sizes[400] < 0.03 or last_scale > 12  # One version alone needs a rise of 3 x 4.
+    assert 0.055 < sizes[-1] < 1 / 16 if is_restarted else sizes[-1] < 0.03

@@ -40,8 +40,12 @@ def estimate_convergence_state(stored: Tensors, initial: Tensors) -> Tensors:
     """
     if "path_length" not in initial or (progress := float(stored.get("progress", 0))) == 0:
         return {}
-    names = [name for name in initial if name.startswith("row_share.")]
-    estimates = {name: np.ones_like(initial[name]) for name in names}
+    estimates = {}
+    for name in (name for name in initial if name.startswith("row_share.")):
+        gram = stored.get(name.replace("row_share.", "output_gram.", 1), np.zeros((1, 1)))
+        diagonal = np.diag(gram).astype(np.float64)
+        shares = diagonal / diagonal.mean() if diagonal.any() else np.ones_like(initial[name])
+        estimates[name] = shares.astype(np.float32)
     if norm := max(float(stored.get(name, 0)) for name in ("last_norm", "peak_norm")):
         mean_norm = norm * max(1.0, progress * progress / 8)  # journal/converged-models.md
         estimates["path_length"] = np.array(progress)

@@ -17,7 +17,10 @@ FLEET_COUNT_DECAY = 0.99
 PEAK_NORM_DECAY = 0.8
 RESTART_NORM_RATIO = 3.0
 OUTLIER_NORM_DIVISOR = 4.0
-MIN_RESTART_PROGRESS = 4.0
+MIN_RESTART_PROGRESS = 16.0
+MIN_NEW_CLASS_PROGRESS = 4.0
+NEW_CLASS_NOVELTY = 0.5
+SMALL_FLEET_COUNT = 12
 MIN_FULL_ROW_SHARE = 0.125
 ROW_SHARE_RATE = 0.3  # of the moving average, for each full step
 NEW_ROW_SHARE_RATIO = 60.0
@@ -61,7 +64,12 @@ class ConvergenceControl:
         state["peak_norm"] = np.array(max(lasting_norm, PEAK_NORM_DECAY * peak_norm))
         # One misclassified clip exceeds a fitted model's peak, but not the mean of its training.
         max_norm = RESTART_NORM_RATIO * peak_norm
-        has_risen = 1 + progress > CONVERGED_DIVISOR and norm > max(max_norm, self._mean_norm / 2)
+        # In a larger fleet, one new relay adds less to the mean change, and so does one clip.
+        dilution = math.sqrt(min(1.0, SMALL_FLEET_COUNT / float(state["fleet_count"])))
+        min_norm = max(max_norm, dilution * self._mean_norm / 2)
+        has_risen = 1 + progress > CONVERGED_DIVISOR and norm > min_norm
+        # A relay whose local steps diverge also raises the norm, so that alone restarts little.
+        min_progress = MIN_RESTART_PROGRESS
         for name, shares in self._row_shares.items():
             novelty = state[f"row_novelty.{name}"].astype(np.float64)
             novelty *= 1 - participation * NOVELTY_DECAY_RATE
@@ -70,11 +78,13 @@ class ConvergenceControl:
                 thresholds = NEW_ROW_SHARE_RATIO * mean_shares + MIN_NEW_ROW_SHARE
                 novelty = np.maximum(novelty, 1 - thresholds / np.maximum(shares, thresholds))
             state[f"row_novelty.{name}"] = novelty.astype(np.float32)
+            if novelty.max() > NEW_CLASS_NOVELTY:
+                min_progress = MIN_NEW_CLASS_PROGRESS
         # A rise counts in full only if it lasts for two versions.
         counted_norm = max(lasting_norm, norm / OUTLIER_NORM_DIVISOR)
         if (threshold := max(max_norm, self._mean_norm)) >= counted_norm:
             return progress
-        ratio, min_progress = threshold / counted_norm, MIN_RESTART_PROGRESS * (1 + staleness)
+        ratio, min_progress = threshold / counted_norm, min_progress * (1 + staleness)
         return min(progress, max(min_progress, (1 + progress) * ratio * ratio - 1))
 
     def compute_damping(self, divisor: float) -> float:
