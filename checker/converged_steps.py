@@ -20,11 +20,15 @@ def round_to_float32(vector):
 
 
 class ConvergenceState:
-    def __init__(self, progress, norm):
-        """The arguments are 0, unless an earlier release computed the versions so far."""
+    def __init__(self, progress, norm, grams):
+        """The arguments are 0 or empty, unless an earlier release computed the versions so far."""
         self.fleet_count = self.path_length = self.mean_log_norm = 0.0
         self.row_share = defaultdict(lambda: float(progress > 0))
         self.row_novelty = defaultdict(float)
+        for (name, axis), gram in grams.items():
+            if progress and axis == 0:
+                diagonal = np.diag(gram).copy()
+                self.row_share[name] = round_to_float32(diagonal / diagonal.mean())
         if progress and norm:
             self.path_length = progress
             self.mean_log_norm = compute_log(norm * max(1, progress * progress / 8))
@@ -42,17 +46,19 @@ class ConvergenceState:
         self.evidence, self.full_share = norm_ratio * presence, max(1 / 8, 1 - presence * presence)
 
     def restart_progress(self, progress, peak_norm, counted_norm, fraction, staleness):
+        floor, dilution = 16, math.sqrt(min(1, 12 / self.fleet_count))
         for name, share in self.shares.items():
             novelty = self.row_novelty[name] * (1 - fraction * 0.2) + 0 * share
-            if 1 + progress > 3 and self.norm > max(3 * peak_norm, self.mean_norm / 2):
+            if 1 + progress > 3 and self.norm > max(3 * peak_norm, dilution * self.mean_norm / 2):
                 limit = 60 * self.row_share[name] + 0.1
                 novelty = np.maximum(novelty, 1 - limit / np.maximum(share, limit))
             self.row_novelty[name] = round_to_float32(novelty)
+            floor = 4 if novelty.max() > 0.5 else floor
         limit = max(3 * peak_norm, self.mean_norm)
         if counted_norm <= limit:
             return progress
         ratio = limit / counted_norm
-        return min(progress, max(4 * (1 + staleness), (1 + progress) * ratio * ratio - 1))
+        return min(progress, max(floor * (1 + staleness), (1 + progress) * ratio * ratio - 1))
 
     def scale_directions(self, directions, divisor):
         """Multiply the weights' rows by their gains, and return the damping of the step size."""

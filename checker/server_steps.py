@@ -99,7 +99,9 @@ class ServerOptimizer:
         self.upstream_names = roles.get("upstream_names", ())
         self.output_names = roles.get("output_names", ())
         if self.is_adaptive and self.revision > 2 and not self.convergence:
-            self.convergence = ConvergenceState(self.progress, max(self.last_norm, self.peak_norm))
+            self.convergence = ConvergenceState(
+                self.progress, max(self.last_norm, self.peak_norm), self.grams
+            )
         self.learning_rate = settings.get("learning_rate", DEFAULT_LEARNING_RATES[self.name])
         self.momentum = settings.get("momentum", 0.6 if self.is_adaptive else 0.5)
         self.decay_versions = settings.get("decay_versions", None if self.is_adaptive else 2)

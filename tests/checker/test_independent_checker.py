@@ -341,7 +341,8 @@ def test_server_step_is_recomputed_through_convergence_and_a_migration(
     state, max_novelty = strategy.create_state(parent), 0
     row_scales = np.array([1, 1, 1, 1, 1e-3, 0])
     rounds = [(0.8**index * row_scales, 20) for index in range(60)]
-    rounds += [(0, 20), (1e-5, 3), (1e-4, 33), (9, 20), (9, 11), (row_scales, 5), (1, 20)]
+    rounds += [(0, 20), (1e-5 * row_scales, 3), (1e-4 * row_scales, 33)]
+    rounds += [(9, 20), (9, 11), (row_scales, 5), (1, 20)]
     for version, (scales, count) in enumerate(rounds, 1):
         if version == first_current_version:
             strategy, revision = build_strategy(settings), 3
@@ -360,7 +361,7 @@ def test_server_step_is_recomputed_through_convergence_and_a_migration(
         parent, state = strategy.update_parameters(parent, changes, state, summary)
         assert all(np.array_equal(parent[name], expected[name]) for name in parent)
         max_novelty = max(max_novelty, np.max(state.get("row_novelty.weight", 0)))
-    assert (max_novelty > 0.5) == (decay_versions is None and first_current_version < 50)
+    assert (max_novelty > 0.5) == (decay_versions is None)
 
 
 @pytest.mark.usefixtures("checker")
