@@ -33,6 +33,7 @@ MAX_MEAN_SHIFT = 1.5
 
 _CHUNK_VALUE_COUNT = 2**18
 _Result = TypeVar("_Result")
+_Scaling = tuple[float, float] | None  # the mean and deviation to use, if not the training values'
 Labels = NDArray[Any]  # N int64 class indices, or N x classes Boolean flags
 
 
@@ -81,14 +82,15 @@ class Dataset:
 
 def load_dataset(scenario: Scenario) -> Dataset:
     """Return the data set of `data.path`, or the synthetic calls. Repeated calls are cached."""
+    scaling = scenario.model.get_initial_moments() if scenario.data.standardize else (0.0, 1.0)
     if scenario.data.path is None:
-        return _load_synthetic(scenario.data.synthetic, scenario.data.standardize)
+        return _load_synthetic(scenario.data.synthetic, scaling)
     path = Path(scenario.data.path)
     try:
         identity = read_file_stamp(path), hash_input(path)
     except OSError as error:
         raise InputError(f"data.path = {str(path)!r}: {error.strerror}") from error
-    return _load_archive(path, identity, scenario.data.standardize, scenario.runtime.strict_inputs)
+    return _load_archive(path, identity, scaling, scenario.runtime.strict_inputs)
 
 
 def read_split(
@@ -124,23 +126,23 @@ def count_class_clips(labels: Labels, class_count: int) -> NDArray[np.int64]:
 
 
 @lru_cache(maxsize=2)
-def _load_synthetic(settings: SyntheticCalls, standardize: bool) -> Dataset:
-    return _build_dataset(generate_calls(settings), standardize, is_strict=True)
+def _load_synthetic(settings: SyntheticCalls, scaling: _Scaling) -> Dataset:
+    return _build_dataset(generate_calls(settings), scaling, is_strict=True)
 
 
 @lru_cache(maxsize=2)
-def _load_archive(path: Path, file_identity: object, standardize: bool, is_strict: bool) -> Dataset:
+def _load_archive(path: Path, file_identity: object, scaling: _Scaling, is_strict: bool) -> Dataset:
     """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
     try:
         arrays = read_arrays(
             path, REQUIRED_ARRAYS, (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS), is_strict
         )
-        return _build_dataset(arrays, standardize, is_strict)
+        return _build_dataset(arrays, scaling, is_strict)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
 
 
-def _build_dataset(arrays: Arrays, standardize: bool, is_strict: bool) -> Dataset:
+def _build_dataset(arrays: Arrays, scaling: _Scaling, is_strict: bool) -> Dataset:
     """`is_strict` is the value of `runtime.strict_inputs`."""
     names = [name for name in ("train", "validation", "test") if f"{name}_images" in arrays]
     splits = {name: _convert_split(arrays, name) for name in names}
@@ -168,8 +170,7 @@ def _build_dataset(arrays: Arrays, standardize: bool, is_strict: bool) -> Datase
     for name in names[1:] if is_strict else ():
         check_scale(name, splits[name].images, mean, deviation)
     moments, origin = (mean, deviation), _parse_origin(arrays, train.images)
-    if not standardize:
-        mean, deviation = 0.0, 1.0
+    mean, deviation = scaling or moments
 
     def standardize_chunk(values: NDArray[np.float32]) -> bool:
         standardize_images(values, mean, deviation)
@@ -250,13 +251,19 @@ def _is_channels_last(first: int, second: int, last: int) -> bool:
     return first > 4 and (last <= 4 or 3 * last <= min(first, second))
 
 
+def is_other_scale(moments: tuple[float, float], training_moments: tuple[float, float]) -> bool:
+    (mean, deviation), (training_mean, training_deviation) = moments, training_moments
+    low, high = sorted((deviation, training_deviation))
+    return (
+        high > MAX_DEVIATION_RATIO * low
+        or abs(mean - training_mean) > MAX_MEAN_SHIFT * training_deviation
+    )
+
+
 def check_scale(split: str, images: NDArray[np.float32], mean: float, deviation: float) -> None:
     """Refuse `images` on another scale than the training values' `mean` and `deviation`."""
     test_mean, test_deviation = _compute_moments(images)
-    if (
-        max(deviation, test_deviation) > MAX_DEVIATION_RATIO * min(deviation, test_deviation)
-        or abs(test_mean - mean) > MAX_MEAN_SHIFT * deviation
-    ):
+    if is_other_scale((test_mean, test_deviation), (mean, deviation)):
         raise InputError(
             f"train_images has mean {mean:.4g} and standard deviation {deviation:.4g}, but "
             f"{split}_images has {test_mean:.4g} and {test_deviation:.4g}; save both on the same "
@@ -301,6 +308,11 @@ def _convert_flags(array: NDArray[Any], name: str) -> Labels:
     return flags
 
 
+def name_classes(class_count: int) -> tuple[str, ...]:
+    """Return the names in a data set without `class_names`."""
+    return tuple(f"class {label}" for label in range(class_count))
+
+
 def _get_class_names(
     arrays: Arrays, split_labels: Sequence[Labels], is_strict: bool
 ) -> tuple[str, ...]:
@@ -309,7 +321,7 @@ def _get_class_names(
         labels.shape[1] - 1 if is_multilabel else int(labels.max()) for labels in split_labels
     )
     if array is None:
-        names = tuple(f"class {label}" for label in range(max_label + 1))
+        names = name_classes(max_label + 1)
     elif (
         array.ndim != 1 or len(array) <= max_label or (is_multilabel and len(array) > max_label + 1)
     ):

@@ -264,6 +264,7 @@ class Scheduler:
         values = (
             (size.satellite_count, size.relay_count, size.version_byte_count, size.uses_pytorch),
             (job.inputs.get("sha256(data.path)"), data.synthetic, data.standardize),
+            scenario.model.get_initial_moments(),
             (scenario.model.factory, scenario.model.arguments, scenario.runtime.shared_memory),
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()

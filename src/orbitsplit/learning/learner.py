@@ -82,6 +82,7 @@ class Learner:
             scenario.seed,
             training,
             initial_tensors=initial_tensors,
+            class_names=dataset.class_names,
         )
         frozen_names = model.division.frozen_names if model.division else ()
         tensors, untrained_names = model.initial_tensors, {*model.buffer_names, *frozen_names}

@@ -28,6 +28,7 @@ EARLIER_DEFAULTS: dict[int, Settings] = {
         ("training", "relay_mflop_s"): 1147.20768,
     },
     4: {
+        ("model", "match_initial_weights"): False,
         ("runtime", "strict_inputs"): False,
     },
 }
@@ -79,4 +80,6 @@ def upgrade_table(table: Table) -> Table:
     for (name, key), value in list_earlier_defaults(format_version).items():
         if isinstance(table.get(name), dict):
             table[name].setdefault(key, value)
+    if isinstance(model := table.get("model"), dict) and "initial_weights_path" not in model:
+        del model["match_initial_weights"]  # Weights that an override adds are matched.
     return table

@@ -197,6 +197,10 @@ def _list_learning_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("model", "conv_channels hidden_units initialization", "factory")
     if model.initial_weights_path is not None:
         yield Exclusion("model", "initialization", "initial_weights_path")
+    else:
+        yield Exclusion("model", "initial_origin match_initial_weights", "initial_weights_path")
+    if not model.match_initial_weights:
+        yield Exclusion("model", "initial_origin", "match_initial_weights")
     if training.activation_codec_factory is not None:
         yield Exclusion("training", "activation_bits", "activation_codec_factory")
     if training.update_codec_factory is not None:

@@ -28,6 +28,7 @@ from orbitsplit.scenario.layers import (
 from orbitsplit.scenario.overrides import OVERRIDE_SOURCE, Overrides, parse_overrides
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.validation import validate_scenario
+from orbitsplit.scenario.weights_origin import add_weights_origin
 
 StoredInputs = Collection[tuple[str, str]]
 """Items of stored jobs' inputs.json, whose values stay valid even if a new job's are refused."""
@@ -94,6 +95,7 @@ def build_scenario(
         check_effects(scenario, functools.partial(_find_layer, assignments), is_stored)
         scenario = reset_ignored_keys(scenario, is_stored)
         check_files(scenario)
+        scenario = add_weights_origin(scenario)
         validate_scenario(scenario)
     except SettingError as error:
         raise InputError(f"{_find_sources(error, assignments)}: {error}") from None

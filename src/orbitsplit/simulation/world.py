@@ -7,6 +7,7 @@ from pathlib import Path
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset, load_dataset
+from orbitsplit.data.origin_check import check_weights_origin
 from orbitsplit.data.partition import Partition, build_partition
 from orbitsplit.data.targets import check_recall_floor, check_target
 from orbitsplit.fleet.mobility import Mobility
@@ -51,6 +52,7 @@ def build_world(
     sensors = build_sensors(scenario, relays)
     plan = build_contact_plan(scenario, relays, cache_directory)
     dataset = load_dataset(scenario)
+    check_weights_origin(scenario, dataset)
     check_target(scenario, dataset)
     if scenario.runtime.strict_inputs:
         check_recall_floor(scenario, dataset)

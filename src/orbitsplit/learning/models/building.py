@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ from orbitsplit.learning.models.architecture import (
     list_children,
     split_builtin_model,
 )
+from orbitsplit.learning.models.output_classes import match_classes
 from orbitsplit.learning.models.stages import Division, SplitModel
 from orbitsplit.records.layout import omit_broadcast
 from orbitsplit.scenario.sections.learning import Model, Training
@@ -30,6 +32,7 @@ def build_split_model(
     seed: int,
     training: Training = _DEFAULT_TRAINING,
     initial_tensors: Tensors | None = None,
+    class_names: Sequence[str] = (),
 ) -> SplitModel:
     """Return both halves and version 0. PyTorch is imported only if a stage needs it.
 
@@ -37,8 +40,9 @@ def build_split_model(
     the sizes that `training` gives. It starts from any `initial_tensors`, because a later call of
     its factory in one process may return other values than the first.
     """
-    path = settings.initial_weights_path
-    load_tensors = None if path is None else functools.partial(_load_initial_tensors, Path(path))
+    load_tensors = None
+    if settings.initial_weights_path is not None:
+        load_tensors = functools.partial(_load_initial_tensors, settings, class_names, images)
     if settings.factory is not None:
         from orbitsplit.learning.models.torch_model import split_user_model
 
@@ -83,7 +87,10 @@ def _select_other_tensors(tensors: Tensors, model: SplitModel) -> Tensors:
     return {} if is_equal else {name: tensors[name].copy() for name in model.initial_tensors}
 
 
-def _load_initial_tensors(path: Path, model: SplitModel) -> Tensors:
+def _load_initial_tensors(
+    settings: Model, class_names: Sequence[str], images: FloatArray, model: SplitModel
+) -> Tensors:
+    path, origin = Path(str(settings.initial_weights_path)), settings.initial_origin
     source = f"model.initial_weights_path = '{path}'"
     try:
         entries = safetensors.deserialize(path.read_bytes())  # type: ignore[no-untyped-call]
@@ -110,6 +117,8 @@ def _load_initial_tensors(path: Path, model: SplitModel) -> Tensors:
                     f"{source}: tensors {stored_names[0]!r} and {name!r} differ, "
                     "but the model ties them"
                 )
+    if origin and origin.class_names is not None:
+        tensors = match_classes(tensors, origin.class_names, class_names, model, images)
     expected_tensors = model.initial_tensors
     if tensors.keys() != expected_tensors.keys():
         raise InputError(

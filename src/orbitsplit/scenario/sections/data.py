@@ -129,7 +129,7 @@ class Data(Section):
         bool,
         Meta(
             description="Subtract the training values' mean and divide by their standard "
-            "deviation. `false`: the model gets the values as they are stored."
+            "deviation, or those of `model.initial_origin`. `false`: the model gets the values as they are stored."
         ),
     ] = True
     synthetic: Annotated[

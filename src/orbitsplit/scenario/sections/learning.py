@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from orbitsplit.scenario.sections.base import Arguments, Section
+from orbitsplit.scenario.sections.base import Arguments, PositiveFloat, Section
 
 LayerWidth = Annotated[int, Meta(ge=1, le=65536)]
 DecayRate = Annotated[float, Meta(ge=0, lt=1)]
@@ -16,6 +16,33 @@ MAX_STEP_S = 1e6
 BASE_FIXED_POINT_BITS = 20
 MAX_FIXED_POINT_BITS = 100
 NORMALIZING_OPTIMIZERS = ("adaptive", "fedmuon")
+
+
+class WeightsOrigin(Section):
+    """What the [initial weights](learning.md#initial-weights) were trained on. A version's run supplies each absent key."""
+
+    class_names: Annotated[
+        tuple[str, ...] | None,
+        Meta(description="The class of each output. `[]`: the job gets a new output layer."),
+    ] = None
+    standardize: Annotated[bool | None, Meta(description="Their `data.standardize`.")] = None
+    mean: Annotated[float | None, Meta(description="Of the stored training values.")] = None
+    standard_deviation: Annotated[PositiveFloat | None, Meta(description="Of the same.")] = None
+    spectrogram: Annotated[
+        dict[str, float] | None, Meta(description="The settings of `import-audio`.")
+    ] = None
+    sha256: Annotated[
+        str | None, Meta(description="Of the weights' file. With another file, the table is ignored.")
+    ] = None
+
+    def __post_init__(self) -> None:
+        if (self.mean is None) != (self.standard_deviation is None):
+            raise ValueError("mean and standard_deviation must be set together")
+
+    def get_moments(self) -> tuple[float, float] | None:
+        if self.mean is None or self.standard_deviation is None:
+            return None
+        return self.mean, self.standard_deviation
 
 
 class Model(Section):
@@ -49,12 +76,24 @@ class Model(Section):
         str | None,
         Meta(description="A safetensors `state_dict`, such as a saved version, used as version 0."),
     ] = None
+    match_initial_weights: Annotated[
+        bool,
+        Meta(
+            description="[Match](learning.md#initial-weights) their outputs to the classes by name, and keep their standardisation. `false`: by index, with the data set's own."
+        ),
+    ] = True
+    initial_origin: Annotated[
+        WeightsOrigin | None, Meta(description="What those weights were trained on.")
+    ] = None
     omit_frozen_parameters: Annotated[
         bool,
         Meta(
             description="Every node holds the parameters that `factory` freezes from the start, so no link carries them. Otherwise they are sent and averaged like buffers."
         ),
     ] = True
+
+    def get_initial_moments(self) -> tuple[float, float] | None:
+        return self.initial_origin.get_moments() if self.initial_origin else None
 
 
 class Training(Section):

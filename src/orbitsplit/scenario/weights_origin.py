@@ -1,0 +1,62 @@
+"""Copies into a scenario what its initial weights were trained on, which their file does not say.
+
+So a worker and a resume need only that file, and not its run.
+"""
+
+import os
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from orbitsplit.errors import InputError
+from orbitsplit.records.file_digests import hash_input
+from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
+from orbitsplit.records.run import Run
+from orbitsplit.scenario.keys import create_value_error
+from orbitsplit.scenario.schema import Scenario, convert_to_toml
+from orbitsplit.scenario.sections.data import Data
+from orbitsplit.scenario.sections.learning import WeightsOrigin
+
+
+def add_weights_origin(scenario: Scenario) -> Scenario:
+    """Return `scenario` with the keys of `model.initial_origin` that its user has not set."""
+    model = scenario.model
+    if model.initial_weights_path is None or not model.match_initial_weights:
+        return scenario
+    path = Path(os.path.realpath(model.initial_weights_path))
+    digest, table = hash_input(path), convert_to_toml(model.initial_origin or WeightsOrigin())
+    if table.get("sha256") == digest:
+        return scenario
+    if "sha256" in table:  # A run's scenario.toml is reused with another file.
+        table = {}
+    run = Run(path.parent.parent)
+    try:
+        if path.parent.name == VERSION_DIRECTORY and (run.path / RUN_FILE).is_file():
+            table = _read_origin(run, scenario.data) | table
+        origin = msgspec.convert(table | {"sha256": digest}, WeightsOrigin) if table else None
+    except (InputError, LookupError, TypeError, ValueError) as error:
+        cause = f"its run's {RUN_FILE} is damaged: {error}"
+        raise create_value_error(("model", "initial_weights_path"), str(path), cause) from None
+    return replace(scenario, model=replace(model, initial_origin=origin))
+
+
+def _read_origin(run: Run, data: Data) -> dict[str, Any]:
+    run_data = msgspec.convert(run.settings["data"], Data)
+    table = {"class_names": run.info["class_names"], "standardize": run_data.standardize}
+    if not (preprocessing := run.info.get("preprocessing")):  # formats 1 and 2
+        digest = data.path and hash_input(Path(data.path))
+        run_digest = run.info["provenance"]["input_sha256"].get("data.path")
+        has_same_clips = (digest, data.synthetic) == (run_digest, run_data.synthetic)
+        if has_same_clips and data.standardize == run_data.standardize:
+            del table["standardize"]  # The job computes the run's values again.
+        return table
+    if run_data.standardize:
+        table |= {key: preprocessing[key] for key in ("mean", "standard_deviation")}
+    elif moments := preprocessing.get("training_moments"):
+        table["mean"], table["standard_deviation"] = moments
+    if spectrogram := preprocessing["spectrogram"]:
+        table["spectrogram"] = dict(spectrogram["settings"])
+        table["spectrogram"].pop("max_clips_per_recording", None)  # It changes no clip.
+    return table

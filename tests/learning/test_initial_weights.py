@@ -1,0 +1,188 @@
+"""Initial weights keep their meaning on a data set with other classes or values."""
+
+import json
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
+
+from orbitsplit import InputError, load_scenario, run_job, run_sweep
+from orbitsplit.data.clip_settings import ClipOrigin, ClipSettings
+from orbitsplit.data.npz_reader import ORIGIN_ARRAY
+from orbitsplit.records.run import Run, list_job_directories
+from orbitsplit.simulation.world import build_world
+
+SPECIES = ["blackbird", "cuckoo", "robin", "swift"]
+OPTIONS = {"process_limit": 1, "report": False}
+MODEL = """
+import torch
+from torch.nn import *
+
+class Offsets(Module):
+    def __init__(self, count):
+        super().__init__()
+        self.values = Parameter(torch.zeros(1, count))
+    def forward(self, logits):
+        return logits + self.values
+
+def create(shape, count):
+    return Sequential(Conv2d(1, 4, 3), {head})
+"""
+POOLING = "AdaptiveAvgPool2d(1), Flatten()"
+
+
+def write_data(path, names, scale=1, offset=0, has_names=True, **clip_settings):
+    labels = np.arange(40 * len(names)) % len(names)
+    images = np.random.default_rng(0).uniform(offset, 255, (len(labels), 12, 12))
+    images[:, 0, 0] = 255
+    origin = ClipOrigin(ClipSettings(band_count=12, frame_count=12, **clip_settings))
+    arrays = {ORIGIN_ARRAY: msgspec.json.encode(origin).decode()}
+    for split in ("train", "test"):
+        arrays |= {f"{split}_images": images * scale, f"{split}_labels": labels}
+    np.savez(path, **arrays, **({"class_names": names} if has_names else {}))
+    return {"data.path": str(path), "stop.max_versions": 1}
+
+
+@pytest.fixture(scope="module")
+def source(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("source")
+    overrides = write_data(directory / "data.npz", SPECIES)
+    return run_job(TINY_SCENARIO_PATH, directory / "run", overrides=overrides, **OPTIONS)
+
+
+@pytest.fixture
+def create_world(source, tmp_path):
+    def create(names=SPECIES, overrides=None, path=None, **options):
+        settings = write_data(tmp_path / "data.npz", names, **options) | (overrides or {})
+        settings["model.initial_weights_path"] = str(path or source.get_version_path(1))
+        return build_world(load_scenario(TINY_SCENARIO_PATH, settings))
+
+    return create
+
+
+def list_source_labels(world, source):
+    """Return the source's output that each class has, or None for a new one."""
+    tensors, trained = world.learner.parse_initial_tensors(), source.load_version(1)
+    assert np.array_equal(tensors["0.0.weight"], trained["0.0.weight"])  # It has 4 rows too.
+    rows, trained_rows = (
+        np.column_stack([item["3.weight"], item["3.bias"]]).tolist() for item in (tensors, trained)
+    )
+    return [trained_rows.index(row) if row in trained_rows else None for row in rows]
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        (SPECIES, [0, 1, 2, 3]),
+        (["Swift", "robin ", "blackbird", "cuckoo"], [3, 2, 0, 1]),
+        (["cuckoo", "robin", "swift", "wren"], [1, 2, 3, None]),
+        (["swift", "cuckoo", "robin"], [3, 1, 2]),
+        (["auk", *SPECIES], [None, 0, 1, 2, 3]),
+    ],
+)
+def test_outputs_follow_the_class_names(create_world, source, names, expected):
+    assert list_source_labels(create_world(names), source) == expected
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected"),
+    [
+        ({"model.initial_origin.class_names": list("dcba")}, [3, 2, 1, 0]),
+        ({"model.initial_origin.class_names": []}, [None] * 4),
+        ({"model.match_initial_weights": False}, [0, 1, 2, 3]),
+    ],
+)
+def test_user_can_assign_the_outputs(create_world, source, overrides, expected):
+    assert list_source_labels(create_world(list("abcd"), overrides), source) == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"names": list("abcd")}, "no name is in both"),
+        ({"has_names": False}, "without class_names"),
+        ({"scale": 1 / 255}, "same scale"),
+        ({"max_frequency_hz": 8000}, "max_frequency_hz = 16000, but data.path has 8000"),
+        ({"overrides": {"data.standardize": False}}, "data.standardize = true"),
+        ({"overrides": {"model.initial_origin.class_names": SPECIES[:3]}}, "for the 3 classes"),
+        ({"overrides": {"model.initial_origin.class_names": ["robin"] * 4}}, "is repeated"),
+        ({"overrides": {"model.initial_origin.mean": 1}}, "must be set together"),
+    ],
+)
+def test_ambiguous_match_is_refused(create_world, options, message):
+    with pytest.raises(InputError, match=message):
+        create_world(**options)
+
+
+def test_run_without_preprocessing_needs_its_own_data(create_world, source, tmp_path):
+    run = Run(shutil.copytree(source.path, tmp_path / "source"))
+    info = {key: value for key, value in run.info.items() if key != "preprocessing"}
+    (run.path / "run.json").write_text(json.dumps(info))
+    path, overrides = run.get_version_path(1), {"data.path": source.settings["data"]["path"]}
+    world = create_world(path=path, overrides=overrides)
+    assert world.dataset.mean == source.info["preprocessing"]["mean"]
+    with pytest.raises(InputError, match="does not store the standardisation"):
+        create_world(path=path, offset=40)
+
+
+@pytest.mark.parametrize(
+    ("head", "class_layers"),
+    [
+        (f"{POOLING}, Linear(4, 4), Linear(4, count), LogSoftmax(1)", "4"),
+        (f"Conv2d(4, count, 1), BatchNorm2d(count), {POOLING}", "12"),
+        (f"{POOLING}, utils.parametrizations.weight_norm(Linear(4, count))", "3"),
+        (f"{POOLING}, Linear(4, count), Offsets(count)", None),
+    ],
+)
+def test_outputs_of_a_users_model_follow_the_names(create_world, tmp_path, head, class_layers):
+    (tmp_path / "model.py").write_text(code := MODEL.format(head=head))
+    exec(code, namespace := {})
+    generator, path = np.random.default_rng(0), tmp_path / "weights.safetensors"
+    trained = {
+        name: np.array(generator.random(value.shape), value.numpy().dtype)
+        for name, value in namespace["create"](None, 4).state_dict().items()
+    }
+    safetensors.numpy.save_file(trained, path)
+    overrides = {
+        "model.factory": f"{tmp_path}/model.py:create",
+        "model.initial_origin.class_names": SPECIES[::-1],
+    }
+    if class_layers is None:
+        with pytest.raises(InputError, match="one row for each class"):
+            create_world(overrides=overrides, path=path)
+        return
+    tensors = create_world(overrides=overrides, path=path).learner.parse_initial_tensors()
+    for name, value in trained.items():
+        is_reversed = value.ndim and name[0] in class_layers
+        assert np.array_equal(tensors[name], value[::-1] if is_reversed else value), name
+
+
+def test_job_keeps_the_standardisation_without_the_source_run(source, tmp_path):
+    copy = Run(shutil.copytree(source.path, tmp_path / "source"))
+    overrides = write_data(tmp_path / "data.npz", SPECIES[::-1], offset=40)
+    overrides["model.initial_weights_path"] = str(copy.get_version_path(1))
+    run = run_job(TINY_SCENARIO_PATH, tmp_path / "run", overrides=overrides, **OPTIONS)
+    for key in ("mean", "standard_deviation"):
+        assert run.info["preprocessing"][key] == source.info["preprocessing"][key]
+    (copy.path / "run.json").unlink()
+    repeated = run_job(run.path / "scenario.toml", tmp_path / "repeated", **OPTIONS)
+    assert repeated.summary["final_digest"] == run.summary["final_digest"]
+
+    overrides = {"model.initial_weights_path": str(run.get_version_path(1))}
+    origin = load_scenario(run.path / "scenario.toml", overrides).model.initial_origin
+    assert list(origin.class_names) == SPECIES[::-1]
+
+
+def test_jobs_of_a_sweep_have_their_own_standardisation(source, tmp_path):
+    overrides = write_data(tmp_path / "data.npz", SPECIES, offset=40)
+    (tmp_path / "sweep.toml").write_text(
+        f'base = "{TINY_SCENARIO_PATH}"\n[variants.new]\n[variants.tuned]\n'
+        f'model.initial_weights_path = "{source.get_version_path(1)}"'
+    )
+    run_sweep(tmp_path / "sweep.toml", tmp_path / "sweep", overrides=overrides, report=False)
+    for job in map(Run, list_job_directories(tmp_path / "sweep")):
+        single = run_job(job.path / "scenario.toml", tmp_path / job.path.name, **OPTIONS)
+        assert single.summary["final_digest"] == job.summary["final_digest"]
