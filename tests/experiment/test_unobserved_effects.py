@@ -11,10 +11,9 @@ from tests.experiment.studies import (
     write_files,
     write_study,
 )
-from tests.plugins.test_rare_effects import set_deadline
 
 from orbitsplit import load_scenario
-from orbitsplit.errors import JobError
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.simulation.world import build_world
 
 
@@ -39,61 +38,71 @@ def test_file_that_a_subprocess_finds_by_itself_is_an_input(tmp_path):
 
 
 LIBRARY = """
-    import ctypes, noisy, os, random, time
-    draw_gain = lambda: random.Random().random() if os.getenv("NOISY") else 1
+    import os, numpy, torch
 
-    def is_late():
-        return time.time() > float(os.getenv("DEADLINE", "inf"))
+    def draw_gains(inputs):
+        gains = numpy.random.default_rng().random(inputs.shape, "f")
+        return torch.tensor(gains) if os.getenv("NOISY") else 1
 
-    def compute_gain():
-        return 1 + is_late()
+    class Noise(torch.nn.Module):
+        def forward(self, inputs):
+            gains = numpy.random.default_rng().random(inputs.shape, "f")
+            return torch.tensor(gains) if os.getenv("NOISY") else 1
 
-    class Sampler:
-        def draw_gain(self):
-            return draw_gain()
+    call_count = 0
 
-        def __call__(self):
-            return self.draw_gain()
-
-    def dispatch_call():
-        return globals()["draw_" + "gain"]()
-
-    def dispatch_attribute():
-        return getattr(noisy, "draw_" + "gain")()
-
-    def draw_natively():
-        return ctypes.CDLL(None).rand() / 2**31 if os.getenv("NOISY") else 1
-
-    def advance_generator():
-        return GENERATOR.random() if os.getenv("NOISY") else 1
-
-    GENERATOR, SAMPLER, REGISTRY = random.Random(), Sampler(), {"gain": [draw_gain]}
+    def count_call():
+        global call_count
+        call_count += 1
+        return call_count
     """
-UNNAMED_FUNCTION = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="one step in 16 is repeated"
-)
+
+
+@pytest.fixture
+def build_learner(tmp_path, monkeypatch):
+    sys.modules.pop("noisy", None)
+    monkeypatch.syspath_prepend(write_files(tmp_path / "site-packages", {"noisy.py": LIBRARY}))
+
+    def build(factor, gain="1", header="import noisy"):
+        write_study(tmp_path, MODEL_SETTINGS, {"model.py": format_model(header, gain, factor)})
+        return build_world(load_scenario(tmp_path / "scenario.toml")).learner
+
+    return build
 
 
 @pytest.mark.parametrize(
-    "function",
+    "arguments",
     [
-        *("noisy.draw_gain", "noisy.compute_gain", "noisy.advance_generator"),
-        *("noisy.Sampler().draw_gain", "noisy.SAMPLER", "noisy.REGISTRY['gain'][0]"),
-        "SAMPLERS[0].draw_gain",
-        "getattr(noisy, 'draw_' + 'gain')",
-        *("noisy.dispatch_call", "noisy.dispatch_attribute"),
-        pytest.param("noisy.draw_natively", marks=UNNAMED_FUNCTION),
+        ("self.gain(inputs)", "noisy.Noise()"),
+        ("draw_gains(inputs)", "1", "from noisy import draw_gains"),
+        ("noisy.draw_gains(inputs)",),
+        pytest.param(
+            ("getattr(noisy, 'draw_gains')(inputs)",),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="one step in 16 is repeated"
+            ),
+        ),
     ],
 )
-def test_generator_or_clock_of_a_library_in_one_step_ends_the_job(tmp_path, monkeypatch, function):
-    sys.modules.pop("noisy", None)
-    monkeypatch.syspath_prepend(write_files(tmp_path / "site-packages", {"noisy.py": LIBRARY}))
-    source = format_model("import noisy\nSAMPLERS = [noisy.Sampler()]", "1", f"{function}()")
-    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source})
-    learner = build_world(load_scenario(tmp_path / "scenario.toml")).learner
+def test_generator_of_a_library_in_one_step_ends_the_job(build_learner, monkeypatch, arguments):
+    learner = build_learner(*arguments)
     invitation = learner.start_back(learner.initial_version, 0).invitation
     monkeypatch.setenv("NOISY", "1")
-    set_deadline(monkeypatch)
     for seed in range(4):
         with pytest.raises(JobError, match="gave two results"):
             learner.start_front(invitation, 0, seed).forward()
+
+
+def test_unnamed_generator_of_a_library_is_found_by_the_sample(build_learner, monkeypatch):
+    learner = build_learner("getattr(noisy, 'draw_gains')(inputs)")
+    invitation = learner.start_back(learner.initial_version, 0).invitation
+    monkeypatch.setenv("NOISY", "1")
+    with pytest.raises(JobError, match="gave two results"):
+        [learner.start_front(invitation, 0, seed).forward() for seed in range(64)]
+
+
+def test_state_of_a_library_is_judged_by_the_results(build_learner):
+    header = "from noisy import count_call"
+    build_learner("(count_call() > 0)", header=header)
+    with pytest.raises(InputError, match="output in evaluation mode depends on earlier steps"):
+        build_learner("count_call()", header=header)

@@ -1,4 +1,4 @@
-"""Correct code that reads the clock, which its repetition under a paused clock must not break."""
+"""Correct code that reads the clock, which its repetition must not break."""
 
 import pytest
 from tests.plugins.test_rare_effects import build_model_learner, compute_update

@@ -11,7 +11,6 @@ from typing import Any, NamedTuple, Protocol
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.plugins.instances import create_plugin
-from orbitsplit.learning.plugins.witnesses import discard_output
 from orbitsplit.learning.seeding import save_generators
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.base import Section
@@ -84,9 +83,6 @@ class CheckedPolicy:
     def __init__(self, factory: Factory) -> None:
         self._factory, self._call_count, self._next_sample_count = factory, 0, 2.0
         self._policy = self._create_policy()
-        # The twin reads only that clock, so that neither object sees the time go backwards.
-        self._clock = factory.paused_clock
-        self._twin: Any = None
 
     def get_priority(self, option: Any) -> float:
         call = f"{type(self._policy).__name__}.get_priority({option})"
@@ -104,26 +100,11 @@ class CheckedPolicy:
             raise JobError(f"{call} raised {format_user_error(error)}") from error
         if math.isnan(first):
             raise JobError(f"{call} returned NaN")
-        if first == second:
-            second = self._ask_twin(option, second)
         if first != second:
             raise JobError(
                 f"{call} returned {first} and then {second}; it must depend on the option alone"
             )
         return first
-
-    def _ask_twin(self, option: Any, default_priority: float) -> float:
-        """An exception proves nothing: the code may need the real classes of `datetime`."""
-        if self._clock:
-            try:
-                with discard_output(), self._clock.replace_clock():
-                    if self._twin is None:
-                        self._twin = self._create_policy()
-                    with watch_call():
-                        return float(self._twin.get_priority(option))
-            except (Exception, SystemExit):
-                self._clock = None
-        return default_priority
 
     def _create_policy(self) -> Any:
         restore_generators = save_generators()

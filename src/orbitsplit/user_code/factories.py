@@ -3,7 +3,6 @@
 import contextlib
 import contextvars
 import copy
-import functools
 import inspect
 import re
 import sys
@@ -15,7 +14,6 @@ from orbitsplit.scenario.files import get_factory_source, map_argument_paths
 from orbitsplit.scenario.keys import format_suggestion, format_value
 from orbitsplit.scenario.sections.base import Section
 from orbitsplit.user_code.audit import install_audit_hook
-from orbitsplit.user_code.clocks import PausedClock, reads_clock
 from orbitsplit.user_code.log_handlers import remove_duplicate_handlers
 from orbitsplit.user_code.module_copies import ModuleCopies, load_shared_copies
 from orbitsplit.user_code.sources import load_sources
@@ -67,11 +65,6 @@ class Factory:
         self.modules = _load_modules(specification, self._call_key)
         self._function = _get_function(self.modules, specification)
         self._check_arguments(positional_count)
-
-    @functools.cached_property
-    def paused_clock(self) -> PausedClock | None:
-        """It exists only if the user's code appears to read the clock."""
-        return PausedClock() if reads_clock(self.modules.sources.contents.values()) else None
 
     def create_object(self, *values: object) -> Any:
         """Return the factory's result, or raise InputError. All calls share `modules`."""

@@ -22,7 +22,6 @@ from typing import Any
 
 from orbitsplit.errors import InputError, JobError, RestartError, is_user_file
 from orbitsplit.user_code.artifacts import is_copy
-from orbitsplit.user_code.clocks import substitute_module
 from orbitsplit.user_code.imports import SHARED_NAMES, Location, find_top_level_module
 from orbitsplit.user_code.sources import MODULE_PREFIX, Sources
 
@@ -281,7 +280,7 @@ class ModuleCopies:
         self._prepare_import(name)
         if not self._owns_module(name):
             with self._import_library():
-                return self._proxies.get(name) or substitute_module(importlib.import_module(name))
+                return self._proxies.get(name) or importlib.import_module(name)
         name = name.removeprefix(self._prefix)
         location, is_source = (
             (None, True) if self._prefix + name in self.modules else self._locate(name)
@@ -307,9 +306,7 @@ class ModuleCopies:
         self._prepare_import(name)
         if not self._owns_module(name):
             with self._import_library():
-                module = substitute_module(
-                    builtins.__import__(name, globals, locals, fromlist or ())
-                )
+                module = builtins.__import__(name, globals, locals, fromlist or ())
             return self._proxies.get(name if fromlist else name.partition(".")[0], module)
         module = self._import_by_name(name)
         if not fromlist:

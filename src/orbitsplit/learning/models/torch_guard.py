@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Collection, Iterator, Sequence
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -11,8 +11,6 @@ from torch import nn
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
-from orbitsplit.learning.models.library_functions import iterate_library_objects
-from orbitsplit.learning.models.logging_statements import list_result_names, may_use_output
 from orbitsplit.learning.models.stages import Batch
 from orbitsplit.learning.models.torch_reference import (
     GRADIENT_TOLERANCE,
@@ -20,22 +18,22 @@ from orbitsplit.learning.models.torch_reference import (
     is_close,
 )
 from orbitsplit.learning.models.torch_snapshot import (
-    GENERATOR_TYPES,
     Changes,
     StateSnapshot,
     describe_late_state,
     inspect_pass_code,
 )
 from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
-from orbitsplit.learning.models.torch_state import list_names
+from orbitsplit.learning.models.torch_state import is_library, is_user_namespace, list_names
 from orbitsplit.learning.seeding import save_generators
-from orbitsplit.user_code.clocks import CLOCK_NAMES, PausedClock
 from orbitsplit.user_code.workspace import watch_call
 
 STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
 REPETITION_PERIOD = 16  # A half's seed advances by an odd number, so one step in 16 is repeated.
-# Each pass is repeated if the layers' code uses one of these names for more than a log.
-_UNREPEATABLE_NAMES = CLOCK_NAMES | {
+# Each pass is repeated if the layers' code uses one of these names.
+_UNREPEATABLE_NAMES = {
+    *("time", "monotonic", "perf_counter", "process_time", "localtime", "gmtime", "strftime"),
+    *("time_ns", "monotonic_ns", "perf_counter_ns", "process_time_ns", "now", "utcnow", "today"),
     *("default_rng", "RandomState", "SeedSequence", "PCG64", "MT19937", "Philox", "SFC64"),
     *("Random", "SystemRandom", "seed", "urandom", "secrets", "uuid1", "uuid4", "getpid"),
 }
@@ -62,22 +60,23 @@ def _watch_pass() -> Iterator[None]:
         raise JobError(str(error)) from error
 
 
-def _inspect_result_code(
+def _list_pass_names(
     modules: Sequence[tuple[str, nn.Module]], tensors: Collection[torch.Tensor]
-) -> StateSnapshot:
-    """Return a snapshot of what the code of a pass uses for more than a log."""
-    snapshot = inspect_pass_code(modules, tensors)
-    result_snapshot = inspect_pass_code(modules, tensors, list_result_names)
-    return snapshot if may_use_output(result_snapshot.names, snapshot.objects) else result_snapshot
-
-
-def _is_unrepeatable(value: object) -> bool:
-    """Return whether an installed package's object is a generator, or may use one or a clock."""
-    if type(value) is not FunctionType:
-        return issubclass(type(value), GENERATOR_TYPES)
-    return not (
-        _UNREPEATABLE_NAMES.isdisjoint(list_names(value.__code__))  # It parses no file.
-        or _UNREPEATABLE_NAMES.isdisjoint(list_result_names(value.__code__))
+) -> set[str]:
+    """Return the names in the user's code, and in the installed layers and functions that it calls."""
+    code = inspect_pass_code(modules, tensors)
+    functions = [*code.objects, *(vars(type(module)).get("forward") for _, module in modules)]
+    imported = [vars(item) for item in code.objects if type(item) is ModuleType]
+    functions += [namespace.get(name) for namespace in imported for name in code.names]
+    return code.names.union(
+        *(
+            list_names(function.__code__)
+            for function in functions
+            if type(function) is FunctionType
+            and not (
+                is_library(str(function.__module__)) or is_user_namespace(function.__globals__)
+            )
+        )
     )
 
 
@@ -87,8 +86,8 @@ class GuardedStage(TorchStage):
     So no result depends on what a process computed earlier. PyTorch would instead carry the state
     from pass to pass. While the two states differ, each pass runs on both, and different results
     raise `JobError`. A cache or a temporary value therefore costs time, but is accepted. Some
-    passes of the user's code run twice in any case, and all if its result may use a clock or an
-    unseeded generator. The pass on the carried state reads a `PausedClock`.
+    passes of the user's code run twice in any case, and all if it names a clock or a generator
+    that can be unseeded.
     """
 
     def __init__(self, *arguments: Any) -> None:
@@ -103,17 +102,8 @@ class GuardedStage(TorchStage):
         ]
         tensors = self._model.state_dict(keep_vars=True).values()
         self._snapshot = StateSnapshot(modules, tensors)
-        self._clock: PausedClock | None = PausedClock()
         self._evaluation_count = 0
-        result_code = _inspect_result_code(modules, tensors)
-        library_objects = iterate_library_objects(result_code.objects, frozenset(result_code.names))
-        suspects = list(filter(_is_unrepeatable, library_objects))
-        self._clock_namespaces = self._snapshot.namespaces | {
-            id(item.__globals__): item.__globals__
-            for item in suspects
-            if type(item) is FunctionType
-        }
-        is_suspect = suspects or result_code.names & _UNREPEATABLE_NAMES
+        is_suspect = _list_pass_names(modules, tensors) & _UNREPEATABLE_NAMES
         self._repetition_period = 1 if is_suspect else REPETITION_PERIOD
 
     def record_streams(self) -> None:
@@ -188,27 +178,11 @@ class GuardedStage(TorchStage):
         The modules keep the state of `run_carried`, and the generators that of `run_initial`.
         """
         restore_generators = save_generators()
-        carried_result = self._run_with_paused_clock(run_carried, restore_generators)
+        carried_result = run_carried()
         restore_generators()
         carried_changes = self._snapshot.replace_changes(start)
         initial_result = run_initial()
         return carried_result, initial_result, self._snapshot.replace_changes(carried_changes)
-
-    def _run_with_paused_clock(
-        self, run: Callable[[], _Result], restore_generators: Callable[[], None]
-    ) -> _Result:
-        """Keep the real clock from now on if only that works, as with `type(now) is datetime`."""
-        if self._clock is None:
-            return run()
-        try:
-            with self._clock.replace_clock(self._clock_namespaces.values()):
-                return run()
-        except Exception:
-            restore_generators()
-            with contextlib.suppress(Exception):
-                result, self._clock = run(), None
-                return result
-            raise
 
     def _compare_passes(
         self,

@@ -10,7 +10,6 @@ import functools
 import inspect
 import operator
 import random
-import sys
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -20,12 +19,12 @@ import torch
 from torch import nn
 
 from orbitsplit.errors import JobError
-from orbitsplit.learning.models.library_functions import is_installed
 from orbitsplit.learning.models.torch_state import (
     SCALAR_TYPES,
     describe_object,
-    is_library,
     is_mapped_file,
+    is_user_class,
+    is_user_namespace,
     list_names,
 )
 
@@ -33,8 +32,8 @@ Changes = dict[int, Sequence[Any]]  # the contents that differ from a snapshot's
 
 _ABSENT = object()
 _GLOBAL_GENERATORS = (vars(random)["_inst"], np.random.mtrand._rand, torch.default_generator)
-GENERATOR_TYPES = (random.Random, np.random.Generator, np.random.RandomState, torch.Generator)
-_STREAM_TYPES = (*GENERATOR_TYPES, Iterator)
+_GENERATOR_TYPES = (random.Random, np.random.Generator, np.random.RandomState, torch.Generator)
+_STREAM_TYPES = (*_GENERATOR_TYPES, Iterator)
 
 
 class _Variable(NamedTuple):
@@ -58,8 +57,7 @@ class StateSnapshot:
         list_used_names: Callable[[types.CodeType], list[str]] = list_names,
     ) -> None:
         self._list_used_names = list_used_names
-        self.namespaces: dict[int, dict[str, Any]] = {}  # of the user's reachable functions, by id
-        self.names: set[str] = set()  # that those use, and of the libraries' callables among them
+        self.names: set[str] = set()  # that the user's functions use, and of the callables reached
         self._variables: list[_Variable] = []
         self._visited: dict[int, object] = dict.fromkeys(
             map(id, [*tensors, *_GLOBAL_GENERATORS, *(module for _, module in modules)])
@@ -168,7 +166,7 @@ class StateSnapshot:
             items = (value.func, value.args, value.keywords)
         elif isinstance(value, property):
             items = (value.fget, value.fset)
-        elif isinstance(value, types.SimpleNamespace) or _is_user_class(type(value)):
+        elif isinstance(value, types.SimpleNamespace) or is_user_class(type(value)):
             slot_names = [
                 name
                 for name in dir(type(value))
@@ -179,7 +177,7 @@ class StateSnapshot:
         self._pending += [(description, item) for item in items]
 
     def _add_class(self, kind: type) -> None:
-        if not _is_user_class(kind):
+        if not is_user_class(kind):
             return
         # A method may assign a class attribute that does not exist yet.
         codes = [item.__code__ for item in vars(kind).values() if type(item) is types.FunctionType]
@@ -196,8 +194,7 @@ class StateSnapshot:
         """Add the variables that `function` names, in its module and in those that it refers to."""
         names, namespaces = set(self._list_used_names(function.__code__)), [function.__globals__]
         for namespace in namespaces:
-            if _is_user_namespace(namespace):
-                self.namespaces[id(namespace)] = namespace
+            if is_user_namespace(namespace):
                 self.names |= names
                 self._add_entries(lambda name: f"global variable {name!r}", namespace, names)
                 namespaces += [
@@ -209,7 +206,9 @@ class StateSnapshot:
 
     def _add_mapping(self, describe: Callable[[Any], str], mapping: dict[Any, Any]) -> None:
         def write(contents: Sequence[Any]) -> None:
-            mapping.clear()
+            # Another thread may use the mapping, so keep its keys if they are the same.
+            if not _is_same(list(mapping), contents[: len(contents) // 2]):
+                mapping.clear()
             for key, value in _pair_contents(contents):
                 mapping[key] = value
 
@@ -267,9 +266,7 @@ class StateSnapshot:
 
 
 def inspect_pass_code(
-    modules: Sequence[tuple[str, nn.Module]],
-    tensors: Iterable[torch.Tensor],
-    list_used_names: Callable[[types.CodeType], list[str]] = list_names,
+    modules: Sequence[tuple[str, nn.Module]], tensors: Iterable[torch.Tensor]
 ) -> StateSnapshot:
     """Return a snapshot that omits what only the constructors of `modules` use."""
     constructors = {
@@ -278,7 +275,7 @@ def inspect_pass_code(
         for kind in type(module).__mro__
     }
     return StateSnapshot(
-        modules, tensors, lambda code: [] if code in constructors else list_used_names(code)
+        modules, tensors, lambda code: [] if code in constructors else list_names(code)
     )
 
 
@@ -288,15 +285,6 @@ def describe_late_state(descriptions: list[str]) -> JobError:
         "changed but is not in the state_dict, so it cannot follow the model between nodes; keep "
         "it in a persistent buffer, and draw random numbers from the global generators"
     )
-
-
-def _is_user_namespace(namespace: dict[str, Any]) -> bool:
-    return not (is_installed(namespace) or is_library(namespace.get("__name__", "")))
-
-
-def _is_user_class(kind: type) -> bool:
-    module = sys.modules.get(kind.__module__)
-    return _is_user_namespace(vars(module) if module else {"__name__": kind.__module__})
 
 
 def _is_same(first: Sequence[Any], second: Sequence[Any]) -> bool:

@@ -1,4 +1,8 @@
-"""Finds what a user's modules hold outside their `state_dict`, whatever its type."""
+"""Finds what a user's modules hold outside their `state_dict`, whatever its type.
+
+The classes and global variables of installed packages are not entered: they reach most of a process.
+Only a comparison of results finds state in them.
+"""
 
 import contextlib
 import gc
@@ -7,7 +11,8 @@ import logging
 import sys
 import types
 import warnings
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -75,18 +80,17 @@ def _list_references(value: Any) -> list[tuple[object, Any]]:
     if isinstance(value, SCALAR_TYPES + _OPAQUE_TYPES):
         return []
     if isinstance(value, type):
-        classes = [base for base in value.__mro__ if not is_library(base.__module__)]
+        classes = [base for base in value.__mro__ if is_user_class(base)]
         return [(None, {name: item for base in classes[::-1] for name, item in vars(base).items()})]
     if isinstance(value, types.FunctionType):
-        module_name = value.__globals__.get("__name__", "")
-        names = [] if is_library(module_name) else list_names(value.__code__)
+        names = list_names(value.__code__) if is_user_namespace(value.__globals__) else []
         variables = {name: value.__globals__[name] for name in names if name in value.__globals__}
         parts = (value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value))
         return list(enumerate([*parts, variables]))
     if isinstance(value, dict):
         return [
             (key if isinstance(key, SCALAR_TYPES) else repr(key), item)
-            for key, item in value.items()
+            for key, item in list(value.items())  # Another thread may add a key.
         ]
     if isinstance(value, torch.Tensor):
         return []
@@ -121,6 +125,19 @@ def is_mapped_file(array: object) -> bool:
 def list_names(code: types.CodeType) -> list[str]:
     inner_codes = [value for value in code.co_consts if isinstance(value, types.CodeType)]
     return [*code.co_names, *(name for inner in inner_codes for name in list_names(inner))]
+
+
+def is_user_namespace(namespace: Mapping[str, Any]) -> bool:
+    if is_library(namespace.get("__name__", "")):
+        return False
+    return {"site-packages", "dist-packages"}.isdisjoint(
+        Path(namespace.get("__file__") or "").parts
+    )
+
+
+def is_user_class(kind: type) -> bool:
+    module = sys.modules.get(kind.__module__)
+    return is_user_namespace(vars(module) if module else {"__name__": kind.__module__})
 
 
 def is_library(module_name: str) -> bool:

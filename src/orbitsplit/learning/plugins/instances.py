@@ -4,7 +4,6 @@ Each object has its own copies of the user's modules, and the global generators 
 each call. So it does not matter which process makes the calls, or what that process did before.
 """
 
-import contextlib
 import copy
 import dataclasses
 import difflib
@@ -133,18 +132,7 @@ class PluginInstance:
             return result
         if not had_torch and "torch" in sys.modules:  # The first call could not seed its generator.
             return repeated
-        if (clock := self._factory.paused_clock) and is_same_result(result, repeated):
-            with discard_output(), clock.replace_clock():
-                twin = self._twin
-                if twin:
-                    repeated = twin.repeat_call(
-                        name,
-                        lambda: call_object(
-                            twin.plugin, twin.copies, self._copy_arguments(values, 2)
-                        ),
-                        0,
-                    )
-        if repeated is not None and not is_same_result(result, repeated):
+        if not is_same_result(result, repeated):
             raise HiddenStateError(
                 f"{self._factory.key}: {name} gave two results for the same inputs. It may use only "
                 "its arguments and the global random generators: no clock, unseeded generator or "
@@ -187,13 +175,6 @@ class PluginInstance:
         weakref.finalize(self, idle_witnesses.append, witness)
         return witness
 
-    @functools.cached_property
-    def _twin(self) -> Witness | None:
-        """A new object, which reads a `PausedClock`. The witness needs the real one to grow old."""
-        with contextlib.suppress(InputError):
-            return self._create_witness()
-        return None
-
     def _create_witness(self) -> Witness:
         copies = ModuleCopies()
         with discard_output():
@@ -221,14 +202,13 @@ class PluginInstance:
     def _copy_arguments(self, values: Sequence[object], object_index: int) -> list[object]:
         """A method may modify its arguments. Each object gets one context in all its calls.
 
-        `object_index` is 0 for the job's object, 1 for the witness and 2 for the twin.
+        `object_index` is 0 for the job's object, and 1 for the witness.
         """
         arguments: list[object] = []
         for value in values:
             if dataclasses.is_dataclass(value):
                 if id(value) not in self._contexts and self._witness:
-                    copy_count = 2 if self._factory.paused_clock else 1
-                    self._contexts[id(value)] = value, *map(copy.deepcopy, [value] * copy_count)
+                    self._contexts[id(value)] = value, copy.deepcopy(value)
                     self._witness.contexts = self._contexts
                 arguments.append(self._contexts[id(value)][object_index])
             else:

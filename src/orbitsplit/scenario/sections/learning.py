@@ -32,7 +32,8 @@ class WeightsOrigin(Section):
         dict[str, float] | None, Meta(description="The settings of `import-audio`.")
     ] = None
     sha256: Annotated[
-        str | None, Meta(description="Of the weights' file. With another file, the table is ignored.")
+        str | None,
+        Meta(description="Of the weights' file. With another file, the table is ignored."),
     ] = None
 
     def __post_init__(self) -> None:
