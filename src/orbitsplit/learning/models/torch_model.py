@@ -95,10 +95,11 @@ def split_user_model(
         traced = TracedModel(create_module(tensors), cut, input_shape, class_count)
     plain_model = traced.split(plain_division)
     reference = Reference(create_module(tensors), cut, plain_model, training, images, class_count)
+    difference = None
     if traced.list_custom_layers():
-        reference.check_state(traced.module)
+        difference = reference.check_state(traced.module)
         reference.check_precision()
-    if difference := reference.find_difference(plain_model, allows_ties=False):
+    if difference := difference or reference.find_difference(plain_model, allows_ties=False):
         raise InputError(
             f"model.factory = {specification!r} with model.cut = {cut} does not train as it does "
             f"in PyTorch when two sensors' steps are interleaved: {difference}. A layer may use "

@@ -6,7 +6,9 @@ halves changes the result, whatever holds it.
 """
 
 import functools
-from collections.abc import Container
+import threading
+import time
+from collections.abc import Callable, Container
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,7 +25,7 @@ from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_flops import FlopCounter
 from orbitsplit.learning.models.torch_operators import copy_to_default_layout
 from orbitsplit.learning.models.torch_stage import get_gradient
-from orbitsplit.learning.models.torch_state import State, describe_state
+from orbitsplit.learning.models.torch_state import State, describe_state, list_changes
 from orbitsplit.learning.models.torch_statistics import find_parameter_roles, measure_momenta
 from orbitsplit.learning.remainders import restore_precision
 from orbitsplit.learning.seeding import seed_generators
@@ -80,9 +82,10 @@ class Reference:
         if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected):
             raise InputError("model.factory: no parameter of the model receives a gradient")
 
-    def check_state(self, other: nn.Sequential) -> None:
+    def check_state(self, other: nn.Sequential) -> str | None:
         """Raise `InputError` if a pass leaves anything behind that depends on earlier passes.
 
+        Return the result that depends on them through other state, such as a library's, if one does.
         `other` is an instance that has seen different clips and weights.
         """
         step = self._steps[-1]
@@ -95,24 +98,20 @@ class Reference:
                 self._train_module(module, step)
         except (Exception, SystemExit) as error:
             raise self._describe_failure(error) from error
+        differing_output = None
         for run_pass in (self._evaluate_module, self._train_module):
             try:
-                states = []
-                for module in (self._module, other):
-                    run_pass(module, step)
-                    states.append(describe_state(module))
-                self._load_tensors(self._module, step, is_training=True)
-                for seed in range(CONSECUTIVE_STEP_COUNT):  # Buffers carry over, and may count.
-                    run_pass(self._module, step._replace(tensors={}, front_seed=seed))
-                run_pass(self._module, step)
+                name, output = self._find_pass_state(run_pass, step, other)
             except (Exception, SystemExit) as error:
                 raise self._describe_failure(error) from error
-            if name := self._find_state(states[0], describe_state(self._module), states[1]):
+            if name:
                 raise InputError(
                     f"model.factory: {name} depends on earlier steps or evaluations but is not in "
                     "the state_dict, so it cannot follow the model between nodes; keep it in a "
                     "persistent buffer, and draw random numbers from the global generators"
                 )
+            differing_output = differing_output or output
+        return differing_output and f"{differing_output} depends on earlier steps"
 
     @np.errstate(all="ignore")
     def check_precision(self) -> None:
@@ -139,19 +138,39 @@ class Reference:
                 "which is the precision of a buffer that training updates"
             )
 
-    def _find_state(self, state: State, later_state: State, other_state: State) -> str | None:
-        for name, values in later_state.items():
-            if values != state.get(name):
-                return name
-            # Instances may differ from the start, and a cache may have an entry for each shape.
-            initial_values, other_values = (
-                self._initial_state.get(name, {}),
-                other_state.get(name, {}),
-            )
-            for path, value in values.items():
-                if value not in (initial_values.get(path), other_values.get(path, value)):
-                    return name
-        return None
+    def _find_pass_state(
+        self, run_pass: Callable[[nn.Sequential, _Step], Any], step: _Step, other: nn.Sequential
+    ) -> tuple[str | None, str | None]:
+        """Return the first attribute and the first result that depend on the passes before `step`."""
+
+        def record_step(module: nn.Sequential, earlier_count: int) -> tuple[_Outputs, State]:
+            self._load_tensors(module, step, is_training=True)
+            for seed in range(earlier_count):  # Buffers carry over, and may count.
+                run_pass(module, step._replace(tensors={}, front_seed=seed))
+            result = run_pass(module, step)
+            outputs = result if isinstance(result, dict) else {_EVALUATION_OUTPUT: result}
+            return outputs, describe_state(module)
+
+        start_s = time.monotonic()
+        outputs, state = record_step(self._module, 0)
+        other_state = record_step(other, 0)[1]
+        later_outputs, later_state = record_step(self._module, CONSECUTIVE_STEP_COUNT)
+        keys = list_changes(state, later_state)
+        # Instances may differ from the start, and a cache may have an entry for each shape.
+        own_keys = {
+            key
+            for key, value in state.items()
+            if value not in (self._initial_state.get(key), other_state.get(key, value))
+        } - keys
+        if keys and threading.active_count() > 1:
+            # What a thread changes in two consecutive intervals, it changes in an idle one as long.
+            last_state = record_step(self._module, CONSECUTIVE_STEP_COUNT)[1]
+            if keys := keys & list_changes(later_state, last_state):
+                time.sleep(2 * (time.monotonic() - start_s))
+                keys -= list_changes(last_state, describe_state(self._module))
+        keys |= own_keys
+        names = (key[0] for key in later_state | state if key in keys)
+        return next(names, None), _find_differing_output(later_outputs, outputs, {})
 
     def find_difference(self, model: SplitModel, allows_ties: bool) -> str | None:
         """Return the first result of `model` that differs from the reference's, if there is one."""

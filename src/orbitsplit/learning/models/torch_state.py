@@ -19,8 +19,8 @@ import numpy as np
 import torch
 from torch import nn
 
-# Of each attribute, by its description: the values that it holds, by their path from it.
-State = dict[str, dict[tuple[object, ...], object]]
+_Key = tuple[str, tuple[object, ...]]  # an attribute's description, and a value's path from it
+State = dict[_Key, object]
 
 SCALAR_TYPES = (int, float, complex, str, bytes, type(None))
 _OPAQUE_TYPES = (types.ModuleType, types.CodeType, logging.Logger, io.IOBase)
@@ -32,7 +32,7 @@ def describe_state(model: nn.Module) -> State:
     tensors = model.state_dict(keep_vars=True)
     boundary = {id(value) for value in (*model.modules(), *tensors.values())}
     state: State = {
-        f"requires_grad of {name}": {(): tensor.requires_grad} for name, tensor in tensors.items()
+        (f"requires_grad of {name}", ()): tensor.requires_grad for name, tensor in tensors.items()
     }
     for prefix, module in model.named_modules():
         module_type = getattr(module, "cls_to_become", None) or type(module)  # of a lazy module
@@ -45,8 +45,13 @@ def describe_state(model: nn.Module) -> State:
         }
         roots[f"a class attribute or global variable of {layer}"] = type(module)
         for description, root in roots.items():
-            state[description] = describe_object(root, boundary)
+            values = describe_object(root, boundary)
+            state |= {(description, path): value for path, value in values.items()}
     return state
+
+
+def list_changes(state: State, later_state: State) -> set[_Key]:
+    return {key for key in state | later_state if state.get(key) != later_state.get(key)}
 
 
 def describe_object(root: object, boundary: set[int]) -> dict[tuple[object, ...], object]:
