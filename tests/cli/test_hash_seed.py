@@ -93,6 +93,15 @@ def test_load_model_refuses_another_model_than_that_of_the_job(run):
     assert load_in_new_interpreter(run, "0").returncode == 0
 
 
+def test_run_without_stored_logits_is_compared_with_a_new_interpreter(tmp_path):
+    for is_sorted in (False, True):
+        (directory := tmp_path / str(is_sorted)).mkdir()
+        run = run_with_hash_seed(directory, "1", is_sorted)
+        (run.path / "probe-logits.csv").unlink()  # as in format 4
+        result = load_in_new_interpreter(run, "2")
+        assert result.returncode == 0 if is_sorted else "PYTHONHASHSEED=0" in result.stderr
+
+
 def test_model_that_sorts_its_set_loads_with_any_hash_seed(tmp_path):
     run = run_with_hash_seed(tmp_path, "1", is_sorted=True)
     assert load_in_new_interpreter(run, "2").returncode == 0

@@ -1,7 +1,6 @@
 """A factory may keep state in its module, which must reach no other run and refuse none."""
 
 import gc
-import sys
 import uuid
 import weakref
 
@@ -13,7 +12,7 @@ from torch import nn
 
 from orbitsplit import InputError, evaluate_run, run_job
 from orbitsplit.inference.loading import load_classifier
-from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, is_other_function
+from orbitsplit.inference.passes import compute_logits
 
 CODE = """
 import functools
@@ -188,20 +187,19 @@ def test_first_pass_may_cache_a_random_constant(tmp_path, kind):
 
 
 @pytest.mark.parametrize("kind", ["Attributed", "WeakReference"])
-def test_loaded_model_is_correct_beyond_the_fingerprint(tmp_path, kind):
+def test_loaded_model_is_correct_beyond_the_stored_clips(tmp_path, kind):
     run = train_model(tmp_path / "run", "create_with_layer", kind=kind)
     assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
 
 
-def test_version_0_is_needed_only_if_the_factory_creates_other_values(tmp_path):
+def test_version_0_is_not_needed(tmp_path):
     repeatable = train_model(tmp_path / "repeatable", "create_with_options")
     advancing = train_model(tmp_path / "advancing", "create_with_generator")
     for run in (repeatable, advancing):
         run.load_model()
         run.get_version_path(0).unlink()
     repeatable.load_model()
-    with pytest.raises(InputError, match="needs version 0"):
-        advancing.load_model()
+    advancing.load_model()
 
 
 class Counter(nn.Module):
@@ -216,110 +214,22 @@ class Counter(nn.Module):
         return values
 
 
-class Logarithm(nn.Module):
-    def __init__(self, order):
-        super().__init__()
-        self.order = order
-
-    def forward(self, values):
-        return values.log()[:, self.order]
-
-
 def copy_state(model):
     return {name: value.numpy().copy() for name, value in model.state_dict().items()}
 
 
-def test_fingerprint_leaves_the_model_unchanged():
+def test_comparison_leaves_the_model_unchanged():
     model = nn.Sequential(nn.Linear(4, 4), Counter(), nn.Dropout().eval(), nn.Linear(4, 2))
     model[0].requires_grad_(False)
     tensors, expected = model.state_dict(keep_vars=True), copy_state(model)
     views = model.state_dict()
-    assert compute_fingerprint(model, (4,), {name: np.array(expected[name] + 1) for name in views})
+    changed = {name: np.array(expected[name] + 1) for name in views}
+    assert compute_logits(model, 1, changed, np.ones((2, 4), np.float32)).shape == (2, 2)
     for name, tensor in model.state_dict(keep_vars=True).items():
         assert tensor is tensors[name]
         assert tensor.data_ptr() == views[name].data_ptr()
         assert np.array_equal(views[name], expected[name])
     assert [layer.training for layer in model] == [True, True, False, True]
-
-
-@pytest.mark.parametrize("front", ["none", "frozen", "trained"])
-def test_fingerprint_distinguishes_models_that_need_positive_values(front):
-    filters = nn.Linear(16, 16, bias=False).requires_grad_(front == "trained")
-    nn.init.eye_(filters.weight)
-    fingerprints = []
-    for order in ([*range(16)], [*reversed(range(16))]):
-        first = nn.Identity() if front == "none" else filters
-        model = nn.Sequential(first, Logarithm(order), nn.Linear(16, 4))
-        model[2].weight.data, model[2].bias.data = torch.eye(4, 16), torch.zeros(4)
-        fingerprints.append(compute_fingerprint(model, (16,), copy_state(model)))
-    assert is_other_function(*fingerprints)
-
-
-class FixedPoint(nn.Linear):
-    """`iteration_count` has a limit only so that the test ends."""
-
-    iteration_count = 0
-
-    def forward(self, values):
-        previous, state = values, torch.zeros_like(values)
-        while (state - previous).abs().max() > 1e-4 and self.iteration_count < 10_000:
-            previous, state = state, torch.sin(3 * super().forward(state) + values)
-            self.iteration_count += 1
-        return state
-
-
-class NumpyFixedPoint(FixedPoint):
-    def forward(self, values):
-        inputs, weight = values.numpy(), self.weight.detach().numpy()
-        previous, state = inputs, np.zeros_like(inputs)
-        while not np.allclose(state, previous, atol=1e-4) and self.iteration_count < 10_000:
-            previous, state = state, np.sin(3 * state @ weight + inputs)
-            self.iteration_count += 1
-        return torch.from_numpy(state)
-
-
-class ScriptFixedPoint(nn.Linear):
-    def forward(self, values):
-        previous, state, iteration_count = values, torch.zeros_like(values), 0
-        while bool((state - previous).abs().max() > 1e-4) and iteration_count < 10_000:
-            previous, state = state, torch.sin(3 * state @ self.weight + values)
-            iteration_count += 1
-        return torch.full_like(state, iteration_count)
-
-
-@pytest.mark.parametrize("layer_type", [FixedPoint, NumpyFixedPoint])
-def test_fingerprint_lets_an_iteration_converge(layer_type):
-    model, tracer = layer_type(16, 16, bias=False), sys.gettrace()
-    nn.init.constant_(model.weight, 0.001)
-    assert compute_fingerprint(model, (16,), copy_state(model))
-    assert model.iteration_count < 10_000
-    assert sys.gettrace() is tracer
-
-
-@pytest.mark.filterwarnings("ignore:.*torch.jit")
-def test_fingerprint_lets_a_torchscript_iteration_converge():
-    model = torch.jit.script(ScriptFixedPoint(16, 16, bias=False))
-    nn.init.constant_(model.weight, 0.001)
-    assert compute_fingerprint(model, (16,), copy_state(model))[0] < 10_000
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's lines are not counted")
-def test_fingerprint_lets_an_installed_iteration_converge(monkeypatch):
-    code = NumpyFixedPoint.forward.__code__.replace(co_filename="/site-packages/solver.py")
-    monkeypatch.setattr(NumpyFixedPoint.forward, "__code__", code)
-    test_fingerprint_lets_an_iteration_converge(NumpyFixedPoint)
-
-
-class Recurrence(nn.Linear):
-    def forward(self, values):
-        for _ in range(10_000):
-            values = super().forward(values).tanh()
-        return values
-
-
-def test_long_pass_has_a_fingerprint():
-    model = Recurrence(4, 4)
-    assert compute_fingerprint(model, (4,), copy_state(model))
 
 
 REPEATED_TOP_LEVEL = pytest.mark.xfail(

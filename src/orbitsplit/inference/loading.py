@@ -1,7 +1,5 @@
 """Rebuilds a version's PyTorch model and its preprocessing from a run directory."""
 
-import contextlib
-import copy
 import functools
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -17,21 +15,24 @@ from torch import nn
 from orbitsplit.data.datasets import load_dataset, standardize_images
 from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
+from orbitsplit.inference.passes import add_seeding, compute_logits, run_first_pass
 from orbitsplit.inference.pickling import register_reducers
-from orbitsplit.inference.rebuilding import rebuild_module
-from orbitsplit.learning.layout import Tensors
+from orbitsplit.inference.rebuilding import describe_other_model, rebuild_modules
+from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.architecture import list_children
+from orbitsplit.learning.models.logit_comparison import has_same_logits
+from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT
 from orbitsplit.learning.models.torch_bindings import load_state
-from orbitsplit.learning.models.torch_fingerprint import compute_fingerprint, run_first_pass
 from orbitsplit.learning.process_settings import (
     ProcessSettings,
     apply_process_settings,
     isolate_caller,
     read_process_settings,
 )
-from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.records.file_digests import hash_if_readable
 from orbitsplit.records.layout import RUN_FILE, SCENARIO_FILE
+from orbitsplit.records.probes import read_probe
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.relocation import iterate_copies
@@ -47,6 +48,8 @@ _Result = TypeVar("_Result")
 _Section = TypeVar("_Section", Data, Model)
 # A later load reuses the modules without executing their top level, but needs its effect.
 _factory_settings: dict[ModuleCopies, ProcessSettings] = {}
+# Each has been compared with a new interpreter, which takes seconds.
+_order_independent_models: set[tuple[ModuleCopies, Path, bool]] = set()
 
 
 @dataclass(frozen=True)
@@ -78,7 +81,7 @@ class Classifier:
 
     def compute_logits(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
         """Return N x classes for `clips` as a data set stores them."""
-        model, outputs = _add_seeding(self.model, self.cut) if self.code else self.model, []
+        model, outputs = add_seeding(self.model, self.cut) if self.code else self.model, []
 
         def run_model(values: torch.Tensor) -> torch.Tensor:
             with torch.no_grad():
@@ -92,19 +95,6 @@ class Classifier:
             # With more threads, OpenMP spins after each operator (journal/command-speed.md).
             outputs.append(self.call_function(functools.partial(run_model, values))[: len(images)])
         return torch.cat(outputs).numpy()
-
-
-class _Seeding(nn.Module):
-    def forward(self, values: torch.Tensor) -> torch.Tensor:
-        seed_generators(0)
-        return values
-
-
-def _add_seeding(model: nn.Sequential, cut: int) -> nn.Sequential:
-    """Return a view that seeds each half as a job does, for layers that are random in evaluation."""
-    view, children = copy.copy(model), list(model)
-    view._modules = nn.Sequential(_Seeding(), *children[:cut], _Seeding(), *children[cut:])._modules
-    return view
 
 
 def load_classifier(
@@ -153,44 +143,68 @@ def _build_model(
             return model.eval(), ProcessSettings(), None
     code, run = _open_code(run, settings, factory), Run(run.path.absolute())
     settings = code.scenario.model
+    description = f"{run.path}: model.factory = {settings.factory!r}"
+    probe = read_probe(run, version)
+    clips = probe.clips if probe else _draw_clips(input_shape)
+    needs_same_logits = probe is not None and factory is None
+
+    def is_same_model(sample: nn.Sequential, modules: ModuleCopies) -> bool:
+        """A `factory` may differ from the job's, but not from itself with the job's hash seed."""
+        compute = functools.partial(compute_logits, sample, settings.cut)
+        key = modules, run.path, version == 0  # The output layer of version 0 may be all zeros.
+        if not needs_same_logits and (has_job_hash_seed() or key in _order_independent_models):
+            return True
+        if probe:
+            state = tensors if probe.version == version else run.load_version(probe.version)
+            if has_same_logits(compute, state, clips, probe.logits):
+                return True
+        elif run.info["format_version"] < 4:  # Its job had no fixed hash seed.
+            return True
+        reference = functools.partial(_compute_reference, run.path, factory, version, clips)
+        if needs_same_logits or not has_same_logits(
+            compute, tensors, clips, call_with_job_hash_seed(reference)
+        ):
+            return False
+        _order_independent_models.add(key)
+        return True
 
     def build_user_model() -> tuple[nn.Sequential, ProcessSettings]:
         with isolate_caller():
             modules = torch_model.load_model_factory(settings, run.settings["seed"]).modules
             apply_process_settings(_factory_settings.setdefault(modules, read_process_settings()))
-            model = rebuild_module(
+            sample, model = rebuild_modules(
                 _bind_factory(run, settings),
                 input_shape,
-                run.info.get("model_fingerprint", []),
-                _load_fingerprint_tensors(run),
-                f"{run.path}: model.factory = {settings.factory!r}",
-                functools.partial(_compute_reference, run.path, factory) if factory else None,
+                lambda module: compute_logits(module, settings.cut, tensors, clips),
+                description,
             )
+            try:
+                load_state(model, {name: value.copy() for name, value in tensors.items()})
+                if not is_same_model(sample, modules):
+                    raise describe_other_model(description, needs_same_logits)
+            except InputError:
+                raise
+            except (Exception, SystemExit) as error:
+                raise InputError(
+                    f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
+                ) from error
             process_settings = _factory_settings[modules] = read_process_settings()
-        try:
-            load_state(model, tensors)
-        except RuntimeError as error:
-            raise InputError(
-                f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
-            ) from error
         return model.eval(), process_settings
 
     return *code.call_function(build_user_model), code
 
 
 def _load_checked_version(run: Run, version: int) -> Tensors:
-    tensors = {name: value.copy() for name, value in run.load_version(version).items()}
+    tensors = run.load_version(version)
     path = run.get_version_path(version)
     if not run.has_intact_version(version):
         raise InputError(f"{path}: it differs from its manifest; `orbitsplit recover` rebuilds it")
     return tensors
 
 
-def _load_fingerprint_tensors(run: Run) -> Tensors:
-    """Return version 0, or none if it is lost. Most factories create the same values again."""
-    with contextlib.suppress(InputError):
-        return _load_checked_version(run, 0)
-    return {}
+def _draw_clips(input_shape: tuple[int, ...]) -> FloatArray:
+    """Return clips for a run that stores none. They are positive, which a logarithm needs."""
+    return np.random.default_rng(0).random((PROBE_CLIP_COUNT, *input_shape), np.float32)
 
 
 def _bind_factory(run: Run, settings: Model) -> Callable[[], nn.Sequential]:
@@ -202,14 +216,20 @@ def _bind_factory(run: Run, settings: Model) -> Callable[[], nn.Sequential]:
     )
 
 
-def _compute_reference(run_directory: Path, factory: str) -> list[float]:
-    """Return the fingerprint of `factory`, in a disposable process."""
+def _compute_reference(
+    run_directory: Path, factory: str | None, version: int, clips: FloatArray
+) -> FloatArray:
+    """Return the logits of `clips`, in a disposable process."""
     run = Run(run_directory)
     code = _open_code(run, _convert_section(run, "model", Model), factory)
     create_module = _bind_factory(run, code.scenario.model)
-    input_shape = tuple(run.info["model"]["input_shape"])
-    run_first_pass(create_module(), input_shape)
-    return compute_fingerprint(create_module(), input_shape, _load_fingerprint_tensors(run))
+
+    def run_model() -> FloatArray:
+        run_first_pass(create_module(), clips.shape[1:])
+        tensors = run.load_version(version)
+        return compute_logits(create_module(), code.scenario.model.cut, tensors, clips)
+
+    return code.call_function(run_model)
 
 
 def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing:

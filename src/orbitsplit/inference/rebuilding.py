@@ -4,51 +4,34 @@ import contextlib
 import copy
 import functools
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 import torch
 from torch import nn
 
 from orbitsplit.errors import InputError
-from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
-from orbitsplit.learning.layout import Tensors
-from orbitsplit.learning.models.torch_fingerprint import (
-    compute_fingerprint,
-    invalidate_state,
-    is_other_function,
-    run_first_pass,
-)
+from orbitsplit.hash_seed import has_job_hash_seed
+from orbitsplit.inference.passes import invalidate_state, run_first_pass
+from orbitsplit.learning.layout import FloatArray
 from orbitsplit.learning.models.torch_snapshot import StateSnapshot, inspect_pass_code
 from orbitsplit.learning.seeding import digest_generators, save_generators
 from orbitsplit.user_code.sources import discard_reusable_sources
 
 _ORDER_CAUSE = "it iterates over a set of strings: start Python with PYTHONHASHSEED=0, which gives the job's order"
 _INPUT_CAUSE = (
-    "something that no hash records has changed, such as a directory's names, a file that a "
-    "subprocess reads or a library: restore it, or accept that model with --factory FILE.py:FUNCTION"
-)
-_VERSION_CAUSE = (
-    "the check needs version 0, which is absent or damaged: `orbitsplit recover` rebuilds it"
+    "something outside the run's snapshot has changed, such as a library or a file of "
+    "files.external: restore it, or accept that model with --factory FILE.py:FUNCTION"
 )
 
 
-def rebuild_module(
+def rebuild_modules(
     create_module: Callable[[], nn.Sequential],
     input_shape: tuple[int, ...],
-    fingerprint: Sequence[float],
-    initial_tensors: Tensors,
+    compute_logits: Callable[[nn.Sequential], FloatArray],
     description: str,
-    compute_reference: Callable[[], Sequence[float]] | None,
-) -> nn.Sequential:
-    """Raise InputError if the module is not the job's. `fingerprint` is empty if it is unknown.
-
-    So is `initial_tensors`, the `state_dict` of version 0.
-
-    A factory that the user has named may differ from the job's, but not from itself with the job's
-    hash seed. Only it has the picklable `compute_reference`, which returns its fingerprint.
-    """
-    is_compared = bool(fingerprint) and not (compute_reference and has_job_hash_seed())
+) -> tuple[nn.Sequential, nn.Sequential]:
+    """Return a sample for checks, and an equal model that has made no pass."""
     first_model, restore_generators = create_module(), save_generators()
 
     @functools.cache
@@ -59,24 +42,17 @@ def rebuild_module(
     sample, model = _create_module_pair(create_module, description)
     model.train()  # As in a job, it clears a cache that the factory's call of `eval` has filled.
     if not _list_state_addresses(sample).isdisjoint(_list_state_addresses(model)):
-        sample, model = _isolate_modules(sample, model, input_shape, initial_tensors, fill_caches)
+        sample, model = _isolate_modules(sample, model, compute_logits, fill_caches)
     fill_caches()
-    actual = compute_fingerprint(sample, input_shape, initial_tensors) if is_compared else []
-    if compute_reference and is_other_function(actual, fingerprint):
-        fingerprint = call_with_job_hash_seed(compute_reference)
-    if is_other_function(actual, fingerprint):
-        causes = _format_causes(bool(initial_tensors), is_job_factory=compute_reference is None)
-        raise InputError(
-            f"{description} gives another model here than in the job. Probably {causes}"
-        )
-    return model
+    return sample, model
 
 
-def _format_causes(has_initial_tensors: bool, is_job_factory: bool) -> str:
-    causes = [] if has_initial_tensors else [_VERSION_CAUSE]
-    causes += [] if has_job_hash_seed() else [_ORDER_CAUSE]
-    causes += [_INPUT_CAUSE] if is_job_factory else []
-    return ". Or ".join(causes)
+def describe_other_model(description: str, may_have_other_inputs: bool) -> InputError:
+    causes = [] if has_job_hash_seed() else [_ORDER_CAUSE]
+    causes += [_INPUT_CAUSE] if may_have_other_inputs else []
+    return InputError(
+        f"{description} gives another model here than in the job. Probably {'. Or '.join(causes)}"
+    )
 
 
 def _create_module_pair(
@@ -99,25 +75,24 @@ def _create_module_pair(
 def _isolate_modules(
     sample: nn.Sequential,
     model: nn.Sequential,
-    input_shape: tuple[int, ...],
-    tensors: Tensors,
+    compute_logits: Callable[[nn.Sequential], FloatArray],
     fill_caches: Callable[[], None],
 ) -> tuple[nn.Sequential, nn.Sequential]:
     """Return instances that share no layer or tensor with those of a later load.
 
-    They are deep copies if a copy computes the same logits from `tensors` without the originals.
+    They are deep copies if a copy computes the same logits without the originals.
     Otherwise they are the originals, and the next load executes the factory's modules again.
     """
     with contextlib.suppress(Exception):  # Some attributes, such as a lock, cannot be copied.
         sample.train()
         sample_copy, snapshot = copy.deepcopy(sample), _inspect_module(sample)
-        if tensors and _is_complete_copy(sample_copy, sample):
+        if _is_complete_copy(sample_copy, sample):
             fill_caches()
-            expected = compute_fingerprint(sample, input_shape, tensors)
+            expected = compute_logits(sample)
             with invalidate_state(sample):
-                actual = compute_fingerprint(sample_copy, input_shape, tensors)
+                actual = compute_logits(sample_copy)
             # A later load would inherit a cache that the pass has filled.
-            if expected and actual == expected and not snapshot.find_changes():
+            if np.array_equal(actual, expected) and not snapshot.find_changes():
                 return sample_copy, copy.deepcopy(model)
     discard_reusable_sources()
     return sample, model

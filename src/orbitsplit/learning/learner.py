@@ -104,7 +104,7 @@ class Learner:
         self._model = model.bind_frozen_tensors(self.version_format.view_frozen_tensors())
         self._unbound_model = model
         self._pickled_model: Array | None = None  # of a user's model, in a copy
-        self.buffer_names, self.model_fingerprint = model.buffer_names, model.fingerprint
+        self.buffer_names = model.buffer_names
         self.parameter_roles = model.parameter_roles
         self.wide_buffer_names, self.fine_buffer_names = select_buffer_words(
             scenario, model, tensors
@@ -316,17 +316,29 @@ class Learner:
 
         Each split starts from the version. `map_batches` may compute its batches in any order.
         """
-        dataset = self.dataset
-        tensors = add_remainders(parse_tensors(version_file), self._model.exact_names)
-        tensors = {name: value.astype(np.float32) for name, value in tensors.items()}
-        evaluate_split = functools.partial(self._evaluate_split, tensors, map_batches)
+        dataset, tensors = self.dataset, parse_tensors(version_file)
+
+        def evaluate_split(images: FloatArray, labels: Array) -> Evaluation:
+            logits = self.compute_logits(tensors, images, map_batches)
+            return compute_evaluation(logits, labels, dataset.is_multilabel)
+
         evaluation = evaluate_split(dataset.test_images, dataset.test_labels)
         validation = evaluate_split(*dataset.validation) if dataset.validation else None
-        return dataclasses.replace(evaluation, validation=validation)
+        probe_logits = b""
+        if self._scenario.model.factory:
+            probe_logits = self.compute_logits(tensors, self.select_probe_clips()).tobytes()
+        return dataclasses.replace(evaluation, validation=validation, probe_logits=probe_logits)
 
-    def _evaluate_split(
-        self, tensors: Tensors, map_batches: BatchMapper, images: FloatArray, labels: Array
-    ) -> Evaluation:
+    def select_probe_clips(self) -> FloatArray:
+        """Every version is evaluated on these anyway, so no layer gets a value that it cannot handle."""
+        return self.dataset.test_images[[0, -1]]
+
+    @np.errstate(all="ignore")
+    def compute_logits(
+        self, tensors: Tensors, images: FloatArray, map_batches: BatchMapper = map
+    ) -> FloatArray:
+        tensors = add_remainders(tensors, self._model.exact_names)
+        tensors = {name: np.asarray(value, np.float32) for name, value in tensors.items()}
         front, back = self._model.front, self._model.back
 
         mutable_names = tensors.keys() & {*front.exposed_names, *back.exposed_names}
@@ -351,7 +363,7 @@ class Learner:
         logits = list(map_batches(compute_independent_logits, batches))
         if not all(map(len, logits)):
             logits = list(map(functools.partial(compute_logits, copy_tensors()), batches))
-        return compute_evaluation(np.concatenate(logits), labels, self.dataset.is_multilabel)
+        return np.concatenate(logits)
 
     def check_training(self, has_commit: bool = False) -> bytes:
         """Take one step, so that forked processes share what it initialises lazily.

@@ -19,6 +19,7 @@ class Evaluation:
     average_precisions: list[float] = field(default_factory=list)
     aurocs: list[float] = field(default_factory=list)
     validation: "Evaluation | None" = None  # of the same version, if this is the test split's
+    probe_logits: bytes = b""  # of a user's model, in float32 (records/probes.py)
 
     def get_summary_columns(self) -> dict[str, float]:
         return {

@@ -16,6 +16,7 @@ from orbitsplit.records.layout import (
     find_record_root,
 )
 from orbitsplit.records.log import read_rows
+from orbitsplit.records.probes import read_probe
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
 from orbitsplit.simulation.world import World
@@ -52,10 +53,12 @@ def find_model_difference(world: World, run_directory: Path) -> str:
     for name in version_format.frozen_names:
         if stored[name].tobytes() != current[name].tobytes():
             return f"the frozen parameter {name} differs from version 0's"
-    if (fingerprint := world.learner.model_fingerprint) and (run_directory / RUN_FILE).exists():
-        from orbitsplit.learning.models.torch_fingerprint import is_other_function  # of PyTorch
+    if world.scenario.model.factory and (run_directory / RUN_FILE).exists():
+        from orbitsplit.learning.models.logit_comparison import has_same_logits  # of PyTorch
 
-        if is_other_function(fingerprint, run.info.get("model_fingerprint", [])):
+        if (probe := read_probe(run)) and not has_same_logits(
+            world.learner.compute_logits, run.load_version(probe.version), probe.clips, probe.logits
+        ):
             return "it now computes other logits from the same parameters"
     return ""
 

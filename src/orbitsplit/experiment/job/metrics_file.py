@@ -1,22 +1,20 @@
-"""`metrics.csv`, whose rows a continued job writes again from version 0."""
+"""A CSV file with a row for each version, which a continued job writes again from version 0."""
 
 import csv
 from collections.abc import Mapping
 from pathlib import Path
 
-from orbitsplit.records.layout import METRICS_FILE
-
 
 class MetricsFile:
     """The former file stays until the new one has caught up, so the final version never falls."""
 
-    def __init__(self, run_directory: Path, kept_version_count: int) -> None:
+    def __init__(self, path: Path, kept_version_count: int) -> None:
         """`kept_version_count` is the number of stored versions that the job does not discard."""
-        self._path = self._written_path = run_directory / METRICS_FILE
+        self._path = self._written_path = path
         line_count = self._path.read_bytes().count(b"\n") if self._path.is_file() else 0
         self._former_row_count = min(line_count - 1, kept_version_count)
         if self._former_row_count > 0:
-            self._written_path = run_directory / f".{METRICS_FILE}.tmp"
+            self._written_path = path.with_name(f".{path.name}.tmp")
         self._written_path.unlink(missing_ok=True)  # It may have another hard link.
         self._written_path.touch()
 

@@ -27,13 +27,16 @@ from orbitsplit.records.events import BATTERIES_DEPLETED, ReaderAdopted, Row, Tr
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
+    METRICS_FILE,
     PAYLOAD_DIGEST_DIRECTORY,
     PAYLOAD_DIRECTORY,
+    PROBE_LOGITS_FILE,
     READER_LOG,
     VERSION_DIRECTORY,
 )
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
+from orbitsplit.records.probes import format_probe_row, write_probe_clips
 from orbitsplit.records.run import Run, is_drain_version
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
@@ -71,7 +74,11 @@ class Results:
         self.evaluator = Evaluator(
             world, run_directory / VERSION_DIRECTORY, self._write_metrics, evaluator_count
         )
-        self._metrics_file = MetricsFile(run_directory, kept_version_count)
+        self._metrics_file = MetricsFile(run_directory / METRICS_FILE, kept_version_count)
+        self._logits_file = None
+        if world.scenario.model.factory:
+            write_probe_clips(run_directory, world.learner.select_probe_clips())
+            self._logits_file = MetricsFile(run_directory / PROBE_LOGITS_FILE, kept_version_count)
 
     def handle_event(self, row: Row) -> None:
         """`[stop]` and the evaluations identify the drain after every stop but this one."""
@@ -253,6 +260,11 @@ class Results:
             phase = scenario.list_phases()[scenario.find_phase_index(number - 1)]
             row["fork_version"] = phase.before_fork[-1].version if phase.before_fork else None
             row["server_optimizer"] = phase.strategy.factory or phase.strategy.optimizer
+        if self._logits_file:
+            probe_row = format_probe_row(
+                number, self.versions[number]["digest"], evaluation.probe_logits
+            )
+            self._logits_file.append_row(number, probe_row)
         self._metrics_file.append_row(number, row)
         if self._metric_writer and not is_drain:
             self._metric_writer.write(row)

@@ -92,7 +92,6 @@ def describe_run(world: World) -> dict[str, Any]:
         "parameter_roles": msgspec.to_builtins(learner.parameter_roles),
         "parameter_aliases": learner.aliases,
         "model": learner.describe_model(),
-        "model_fingerprint": list(learner.model_fingerprint),
         "training_duration_s": to_seconds(
             max(phase.timing.training_us for phase in (world, *world.phases))
         ),

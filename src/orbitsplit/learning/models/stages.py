@@ -18,6 +18,7 @@ from orbitsplit.learning.layout import Array, FloatArray, Layout, Tensors
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.models.flops import FlopCount
 
+PROBE_CLIP_COUNT = 2  # of a pass that only inspects a model
 EVALUATION_BATCH_SIZE = 64
 # The samples of one array, or of several in order. Shapes are ignored: stages know their own.
 Batch = FloatArray | list[FloatArray]
@@ -314,7 +315,6 @@ class SplitModel:
     untrained_parameter_names: Sequence[str] = ()
     constant_buffer_names: Sequence[str] = ()  # that no step of the check has changed
     flop_counts: tuple[FlopCount, FlopCount] = (FlopCount(), FlopCount())  # of front and back
-    fingerprint: Sequence[float] = ()  # of a user's model, from `compute_fingerprint`
 
     def __post_init__(self) -> None:
         for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):

@@ -17,9 +17,8 @@ from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
 from orbitsplit.learning.models.architecture import Child, check_cut
 from orbitsplit.learning.models.forward_interpreter import derive_graph
-from orbitsplit.learning.models.stages import Chain, Division, SplitModel
+from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT, Chain, Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import load_state
-from orbitsplit.learning.models.torch_fingerprint import PROBE_CLIP_COUNT, compute_fingerprint
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_matching import (
@@ -111,8 +110,6 @@ def split_user_model(
     division = _select_division(traced, reference, frozen_names)
     division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
     roles, momenta = reference.analyze_statistics(plain_model.batch_norm_momenta)
-    # The factory may change its module, so its last call precedes the guard's snapshot.
-    fingerprint = compute_fingerprint(create_module(None), input_shape, plain_model.initial_tensors)
     model = traced.split(division, is_guarded=True)
     step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
     front, back = reference.count_flops(step_count)
@@ -121,7 +118,6 @@ def split_user_model(
         model,
         flop_counts=(front, back),
         constant_buffer_names=constant_names,
-        fingerprint=fingerprint,
         statistic_momenta=momenta,
         parameter_roles=roles,
     )
