@@ -28,6 +28,7 @@ from tests.cluster.test_remote_jobs import (
     list_job_directories,
     write_sweep,
 )
+from tests.experiment.studies import format_strategy, write_study
 
 from orbitsplit.experiment.cluster.job_key import create_job_key, is_superseded
 from orbitsplit.experiment.executor import Task
@@ -130,6 +131,27 @@ def test_result_of_other_settings_is_neither_taken_nor_deleted(study):
     study.check_completion(study.start_launcher())
     wait_until(lambda: len(study.list_results()) <= len(paths))
     assert study.list_results() == paths
+
+
+@pytest.mark.parametrize("edited_name", ["notes.txt", "gains/first.txt", "gains/second.txt"])
+def test_result_of_a_factory_counts_only_if_its_inputs_are_unchanged(
+    cluster, version_gate, tmp_path, edited_name
+):
+    header = """
+        GAIN = sum(float(path.read_text()) for path in Path("gains").iterdir())
+        Path("log.txt").write_text(str(GAIN))
+        """
+    files = {"rules.py": format_strategy(header), "gains/first.txt": "0.5", "notes.txt": ""}
+    directory = write_study(tmp_path / "study", 'strategy.factory = "rules.py:Strategy"', files)
+    study = Study(cluster, version_gate, directory / "scenario.toml", directory, "sweep")
+    study.abandon_result()
+    (directory / edited_name).write_text("0.25")
+    if edited_name != "notes.txt":
+        version_gate.allow_versions()
+    study.check_completion(study.start_launcher())
+    assert "0.5" in {
+        path.read_text() for path in study.job_directory.glob("**/artifacts/**/log.txt")
+    }
 
 
 def test_result_stays_if_the_launcher_cannot_store_it(study, cluster, tmp_path):

@@ -4,12 +4,12 @@ from dataclasses import replace
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.inputs import describe_inputs, format_differences, read_input_stamps
 from orbitsplit.experiment.retries import AttemptOutcome, create_failure_summary
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.file_digests import FileStamp
 from orbitsplit.records.layout import SUMMARY_FILE
-from orbitsplit.user_code.input_check import CHANGE_MESSAGE
 
 
 class InputMonitor:
@@ -36,17 +36,31 @@ class InputMonitor:
         """Return `outcome`, or a failure if an input differs, or a restart if one was rewritten."""
         job, start_stamps = self._job, self._stamps
         if job.snapshot and (difference := job.snapshot.end_attempt(job.directory)):
-            return AttemptOutcome(create_failure_summary(_format_reason(difference)))
+            summary = create_failure_summary(_format_reason(difference))
+            if not self._is_sweep:
+                return AttemptOutcome(summary)
+            # A worker had retained that work from an earlier command, so the job starts again.
+            (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
+            job.snapshot.attach_stored_job(
+                job.directory, read_stored_job(job.directory), job.inputs
+            )
+            return AttemptOutcome(summary, restart_reason=difference)
         if not self._is_sweep:
             return outcome
         if reason := self.find_change():
             return AttemptOutcome(create_failure_summary(reason))
-        if self._stamps == start_stamps and CHANGE_MESSAGE not in str(
-            outcome.summary.get("reason")
+        # A new hard link or mode changes only the change time, but so does `cp -p` of a backup.
+        has_failed = outcome.summary.get("status") == "failed"
+        if self._stamps == start_stamps or (
+            not has_failed and _omit_change_times(self._stamps) == _omit_change_times(start_stamps)
         ):
             return outcome
         (job.directory / SUMMARY_FILE).unlink(missing_ok=True)
         return replace(outcome, restart_reason="an input file was rewritten while the job ran")
+
+
+def _omit_change_times(stamps: dict[Path, FileStamp]) -> dict[Path, FileStamp]:
+    return {path: stamp._replace(change_time_ns=0) for path, stamp in stamps.items()}
 
 
 def _format_reason(differences: str) -> str:

@@ -70,11 +70,10 @@ def list_code_digests(inputs: Mapping[str, str], key: str) -> dict[str, str]:
 
 
 def read_input_stamps(scenario: Scenario) -> dict[Path, FileStamp]:
-    """Return what a write to each file changes, but a new hard link or mode does not."""
     stamps = {}
     for path in list_data_files(scenario).values():
         with contextlib.suppress(OSError):
-            stamps[path] = read_file_stamp(path)._replace(change_time_ns=0)
+            stamps[path] = read_file_stamp(path)
     return stamps
 
 

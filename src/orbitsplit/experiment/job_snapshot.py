@@ -198,7 +198,7 @@ class JobSnapshot:
     def end_attempt(self, directory: Path) -> str:
         """Return how its inputs differ from the study, as can those of a result that a worker kept."""
         remove_entries(directory, [layout.WORKSPACE_PLAN_FILE])
-        return next(read_stored_files(directory, {}).list_changed_inputs(self._current), "")
+        return next(read_stored_files(directory, {}).list_differences(self._current), "")
 
     def _select(self, is_start: bool) -> tuple[Snapshot, dict[str, str]]:
         if self._continued and not (is_start and self._is_replaced):
