@@ -18,6 +18,10 @@ class JobError(RuntimeError):
     """A job cannot continue (exit status 1). The message gives the reason."""
 
 
+class ClusterTimeoutError(JobError):
+    """The cluster has had no worker for `runtime.cluster_timeout_s` (exit status 75)."""
+
+
 def format_user_error(error: BaseException) -> str:
     """Return the type and message of `error`, and its innermost line in the user's own files."""
     text = f"{type(error).__name__}: {error}"

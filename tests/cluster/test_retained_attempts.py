@@ -206,13 +206,28 @@ def test_command_outlasts_a_scheduler_that_dask_has_given_up(study, cluster, tmp
     study.check_completion(launcher)
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_job_saves_a_checkpoint_when_its_launcher_ends(study, cluster, signal_number):
+    study.overrides = ["stop.max_versions=5000", "runtime.checkpoint_interval_s=1e6"]
+    launcher = study.start_launcher()
+    wait_for_version(study.job_directory, 3)
+    launcher.send_signal(signal_number)
+    if signal_number == signal.SIGTERM:
+        assert launcher.wait(WAIT_TIMEOUT_S) == 130
+        assert list(study.job_directory.glob("checkpoints/copy/*.state"))
+    [path] = wait_until(
+        lambda: [path for path in cluster.list_scratch_paths() if "retained" in path.name]
+    )
+    assert list(path.glob("checkpoints/*/manifest"))
+
+
 def test_wait_for_workers_ends_at_the_timeout(study, cluster):
     cluster.kill_scheduler()
     cluster.restart_scheduler()
     study.overrides = ["runtime.cluster_timeout_s=1"]
     launcher = study.start_launcher(stderr=subprocess.PIPE, text=True)
     errors = launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
-    assert launcher.returncode == 1
+    assert launcher.returncode == 75
     assert "a Dask worker for runtime.cluster_timeout_s = 1 s" in errors
 
 

@@ -17,6 +17,9 @@ from functools import partial
 from typing import BinaryIO, TypeVar
 
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
+from orbitsplit.backends.termination import (
+    defer_termination,
+)
 from orbitsplit.errors import JobError
 from orbitsplit.system_limits import count_cores
 
@@ -213,6 +216,7 @@ def _fork_process(main: Callable[[socket.socket], None]) -> tuple[int, socket.so
         if pid := os.fork():
             return pid, parent_end
         try:
+            defer_termination()
             parent_end.close()
             main(child_end)
         except BaseException:

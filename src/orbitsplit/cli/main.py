@@ -14,6 +14,9 @@ from typing import TYPE_CHECKING, Annotated, Any, NoReturn
 import typer
 
 import orbitsplit
+from orbitsplit.backends.termination import (
+    raise_on_termination,
+)
 from orbitsplit.cli.conversions import export_contacts, import_recordings
 from orbitsplit.cli.formatting import FAULT_WARNINGS, describe_outcome, format_status
 from orbitsplit.cli.inference import export_model, print_evaluation, write_detections
@@ -31,7 +34,7 @@ from orbitsplit.cli.parameters import (
     VerifyFlag,
 )
 from orbitsplit.cli.streams import divert_standard_output
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import ClusterTimeoutError, InputError, JobError
 from orbitsplit.hash_seed import restart_with_job_hash_seed
 from orbitsplit.system_limits import open_standard_streams
 
@@ -44,12 +47,13 @@ class ExitStatus(IntEnum):
     FAILURE = 1
     INVALID_INPUT = 2
     TARGET_NOT_REACHED = 3
+    CLUSTER_UNAVAILABLE = os.EX_TEMPFAIL
 
 
 app = typer.Typer(
     help="Simulate hierarchical split federated learning across sensors, relays and satellites.",
     epilog="Exit status: 0 success, 1 violation or failure, 2 invalid input, 3 target not reached, "
-    "130 interrupted.",
+    "75 cluster unavailable, 130 interrupted.",
     no_args_is_help=True,
     add_completion=False,
     pretty_exceptions_enable=False,
@@ -321,8 +325,8 @@ def main() -> None:
     if sys.argv[1:2] in (["evaluate"], ["predict"], ["export"]):  # They call `model.factory` here.
         restart_with_job_hash_seed()
     open_standard_streams()
-    for signal_number in (signal.SIGINT, signal.SIGTERM):  # Pre-emption cleans up like Ctrl-C.
-        signal.signal(signal_number, signal.default_int_handler)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    raise_on_termination()
     # OpenBLAS would start a thread for each core at import, and abort under a process limit.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):
@@ -333,5 +337,7 @@ def main() -> None:
         app(prog_name="orbitsplit")
     except InputError as error:
         _exit_with_error(error, ExitStatus.INVALID_INPUT)
+    except ClusterTimeoutError as error:
+        _exit_with_error(error, ExitStatus.CLUSTER_UNAVAILABLE)
     except (JobError, OSError) as error:
         _exit_with_error(error, ExitStatus.FAILURE)

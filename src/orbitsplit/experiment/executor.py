@@ -143,5 +143,8 @@ class Executor(Protocol):
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
         """Return the results of the tasks that have ended, waiting at most `timeout_s` for one."""
 
+    def save_checkpoints(self) -> None:
+        """Have the running jobs save checkpoints, within a short timeout. Only `close` may follow."""
+
     def close(self) -> None:
         """Kill all running tasks and wait until their processes have exited."""

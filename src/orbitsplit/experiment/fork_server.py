@@ -27,6 +27,9 @@ from orbitsplit.backends.forking import fork_child
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
 from orbitsplit.backends.socket_directory import SocketDirectory, remove_orphaned_socket_directories
 from orbitsplit.backends.step_progress import StepTimes
+from orbitsplit.backends.termination import (
+    defer_termination,
+)
 from orbitsplit.backends.transport import Connection, Poller, RequestStream
 from orbitsplit.errors import format_user_error
 from orbitsplit.experiment.capacity import Resources, count_standing_hosts
@@ -161,7 +164,7 @@ class ForkServer:
         def run_group(stream: socket.socket) -> None:
             os.setpgid(0, 0)
             signal.set_wakeup_fd(-1)
-            for signal_number in (signal.SIGCHLD, signal.SIGTERM, signal.SIGCONT):
+            for signal_number in (signal.SIGCHLD, signal.SIGCONT):
                 signal.signal(signal_number, signal.SIG_DFL)
             main(stream)
 
@@ -269,7 +272,7 @@ def main() -> NoReturn:
         socket.socket(fileno=descriptor), msgspec.json.decode(sys.argv[3], type=Resources)
     )
     # From here on it outlives a killed launcher for long enough to remove the sockets.
-    signal.signal(signal.SIGTERM, lambda *_: _interrupt_server())
+    defer_termination()
     signal.signal(signal.SIGCONT, lambda *_: _check_launcher(launcher_pid))
     try:
         die_with_parent(launcher_pid, signal.SIGCONT)  # SIGTERM would not wake a stopped server.

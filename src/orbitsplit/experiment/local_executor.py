@@ -40,6 +40,7 @@ from orbitsplit.experiment.fork_server import (
     TaskEnded,
     TaskStarted,
 )
+from orbitsplit.experiment.job.checkpoint_request import request_checkpoints
 from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.layout import STATUS_FILE
 from orbitsplit.records.machine import (
@@ -133,6 +134,15 @@ class LocalExecutor:
         self._watch_processes()
         results, self._results = self._results, []
         return results
+
+    def save_checkpoints(self) -> None:
+        # It does not use the connection, whose read a signal may have interrupted.
+        pids = {
+            Path(task.directory): running.pid
+            for task, running in self._running.items()
+            if task.kind == "job" and running.pid
+        }
+        request_checkpoints(pids, lambda directory: os.path.exists(f"/proc/{pids[directory]}"))
 
     def close(self) -> None:
         with contextlib.closing(self._poller):

@@ -9,6 +9,9 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from orbitsplit.backends.termination import (
+    TerminationRequest,
+)
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import check_memory, measure_machine
@@ -175,6 +178,9 @@ class Scheduler:
                         self._has_current_figures = result.outcome == "completed"
                     else:
                         self._end_verification(job, result)
+        except TerminationRequest:
+            self.executor.save_checkpoints()
+            raise
         finally:
             for lock in self._locks.values():
                 lock.close()

@@ -64,6 +64,7 @@ CHECKPOINT_BLOB_DIRECTORY = f"{CHECKPOINT_DIRECTORY}/blobs"
 CHECKPOINT_MANIFEST_FILE = "manifest"
 CHECKPOINT_COPY_DIRECTORY = f"{CHECKPOINT_DIRECTORY}/copy"  # from a cluster's worker
 CHECKPOINT_COPY_SUFFIX = ".state"
+CHECKPOINT_REQUEST_FILE = ".checkpoint-request.tmp"
 REWIND_FILE = "rewind.json"
 REPLAY_FAILURE_FILE = "replay-failure.txt"  # the reason of a resume's cold start
 # Until a replay has caught up, this holds the interrupted job's `REPLAYED_ENTRIES`.

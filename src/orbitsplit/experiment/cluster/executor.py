@@ -25,6 +25,7 @@ from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, Ret
 from orbitsplit.experiment.cluster.spanning import SpanningJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.job.checkpoint_request import CHECKPOINT_TIMEOUT_S
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.records.machine import (
     Platform,
@@ -119,10 +120,18 @@ class ClusterExecutor:
         self._start_unpacking()
         return results
 
+    def save_checkpoints(self) -> None:
+        deadline_s, threads = time.monotonic() + CHECKPOINT_TIMEOUT_S, []
+        for job in self._jobs:
+            job.end_attempts()
+            threads.append(job.collect_checkpoints(self._list_sources(job)))
+        self._local.save_checkpoints()
+        for thread in threads:
+            thread.join(max(deadline_s - time.monotonic(), 0))
+
     def close(self) -> None:
         for job in self._jobs:
-            for attempt in job.list_attempts():
-                job.end_attempt(attempt)
+            job.end_attempts()
         if self._spanning:
             self._spanning.close()
         self._local.close()
@@ -195,8 +204,7 @@ class ClusterExecutor:
             source.attempt_id not in job.source_ids and job.is_behind(source)
             for source in self._list_sources(job)
         ):  # A worker has returned with more than the job has computed since.
-            for attempt in job.list_attempts():
-                job.end_attempt(attempt)
+            job.end_attempts()
             if not job.result:
                 self._start_attempt(job, timely[0].worker)
 

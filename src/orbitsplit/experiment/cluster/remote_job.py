@@ -123,6 +123,10 @@ class RemoteJob:
         threading.Thread(target=self._run_attempt, args=(attempt,), daemon=True).start()
         return attempt
 
+    def end_attempts(self) -> None:
+        for attempt in self.list_attempts():
+            self.end_attempt(attempt)
+
     def end_attempt(self, attempt: Attempt, loss: TaskResult | None = None) -> None:
         """Its thread may be blocked in a transfer, but it will discard whatever arrives."""
         with self._lock:
@@ -130,6 +134,19 @@ class RemoteJob:
                 self.loss = loss or self.loss
                 attempt.is_machine_lost = loss is not None and loss.is_machine_lost
                 attempt.is_ended = True
+
+    def collect_checkpoints(self, sources: Sequence[RetainedAttempt]) -> threading.Thread:
+        """Stop `sources` and store their last checkpoints, in an attempt that computes nothing."""
+
+        def collect_sources() -> None:
+            with contextlib.suppress(JobError):  # The workers retain them.
+                self._collect_sources(
+                    attempt, Path(self.task.cache_directory, attempt.progress.attempt_id)
+                )
+
+        self._attempts.append(attempt := Attempt("", sources=sources))
+        (thread := threading.Thread(target=collect_sources, daemon=True)).start()
+        return thread
 
     def handle_lost_worker(self, attempt: Attempt, cause: str) -> None:
         loss = self._create_failure("lost", f"worker {attempt.worker} {cause}")

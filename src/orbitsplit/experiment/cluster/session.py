@@ -66,6 +66,7 @@ class Session:
                 self._handle_requests(executor)
                 for result in executor.wait_for_results(POLL_INTERVAL_S):
                     self._futures.pop(result.task).set_result(result)
+            executor.save_checkpoints()
 
     def _handle_requests(self, executor: LocalExecutor) -> None:
         while not self._requests.empty():

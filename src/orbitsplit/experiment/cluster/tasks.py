@@ -42,6 +42,7 @@ from orbitsplit.experiment.cluster.job_key import JobKey
 from orbitsplit.experiment.cluster.scratch import prepare_scratch_directory
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
 from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.job.checkpoint_request import request_checkpoints
 from orbitsplit.experiment.local_executor import build_server_environment
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
@@ -153,15 +154,21 @@ def serve_session(session_id: str) -> None:
         if time.monotonic() - sent_s >= HEARTBEAT_INTERVAL_S:
             sent_s = time.monotonic()
             worker.log_event(HEARTBEAT_TOPIC, worker.address)
-        return not _is_cancelled()
+        if _is_cancelled():  # The launcher may open it again while its jobs save checkpoints.
+            remove_session()
+            return False
+        return True
+
+    def remove_session() -> None:
+        if _sessions.get(key) is session:
+            del _sessions[key]
 
     key = (worker.address, session_id)
     _sessions[key] = session = Session(_get_scratch_directory())
     try:
         session.serve_tasks(should_continue)
     finally:
-        if _sessions.get(key) is session:  # Otherwise the launcher has opened it again.
-            del _sessions[key]
+        remove_session()
 
 
 def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | None:
@@ -382,10 +389,15 @@ def _run_task(
         return _is_cancelled() or Path(task.directory, attempt_store.CANCELLATION_FILE).exists()
 
     future, published_s = session.submit_task(task), time.monotonic()
-    published_name = ""
+    published_name, has_cancelled = "", False
     while not wait([future], POLL_INTERVAL_S).done and not session.is_closed:
         name = find_last_checkpoint(Path(task.directory))
         if is_cancelled():
+            if task.kind == "job" and not has_cancelled:
+                request_checkpoints(
+                    [Path(task.directory)], lambda _: not (future.done() or session.is_closed)
+                )
+            has_cancelled = True
             session.cancel_task(task)
         elif name != published_name or time.monotonic() - published_s > interval_s:
             published_name, published_s = name, time.monotonic()

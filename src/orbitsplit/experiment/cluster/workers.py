@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
-from orbitsplit.errors import JobError
+from orbitsplit.errors import ClusterTimeoutError, JobError
 from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.attempt_store import AttemptState
@@ -160,7 +160,7 @@ class WorkerTable:
             time.sleep(START_POLL_INTERVAL_S if self._probes else POLL_INTERVAL_S)
             self.update_workers(0)
         if not workers:
-            raise JobError(
+            raise ClusterTimeoutError(
                 f"waited for {self._describe_absence()} for runtime.cluster_timeout_s = "
                 f"{self.timeout_s:g} s. Repeat the command when the cluster is back."
             )

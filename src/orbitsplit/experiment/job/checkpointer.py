@@ -84,11 +84,13 @@ class Checkpointer:
         self.total_time_s += cost_s
         self._schedule_checkpoint(is_soon=digests is None, cost_s=cost_s)
 
-    def save_now(self, simulation: Simulation, timeout_s: float) -> None:
-        """Save a checkpoint after an unplanned fault, and wait for it. If none can be, one stays due."""
+    def save_now(
+        self, simulation: Simulation, has_unplanned_faults: bool, timeout_s: float
+    ) -> None:
+        """Save a checkpoint, and wait for it. If none can be, one stays due."""
         self.finish_commit(timeout_s)
         self._due_s = self._commit_due_s = 0.0
-        self.save_if_due(simulation, has_unplanned_faults=True)
+        self.save_if_due(simulation, has_unplanned_faults)
         self.finish_commit(timeout_s)
 
     def finish_commit(self, timeout_s: float) -> None:

@@ -64,6 +64,7 @@ from orbitsplit.records.files import (
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
     AVAILABILITY_LOG,
+    CHECKPOINT_REQUEST_FILE,
     CLOCK_FILE,
     CONTACTS_FILE,
     EVENT_LOG,
@@ -175,7 +176,7 @@ class JobCoordinator:
         self._availability_log = LogWriter(run_directory / AVAILABILITY_LOG)
         self._events = list(read_rows(self._event_log.path))
         self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
-        self._needs_checkpoint = self._has_lost_disks = False
+        self._needs_checkpoint = self._is_checkpoint_requested = self._has_lost_disks = False
         world.prepare_until(0)
         self._prefetcher = PlanPrefetcher(world.plan)
         # On many machines, a version can take less time than its evaluation on one core.
@@ -344,6 +345,7 @@ class JobCoordinator:
         if time.monotonic() - self._status_s >= self._status_interval_s:
             self._results.evaluator.collect_results()
             self._write_status()
+            self._read_checkpoint_request()
             if self._cluster:
                 self._cluster.probe_machines()
             if self._speculator:
@@ -359,6 +361,15 @@ class JobCoordinator:
     def read_history(self) -> Iterator[Row]:
         for path in sorted(self._directory.glob(f"{HISTORY_DIRECTORY}/re*.log")):
             yield from read_rows(path)
+
+    def _read_checkpoint_request(self) -> None:
+        """A job in its drain leaves the request, so that it gets the time to end."""
+        if not (path := self._directory / CHECKPOINT_REQUEST_FILE).exists():
+            return
+        if self._replay or not self._simulation:  # It has done nothing that is not stored.
+            path.unlink(missing_ok=True)
+        else:
+            self._is_checkpoint_requested = self._simulation.stop_reason is None
 
     def _record_past_stop(self) -> None:
         """A stop at the cold start's own time would count the preceding drain as training."""
@@ -449,9 +460,13 @@ class JobCoordinator:
     def _save_checkpoint(self, simulation: Simulation) -> None:
         if self._cluster and self._cluster.may_have_lost_versions():
             return  # A replay from here would discard the fenced disks that a resume collects.
-        if self._needs_checkpoint:
+        if self._needs_checkpoint or self._is_checkpoint_requested:
             self._needs_checkpoint = False  # A fault during the save sets it again.
-            self._checkpointer.save_now(simulation, self._world.scenario.runtime.hang_timeout_s)
+            timeout_s = self._world.scenario.runtime.hang_timeout_s
+            self._checkpointer.save_now(simulation, self._has_unplanned_faults, timeout_s)
+            self._is_checkpoint_requested = False  # The next status sets it again if this failed.
+            if any(entry.time_us == simulation.now_us for entry in self._store.checkpoints):
+                (self._directory / CHECKPOINT_REQUEST_FILE).unlink(missing_ok=True)
         else:
             self._checkpointer.save_if_due(simulation, self._has_unplanned_faults)
 
