@@ -160,6 +160,14 @@ class JobSnapshot:
         elif has_same_paths(stored.snapshot, snapshot) and not has_failed:
             has_new_link = not set(snapshot.external).issubset(stored.snapshot.external)
             snapshot = snapshot if has_new_link else stored.snapshot
+            if (
+                not job.has_begun
+            ):  # Only a worker knows its inputs, and `end_attempt` compares them.
+                entries = snapshot.files.items()
+                snapshot = replace(
+                    snapshot,
+                    files={path: self._current.files.get(path, entry) for path, entry in entries},
+                )
         snapshot = self._store.add_stored_inputs(snapshot, stored)
         # An input that no snapshot holds is read in place. It has just been compared.
         other_paths = files.keys() - {*snapshot.files, *snapshot.directories}
