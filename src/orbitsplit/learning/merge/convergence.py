@@ -26,7 +26,7 @@ ROW_SHARE_RATE = 0.3  # of the moving average, for each full step
 NEW_ROW_SHARE_RATIO = 60.0
 MIN_NEW_ROW_SHARE = 0.1
 NOVELTY_DECAY_RATE = 0.2
-NEW_ROW_STEP_RANGE = (2.0, 6.0)  # in full steps
+NEW_ROW_STEP_RANGE = (1.6, 6.0)  # in full steps
 NEW_ROW_UNIT_FAN_IN = 2048
 
 _SCALAR_NAMES = ("last_norm", "peak_norm", "fleet_count", "path_length", "mean_log_norm")
