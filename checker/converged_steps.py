@@ -66,7 +66,7 @@ class ConvergenceState:
         floor, squared_evidence = ratio * ratio * ratio * ratio, self.evidence * self.evidence
         damping = max(floor, squared_evidence)
         for name in directions.keys() & self.shares.keys():
-            size = min(6, max(2, math.sqrt(2048 / directions[name][0].size)))
+            size = min(6, max(1.6, math.sqrt(2048 / directions[name][0].size)))
             factor = np.maximum(squared_evidence, size * divisor * self.row_novelty[name])
             factor *= np.sqrt(np.minimum(1, self.shares[name] / self.full_share))
             gains = np.maximum(floor, factor) / damping
