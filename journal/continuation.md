@@ -23,7 +23,7 @@ makes it and the function is called again with the result, which can only turn a
 
 ## What a review of the first version found
 
-The defaults of earlier releases were applied in three files, by three rules. They are now in `defaults.py`.
+The defaults of earlier releases were applied in three files, by three rules. They moved to one, which [the migration](migration.md) has since replaced.
 
 - A sweep's revision was the highest of its jobs', so one added variant changed the default of the others.
   `sweep.json` now records which defaults the sweep has.

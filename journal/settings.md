@@ -50,5 +50,5 @@ something that the job has none of (`mean_dwell_s` with no mobile sensor) are ac
 since a grid over `mobile_fraction = [0, 0.3]` is natural. The rules are in `scenario/exclusions.py`.
 They see only the scenario: a key that a CSV file overrides in every row is not detected.
 
-Format 1 needs no separate code path: each former behaviour has a key, and `scenario/migration.py`
+Format 1 needs no separate code path: each former behaviour has a key, and [the migration](migration.md)
 sets them.
