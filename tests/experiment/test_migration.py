@@ -2,12 +2,20 @@
 
 import csv
 import json
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
 import safetensors.numpy
-from tests.experiment.releases import read_file_states, resume_run, resume_sweep, unpack_directory
+from tests.experiment.releases import (
+    SCENARIO_PATH,
+    read_file_states,
+    resume_run,
+    resume_sweep,
+    unpack_directory,
+)
 from tests.plugins.test_jobs import run_checker
 
 from orbitsplit import (
@@ -206,6 +214,19 @@ def test_jobs_with_different_formulas_are_marked_and_not_pooled(tmp_path):
             "formulas = format 5": 2,
         }
     assert "seed-1 ran wholly or partly under" in write_report(directory).read_text()
+
+
+def test_commands_name_mixed_formulas(tmp_path):
+    def run_command(*arguments):
+        command = [sys.executable, "-m", "orbitsplit", *arguments, "--processes=1", "--no-report"]
+        return subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+    run = unpack_directory(4, "interrupted", tmp_path / "run")
+    output = run_command("run", SCENARIO_PATH, "--output", run, "--resume")
+    assert "Formulas: format 4, then format 5 from version 3" in output
+    (path := tmp_path / "sweep.toml").write_text(f'base = "{SCENARIO_PATH}"\ngrid.seed = [1, 2]')
+    sweep = unpack_directory(4, "sweep", tmp_path / "sweep")
+    assert "different releases' formulas" in run_command("sweep", path, "--output", sweep)
 
 
 def test_central_reference_has_the_jobs_of_the_latest_formulas():

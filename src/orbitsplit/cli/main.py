@@ -173,6 +173,8 @@ def launch_job(
         )
     summary = result.summary or {}
     print(f"Job {describe_outcome(summary)}")
+    if "first_migrated_version" in summary:
+        print(f"Formulas: {summary['formulas']}")
     for key, consequence in FAULT_WARNINGS.items():
         if summary.get(key):
             print(f"Warning: summary.json lists {len(summary[key])} {key}; {consequence}")
@@ -209,6 +211,10 @@ def launch_sweep(
     statuses = [job.get_status() for job in result.jobs]
     counts = ", ".join(f"{count} {status}" for status, count in sorted(Counter(statuses).items()))
     print(f"Jobs: {counts}\nResults: {result.path / 'results.csv'}")
+    if len({row["formulas"] for row in result.rows if "formulas" in row}) > 1:
+        print(
+            "Warning: the jobs ran under different releases' formulas; see formulas in results.csv"
+        )
     for key, consequence in FAULT_WARNINGS.items():
         if names := [job.name for job in result.jobs if (job.summary or {}).get(key)]:
             print(f"Warning: summary.json lists {key} in {', '.join(names)}; {consequence}")
