@@ -131,7 +131,7 @@ def test_replay_failure_outlasts_later_resumes(tmp_path):
     reason = resume_run(directory, {"runtime.checkpoint_interval_s": 0.001}).summary[
         "replay_failure"
     ]
-    assert "did not reproduce" in reason
+    assert "began in format 2" in reason
     summary = resume_run(directory, {"stop.max_versions": 6}).summary
     assert [fault["kind"] for fault in summary["unplanned_faults"]] == ["resume"]
     assert summary["replay_failure"] == reason

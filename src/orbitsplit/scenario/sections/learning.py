@@ -11,7 +11,6 @@ LayerWidth = Annotated[int, Meta(ge=1, le=65536)]
 DecayRate = Annotated[float, Meta(ge=0, lt=1)]
 
 MAX_STEP_S = 1e6
-# The defaults before format 4, at which the default model's products alone took 4 s and 1 s.
 
 BASE_FIXED_POINT_BITS = 20
 MAX_FIXED_POINT_BITS = 100
