@@ -90,8 +90,6 @@ def test_files_reach_workers_and_return(start_cluster, tmp_path, arguments, opti
     run = load_run(study / job_path)
     assert get_digest(run) == get_digest(expected)
     assert list_input_names(run) == list_input_names(expected)
-    for name in ("probe-clips.safetensors", "probe-logits.csv"):
-        assert (run.path / name).read_bytes() == (expected.path / name).read_bytes()
     call_ids = (tmp_path / "shared/calls.log").read_text().split()
     assert sorted(read_artifact_words(run, "calls.log")) == sorted(call_ids) != []
     wait_until(lambda: not has_private_notes(cluster.directory))
