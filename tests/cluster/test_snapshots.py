@@ -82,8 +82,15 @@ def has_private_notes(directory):
     ],
     ids=["sweep", "pools", "remote_root", "spread"],
 )
-def test_files_reach_workers_and_return(start_cluster, tmp_path, arguments, options, job_path):
-    cluster = start_cluster(environment={"TMPDIR": str(tmp_path / "workers")})
+def test_files_reach_workers_and_return(
+    start_cluster, create_certificate, tmp_path, arguments, options, job_path
+):
+    certificate, key = create_certificate("cluster")  # A confined process must read these.
+    paths = {"CA_FILE": certificate}
+    for role in ("SCHEDULER", "WORKER", "CLIENT"):
+        paths |= {f"{role}__CERT": certificate, f"{role}__KEY": key}
+    environment = {f"DASK_DISTRIBUTED__COMM__TLS__{name}": path for name, path in paths.items()}
+    cluster = start_cluster(environment=environment | {"TMPDIR": str(tmp_path / "workers")})
     expected = run_study(study := write_late_study(tmp_path))
     (tmp_path / "shared/calls.log").unlink()
     assert cluster.start_command(*arguments, "--output=out", cwd=study, **options).wait() == 0
@@ -114,6 +121,26 @@ def test_files_up_to_a_checkpoint_survive_the_loss_of_their_worker(cluster, tmp_
     assert launcher.wait() == 0
     assert "1" in log.read_text() and "6" not in log.read_text()
     assert "6" in read_artifact_words(directory, "versions.log")
+
+
+@pytest.mark.parametrize("edited_name", ["gain.txt", "slurm-1.out"])
+def test_result_that_a_worker_has_kept_counts_unless_an_input_differs(
+    cluster, tmp_path, version_gate, edited_name
+):
+    from tests.cluster.test_retained_attempts import Study
+
+    source = LOGGING_STRATEGY.replace("return 1", "return float(open('gain.txt').read())")
+    files = {"strategy.py": source, "gain.txt": "1", "slurm-1.out": "1"}
+    directory = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
+    study = Study(cluster, version_gate, directory / "scenario.toml", directory, "sweep")
+    study.abandon_result()
+    write_files(directory, {edited_name: "2"})
+    if edited_name == "gain.txt":
+        assert study.start_launcher().wait() == 1
+        assert "gain.txt" in load_run(study.job_directory).summary["reason"]
+        version_gate.allow_versions()
+    study.check_completion(study.start_launcher())
+    assert "2" in read_artifact_words(study.job_directory, "versions.log")
 
 
 @pytest.fixture

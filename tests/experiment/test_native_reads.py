@@ -61,6 +61,10 @@ READERS = {
     ),
     "h5py": (write_hdf5, "__import__('h5py').File(PATH)['gain'][()]"),
     "sqlite_uri": (write_database, f"sqlite3.connect(f'file:{{PATH}}?mode=ro', uri=True).{QUERY}"),
+    "attached_database": (
+        write_database,
+        f"sqlite3.connect(':memory:').execute('attach ? as other', ['gain' + '.wav']).{QUERY}",
+    ),
     "from_file": (write_floats, "__import__('torch').from_file(str(PATH), size=1)"),
     "mapped_tensor": (write_tensor, "__import__('torch').load(PATH, mmap=True)"),
     "subprocess": (write_text, "subprocess.check_output(['cat', PATH.name], cwd=PATH.parent)"),

@@ -135,3 +135,12 @@ def test_libraries_find_their_caches_and_temporary_files(tmp_path):
         """
     files = {"strategy.py": format_strategy(header, "1")}
     assert list_artifacts(run_study(write_study(tmp_path, STRATEGY_SETTINGS, files)), "figure.png")
+
+
+def test_libraries_are_not_replaced(tmp_path):
+    header = """
+        import inspect, safetensors
+        assert inspect.isclass(safetensors.safe_open) and inspect.isbuiltin(open)
+        """
+    files = {"strategy.py": format_strategy(header, "1")}
+    assert get_digest(run_study(write_study(tmp_path, STRATEGY_SETTINGS, files)))

@@ -114,6 +114,14 @@ def test_file_that_only_an_extension_opens_must_have_its_hash(study):
     assert get_digest(extend_study(study, max_versions=6)) == expected
 
 
+def test_run_is_extended_from_within_its_directory(study, monkeypatch, expected_digest):
+    (study / "run").mkdir()
+    monkeypatch.chdir(study / "run")
+    header = "try:\n    import absent_module\nexcept ImportError:\n    pass\n"
+    run_study(write_files(study, {"strategy.py": header + FILES["strategy.py"]}))
+    assert get_digest(extend_study(study)) == expected_digest
+
+
 def test_run_is_verified_by_a_relative_path(study, monkeypatch):
     monkeypatch.chdir(run_study(study).path.parent)
     assert get_merge_result(verify_run("run")) == "kept"

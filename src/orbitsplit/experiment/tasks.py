@@ -207,6 +207,8 @@ def _enter_task_workspace(
         yield from filter(None, [Path(task.cache_directory), hosts_directory])
         if task.encoded_pool_access:
             yield from _read_pool_access(task).credentials.list_files()
+        if task.encoded_agents:
+            yield from _read_agents(task).credentials.list_files()
         for directory in map(Path, filter(None, [task.directory, task.stored_directory])):
             yield from list_record_paths(directory)
 
@@ -214,6 +216,10 @@ def _enter_task_workspace(
         return contextlib.nullcontext()
     keeps_files = task.kind in ("job", "pool")
     return enter_workspace(Path(task.directory), list_own_paths(), keeps_files)
+
+
+def _read_agents(task: Task) -> AgentGroup:
+    return msgspec.msgpack.decode(task.encoded_agents, type=AgentGroup)
 
 
 def _read_pool_access(task: Task) -> PoolAccess:
@@ -248,9 +254,7 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
         resume=task.resume,
         is_in_sweep=task.is_in_sweep,
         hosts_directory=hosts_directory,
-        agents=msgspec.msgpack.decode(task.encoded_agents, type=AgentGroup)
-        if task.encoded_agents
-        else None,
+        agents=_read_agents(task) if task.encoded_agents else None,
         pool_access=_read_pool_access(task) if task.encoded_pool_access else None,
         cache_directory=Path(task.cache_directory),
     )

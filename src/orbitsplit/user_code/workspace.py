@@ -72,8 +72,6 @@ class Workspace:
         self._private_directory = PrivateDirectory(artifacts.WORKSPACE_KIND)
         self.directory = self._private_directory.path
         self.root = str(self.directory / artifacts.ROOT_NAME)
-        *copies, working_directory = map(self.locate_path, snapshot.import_directories)
-        self.import_directories = [*copies, *list_library_directories(), working_directory]
         self.policy: ReadPolicy | None = None  # for the paths outside it
         self.destination = ""  # of its artifacts
         # A continuation can add external paths, and stored inputs under an omitted directory.
@@ -92,6 +90,12 @@ class Workspace:
         except BaseException:
             self._private_directory.close()
             raise
+        # An import lists each of these, which must not fail the job.
+        *copies, working_directory = (
+            str(self.directory / "absent") if artifacts.is_placeholder(path) else path
+            for path in map(self.locate_path, snapshot.import_directories)
+        )
+        self.import_directories = [*copies, *list_library_directories(), working_directory]
         self._listing_reasons = {
             os.path.dirname(path): reason
             for path, reason in self._omitted.items()
@@ -224,11 +228,9 @@ class Workspace:
         return next(filter(None, reasons), None)
 
     def _store_denial(self, name: str, reason: str) -> str:
-        remedy = (
-            "restore it"
-            if reason == _CHANGE_REASON
-            else "name it in a *_path argument, or list it in files.external"
-        )
+        remedy = "name it in a *_path argument, or list it in files.external"
+        if reason == _CHANGE_REASON:
+            remedy = "restore it" + ", or resume again with its present content" * self.owns_process
         if reason == OUTSIDE_REASON:
             remedy += f", or keep it in {self.snapshot.directory} and use a relative path"
         message = f"a factory's code reads {name}, which {reason}; {remedy}"
