@@ -2,11 +2,13 @@
 
 import contextlib
 import csv
+import errno
 import functools
 import sysconfig
 import traceback
 from pathlib import Path
 
+DISK_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 _workspace_roots: list[str] = []
 
 
@@ -20,6 +22,14 @@ class JobError(RuntimeError):
 
 class ClusterTimeoutError(JobError):
     """The cluster has had no worker for `runtime.cluster_timeout_s` (exit status 75)."""
+
+
+class HostDiskFullError(JobError):
+    """A write of the process `host` has failed for lack of space or quota."""
+
+    def __init__(self, message: str, host: int) -> None:
+        super().__init__(message)
+        self.host = host
 
 
 def format_user_error(error: BaseException) -> str:
@@ -95,3 +105,11 @@ class HostsLostError(RestartError):
 
 class OtherMachineError(RestartError):
     """This worker does not compute like the machine that began the job, so another is tried."""
+
+
+class MachineFullError(RestartError):
+    """A spread job must continue without the machine whose index in its `AgentGroup` is `machine`."""
+
+    def __init__(self, message: str, machine: int) -> None:
+        super().__init__(message)
+        self.machine = machine

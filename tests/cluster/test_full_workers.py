@@ -7,7 +7,7 @@ import pytest
 
 pytest.importorskip("distributed")
 
-from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json
+from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json, wait_for_version
 
 from orbitsplit import run_job
 from orbitsplit.backends.build_identity import compute_build_digest
@@ -116,24 +116,52 @@ def test_worker_that_cannot_create_a_directory_is_left_out(start_sweep, text, ha
     assert "No space left on device" in errors
 
 
-# Only the hosts of a spread job find this worker's disk full.
+# Only the hosts of a spread job find this worker's disk full, once the marker exists.
 FULL_NODE_DISKS = """
 import errno, os, sys
 
-def raise_full_disk(*arguments):
-    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+def commit_or_fail(*arguments):
+    if os.path.exists({marker_path!r}):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    return commit(*arguments)
 
 if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
     from orbitsplit.backends.node_disk import NodeDisk
 
-    NodeDisk.commit = raise_full_disk
+    commit, NodeDisk.commit = NodeDisk.commit, commit_or_fail
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host's error fails the job")
-def test_spread_job_leaves_a_worker_whose_disk_fills(start_cluster, scenario_path, tmp_path):
-    environment = patch_environment(tmp_path / "patch", FULL_NODE_DISKS)
-    launcher = start_cluster(first_environment=environment).start_command(
+@pytest.mark.parametrize("full_version", [0, 2])
+def test_spread_job_leaves_a_worker_whose_disk_fills(
+    start_cluster, scenario_path, version_gate, tmp_path, full_version
+):
+    source = FULL_NODE_DISKS.format(marker_path=str(tmp_path / "filled"))
+    cluster = start_cluster(
+        environment=version_gate.environment,
+        first_environment=patch_environment(tmp_path / "patch", source),
+    )
+    version_gate.allow_versions(full_version)
+    launcher = cluster.start_command(
         "run", scenario_path, "--output", tmp_path / "run", "--processes=6", placement="spread"
     )
+    if full_version:
+        wait_for_version(tmp_path / "run", full_version)
+    (tmp_path / "filled").touch()
+    version_gate.allow_versions()
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    summary = read_json(tmp_path / "run/summary.json")
+    expected = run_job(scenario_path, tmp_path / "local", process_limit=1, report=False)
+    assert summary["final_digest"] == expected.summary["final_digest"]
+    assert (summary["unplanned_faults"], summary["lost_machine_count"]) == ([], 1)
+
+
+def test_spread_job_fails_if_every_disk_is_full(start_cluster, scenario_path, tmp_path):
+    source = FULL_NODE_DISKS.format(marker_path=str(tmp_path))
+    launcher = start_cluster(
+        environment=patch_environment(tmp_path / "patch", source)
+    ).start_command(
+        "run", scenario_path, "--output", tmp_path / "run", "--processes=6", placement="spread"
+    )
+    assert launcher.wait(WAIT_TIMEOUT_S) == 1
+    assert "No space left on device" in read_json(tmp_path / "run/summary.json")["reason"]

@@ -62,6 +62,7 @@ class Report(Frame):
 
 class HostFailure(Frame):
     message: str
+    is_disk_full: bool = False
 
 
 # Host to host. `job` tells apart the jobs of standing hosts.

@@ -16,7 +16,7 @@ import msgspec
 from orbitsplit.backends import frames
 from orbitsplit.backends.spawner import Spawner
 from orbitsplit.backends.transport import Connection
-from orbitsplit.errors import JobError
+from orbitsplit.errors import HostDiskFullError, JobError
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation import control
 from orbitsplit.simulation.control import Command, CommandLog, NodeRanges
@@ -182,7 +182,11 @@ class ProcessBackend:
     def _handle_frame(self, host: int, header: memoryview, payload: memoryview) -> None:
         frame = _decode(header)
         if isinstance(frame, frames.HostFailure):
-            raise JobError(frame.message)
+            raise (
+                HostDiskFullError(frame.message, host)
+                if frame.is_disk_full
+                else JobError(frame.message)
+            )
         self._awaited.pop(host, None)
         self._schedule_host(host, frame.wake_us)
         if frame.cpu_time_s:

@@ -114,6 +114,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     is_system_error: bool = False  # For a failed task: a system call failed, such as a write.
     is_machine_lost: bool = False  # For a lost job: its worker has left the cluster, or is silent.
     lost_machine_count: int = 0  # For a lost job that is spread: its machines that were lost.
+    full_machine: int | None = None  # Likewise: the index of the agent whose disk is full.
     is_declined: bool = False  # For a lost job: its worker is not the `required_machine`.
     has_released_hosts: bool = False  # For a lost job: its standing hosts have closed its files.
     has_current_verdict: bool = False  # For a job: its saved verdict was just checked.

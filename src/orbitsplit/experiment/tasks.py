@@ -21,6 +21,7 @@ from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import (
     InputError,
     JobError,
+    MachineFullError,
     MachinesLostError,
     OtherMachineError,
     ReplayDivergedError,
@@ -114,6 +115,9 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
     except MachinesLostError as error:
         failure = create_failure(task, str(error), "lost")
         return msgspec.structs.replace(failure, lost_machine_count=error.machine_count)
+    except MachineFullError as error:
+        failure = create_failure(task, str(error), "lost")
+        return msgspec.structs.replace(failure, full_machine=error.machine)
     except RestartError as error:
         return create_failure(task, str(error), "lost")
     except JobError as error:

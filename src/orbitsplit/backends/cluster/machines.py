@@ -23,7 +23,7 @@ from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S, Connection, Poller
-from orbitsplit.errors import JobError
+from orbitsplit.errors import HostDiskFullError, JobError, MachineFullError
 from orbitsplit.records.machine import record_machine
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.world import World
@@ -108,6 +108,11 @@ class ClusterSpawner:
             "lost_machine_count": self._agents.lost_count,
             "cpu_types": sorted(cpu_names),
         }
+
+    def leave_full_machine(self, error: HostDiskFullError) -> None:
+        """Raise MachineFullError, unless no other machine is left."""
+        if len(self._agents.list_live_machines()) > 1:
+            raise MachineFullError(f"a worker's disk is full: {error}", self._machines[error.host])
 
     def get_lost_machine_count(self) -> int:
         return self._agents.lost_count

@@ -241,6 +241,9 @@ class ClusterExecutor:
             )
         if self._spanning and result.task.encoded_agents:
             self._lost_machine_count += result.lost_machine_count
+            if result.full_machine is not None:
+                self._lost_machine_count += 1
+                self._spanning.exclude_machine(result.full_machine)
             if result.outcome == "completed" and self._lost_machine_count:
                 self._spanning.add_lost_machines(self._lost_machine_count)
             self._spanning.release_files()

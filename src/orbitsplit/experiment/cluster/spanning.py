@@ -49,6 +49,8 @@ class SpanningJob:
         self._directory = directory = Path(task.directory)
         self._list_path = Path(task.cache_directory, POOL_LIST_NAME)
         self._written_list = b""
+        self._agent_workers: list[str] = []  # in the order of the last attempt's `AgentGroup`
+        self._full_workers: set[str] = set()
         scenario = load_scenario(directory / layout.SCENARIO_FILE)
         self._has_nodes = scenario.training.scheme != "central"
         self._waits_for_pools = scenario.runtime.span_machines == "always"
@@ -139,6 +141,10 @@ class SpanningJob:
         summary = tasks.add_machine_counts(Run(self._directory).summary or {}, 0, machine_count)
         write_json(self._directory / layout.SUMMARY_FILE, summary)
 
+    def exclude_machine(self, machine: int) -> None:
+        """Later attempts use its worker only if no other is left."""
+        self._full_workers.add(self._agent_workers[machine])
+
     def release_files(self) -> None:
         """A failed job may still need the disks of a fenced machine, so only a complete one does."""
         id_path = self._directory / layout.CLUSTER_ID_FILE
@@ -180,6 +186,7 @@ class SpanningJob:
 
         self._workers.wait_for_workers(STRAGGLER_TIMEOUT_S)
         workers = list(self._workers.machines)  # A late one has until it is lost.
+        workers = [worker for worker in workers if worker not in self._full_workers] or workers
         for worker in workers:
             self._workers.open_session(worker)
         pool = ThreadPoolExecutor(len(workers))
@@ -187,10 +194,15 @@ class SpanningJob:
         pool.shutdown(wait=False)
         while wait(futures, POLL_INTERVAL_S).not_done:
             self._workers.update_workers()
-        addresses = tuple(tuple(future.result()) for future in futures if not future.exception())
+        addresses = {
+            worker: tuple(future.result())
+            for worker, future in zip(workers, futures, strict=True)
+            if not future.exception()
+        }
+        self._agent_workers = list(addresses)
         if not addresses:
             raise JobError(f"no worker could start an agent: {futures[0].exception()!r}")
-        agents = AgentGroup(addresses, self._create_credentials(secret))
+        agents = AgentGroup(tuple(addresses.values()), self._create_credentials(secret))
         return msgspec.structs.replace(task, encoded_agents=msgspec.msgpack.encode(agents))
 
 

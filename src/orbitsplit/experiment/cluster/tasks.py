@@ -1,7 +1,6 @@
 """What a Dask worker runs. Inputs arrive as bytes, because no file system is shared."""
 
 import contextlib
-import errno
 import os
 import shutil
 import statistics
@@ -35,6 +34,7 @@ from orbitsplit.backends.instruction_sets import (
     limit_instruction_set,
 )
 from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.errors import DISK_FULL_ERRNOS
 from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.cluster import attempt_store
 from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
@@ -443,7 +443,7 @@ def _has_filled_disk(directory: Path, result: TaskResult) -> bool:
     """Any process of the job may have had the error, of which only the text reaches its result."""
     summary = (Run(directory).summary or {}) if result.outcome == "completed" else {}
     reason = str(summary.get("reason", result.reason))
-    return any(os.strerror(number) in reason for number in (errno.ENOSPC, errno.EDQUOT))
+    return any(os.strerror(number) in reason for number in DISK_FULL_ERRNOS)
 
 
 def add_machine_counts(summary: dict[str, Any], live_count: int, lost_count: int) -> dict[str, Any]:

@@ -26,7 +26,13 @@ from orbitsplit.backends.recovery import list_satellite_disks, read_versions
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.speculation.speculator import Speculator
 from orbitsplit.backends.standing_hosts import StandingSpawner
-from orbitsplit.errors import InputError, JobError, MachinesLostError, RestartError
+from orbitsplit.errors import (
+    HostDiskFullError,
+    InputError,
+    JobError,
+    MachinesLostError,
+    RestartError,
+)
 from orbitsplit.experiment.continuation.backup import release_rewound_records
 from orbitsplit.experiment.continuation.inspection import find_model_difference
 from orbitsplit.experiment.continuation.replay import (
@@ -224,6 +230,8 @@ class JobCoordinator:
             (self._directory / STATUS_FILE).unlink(missing_ok=True)  # it has not begun
             raise
         except (JobError, InputError, OSError) as error:
+            if cluster and isinstance(error, HostDiskFullError):
+                cluster.leave_full_machine(error)
             failure = str(error)
             with contextlib.suppress(JobError):  # The syncer must learn if a log's sync failed.
                 self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
