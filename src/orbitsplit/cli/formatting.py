@@ -45,15 +45,30 @@ def describe_status(status: Mapping[str, Any]) -> str:
 def format_status(status: Mapping[str, Any]) -> str:
     """Return the text of `orbitsplit status`, for a run or a sweep."""
     lines = [f"State: {status['state']}"]
+    if launcher := status.get("launcher"):
+        lines.append(
+            f"Launcher: process {launcher['pid']} on {launcher['host']}, "
+            f"last heartbeat {launcher['heartbeat_age_s']:.0f} s ago"
+        )
+        if launcher["waiting_for"]:
+            lines.append(f"Waiting for: {launcher['waiting_for']}")
+        if launcher["lost_workers"]:
+            lines.append(f"Lost workers: {', '.join(launcher['lost_workers'])}")
     if "jobs" in status:
         for name, job in status["jobs"].items():
             details = "" if job["state"] == "pending" else f"; {describe_status(job)}"
+            if job["machines"]:
+                details += f"; on {', '.join(job['machines'])}"
+            elif launcher and job["state"] == "pending":
+                details = f"; waiting for {launcher['waiting_for'] or 'free cores and memory'}"
             lines.append(f"{name}: {job['state']}{details}")
         return "\n".join(lines)
     if status.get("reason"):
         lines.append(f"Reason: {status['reason']}")
     if status["state"] == "interrupted":
         lines.append("Its launcher is gone. Repeat the command with --resume to continue.")
+    if status["machines"]:
+        lines.append(f"Machines: {', '.join(status['machines'])}")
     lines.append(f"Progress: {describe_status(status)}")
     lines.append(f"Replicas: {', '.join(map(str, status['replicas'])) or '-'}")
     lines.append(f"Processes: {len(status['processes'])}")

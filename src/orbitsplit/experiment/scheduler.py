@@ -26,6 +26,11 @@ from orbitsplit.experiment.continuation.stored_job import (
 )
 from orbitsplit.experiment.continuation.transaction import apply_continuation
 from orbitsplit.experiment.executor import Executor, Inspection, Task, TaskKind, TaskResult
+from orbitsplit.experiment.heartbeat import (
+    Activity,
+    HeartbeatWriter,
+    get_job_name,
+)
 from orbitsplit.experiment.input_monitor import InputMonitor
 from orbitsplit.experiment.job_order import JobOrder
 from orbitsplit.experiment.output_directory import (
@@ -156,12 +161,15 @@ class Scheduler:
         for job in self.jobs:
             if job.state != "pending":
                 self._accept_complete_job(job)
+        heartbeat = HeartbeatWriter(self.cache_directory, self._describe_activity)
         try:
             while True:
                 waiting_jobs = [job for job in self.jobs if job.state in ("pending", "verifying")]
                 self._start_tasks(sorted(waiting_jobs, key=rank_job))
                 if sweep_directory and self._start_figures(sweep_directory):
                     sweep_directory = None
+                if not self.has_cluster:  # Its executor writes one, also while it waits.
+                    heartbeat.write_if_due()
                 if self.progress_callback is not None:
                     self.progress_callback(self.jobs)
                 if not self._active:
@@ -228,6 +236,11 @@ class Scheduler:
             and len(self.jobs) > 1
             and not job.was_preempted
             and bool(list_factories(job.scenario)),
+        )
+
+    def _describe_activity(self) -> Activity:
+        return Activity(
+            {get_job_name(task.directory): [] for task in self._active if task.kind == "job"}
         )
 
     def _create_request(self, job: ScheduledJob) -> Request:

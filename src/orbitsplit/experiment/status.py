@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,13 @@ from orbitsplit.experiment.continuation.decision import (
     is_rerun_required,
 )
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
+from orbitsplit.experiment.heartbeat import (
+    Heartbeat,
+    find_job_heartbeat,
+    is_job_live,
+    list_job_machines,
+    read_heartbeat,
+)
 from orbitsplit.experiment.output_directory import (
     is_locked,
     read_json,
@@ -32,6 +40,7 @@ EMPTY_STATUS: dict[str, Any] = {
     "replicas": [],
     "waiting_for": None,
     "processes": [],
+    "machines": [],
 }
 
 
@@ -40,12 +49,12 @@ def read_status(path: str | os.PathLike[str]) -> dict[str, Any]:
     directory = Path(path)
     check_directory_format(directory)
     if (directory / SWEEP_FILE).is_file():
-        return _read_sweep_status(directory)
+        return _read_sweep_status(directory) | _describe_launcher(read_heartbeat(directory))
     if not (directory / INPUTS_FILE).is_file() and not is_locked(directory):
         if not directory.is_dir():
             raise InputError(f"{directory} is not a directory")
         load_run(directory)
-    return _read_run_status(directory)
+    return _read_run_status(directory) | _describe_launcher(find_job_heartbeat(directory))
 
 
 def is_job_pending(directory: Path, inputs: Mapping[str, str]) -> bool:
@@ -58,7 +67,7 @@ def is_job_pending(directory: Path, inputs: Mapping[str, str]) -> bool:
     with contextlib.suppress(InputError):  # The caller reports a damaged job.
         summary = Run(directory).summary
         is_current = read_json(directory / INPUTS_FILE, dict[str, str]) == inputs
-        if is_locked(directory) or (is_current and not is_rerun_required(summary or {})):
+        if is_job_live(directory) or (is_current and not is_rerun_required(summary or {})):
             return False
         request = Request(inputs, is_in_sweep=True, has_cluster=True)
         decision = decide_continuation(read_stored_job(directory), request)
@@ -67,9 +76,22 @@ def is_job_pending(directory: Path, inputs: Mapping[str, str]) -> bool:
     return False
 
 
+def _describe_launcher(heartbeat: Heartbeat | None) -> dict[str, Any]:
+    if heartbeat is None:
+        return {}
+    launcher = {
+        "host": heartbeat.host,
+        "pid": heartbeat.pid,
+        "heartbeat_age_s": round(max(time.time() - heartbeat.unix_time_s, 0), 1),
+        "waiting_for": heartbeat.activity.waiting_for,
+        "lost_workers": heartbeat.activity.lost_workers,
+    }
+    return {"launcher": launcher}
+
+
 def _read_run_status(directory: Path) -> dict[str, Any]:
     # The lock is released after the summary is written, so it must be read before the summary.
-    is_live = is_locked(directory)
+    is_live = is_job_live(directory)
     run = Run(directory)
     summary = run.summary
     status = EMPTY_STATUS | (run.status or {})
@@ -81,11 +103,15 @@ def _read_run_status(directory: Path) -> dict[str, Any]:
         }
     if not is_live:
         return status | {"state": "interrupted", "processes": []}
-    return status
+    heartbeat = find_job_heartbeat(directory)
+    machines = list_job_machines(directory, heartbeat)
+    if heartbeat and heartbeat.activity.lost_workers and not machines:  # between two attempts
+        return status | {"state": "pending", "processes": []}
+    return status | {"machines": machines}
 
 
 def _read_sweep_status(directory: Path) -> dict[str, Any]:
-    is_live = is_locked(directory)
+    is_live = is_locked(directory) or read_heartbeat(directory) is not None
     jobs = {
         name: EMPTY_STATUS | {"state": "pending"}
         if is_job_pending(directory / JOB_DIRECTORY / name, entry["inputs"])

@@ -7,6 +7,7 @@ import contextlib
 import threading
 import time
 from collections import deque
+from pathlib import Path
 
 import msgspec
 
@@ -25,6 +26,11 @@ from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, Ret
 from orbitsplit.experiment.cluster.spanning import SpanningJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.heartbeat import (
+    Activity,
+    HeartbeatWriter,
+    get_job_name,
+)
 from orbitsplit.experiment.job.checkpoint_request import CHECKPOINT_TIMEOUT_S
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.records.machine import (
@@ -55,13 +61,13 @@ class ClusterExecutor:
         self._workers.update_workers(0)  # The workers import orbitsplit while the scenarios load.
 
     def select_platform(self, task: Task) -> Platform:
-        self._workers.timeout_s = task.cluster_timeout_s
+        self._prepare_waits(task)
         return self._matcher.select_platform(task.instruction_set)
 
     def has_capacity(self, task: Task) -> bool:
         if task.kind != "job":
             return self._local.has_capacity(task)
-        self._workers.timeout_s = task.cluster_timeout_s
+        self._prepare_waits(task)
         if not self._jobs:
             if (
                 self._unpacking_jobs or self._local_tasks
@@ -118,6 +124,7 @@ class ClusterExecutor:
         if self._spanning and (self._jobs or any(task.kind == "job" for task in self._local_tasks)):
             self._spanning.update_pools(self._jobs)
         self._start_unpacking()
+        self._workers.write_heartbeat()
         return results
 
     def save_checkpoints(self) -> None:
@@ -140,6 +147,26 @@ class ClusterExecutor:
         self._retained.release_superseded()
         self._workers.finish_calls()
         self._client.close()
+
+    def _prepare_waits(self, task: Task) -> None:
+        self._workers.timeout_s = task.cluster_timeout_s
+        if self._workers.heartbeat is None:
+            self._workers.heartbeat = HeartbeatWriter(
+                Path(task.cache_directory), self._describe_activity
+            )
+
+    def _describe_activity(self) -> Activity:
+        agent_workers = self._spanning.agent_workers if self._spanning else []
+        machines = {task: agent_workers for task in self._local_tasks if task.kind == "job"}
+        ended_jobs = [*(job for _, job in self._packed_jobs), *self._unpacking_jobs.values()]
+        for job in (*self._jobs, *ended_jobs):
+            machines[job.task] = [attempt.worker for attempt in job.list_attempts()]
+        workers = self._workers
+        return Activity(
+            {get_job_name(task.directory): names for task, names in machines.items()},
+            sorted(worker for worker in workers.profiles if not workers.is_timely(worker)),
+            None if workers.list_timely_workers() else workers.describe_absence(),
+        )
 
     def _preload_workers(self) -> None:
         """Have each worker that has answered, and will get a job, load the first job's inputs."""

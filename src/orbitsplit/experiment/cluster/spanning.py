@@ -49,7 +49,7 @@ class SpanningJob:
         self._directory = directory = Path(task.directory)
         self._list_path = Path(task.cache_directory, POOL_LIST_NAME)
         self._written_list = b""
-        self._agent_workers: list[str] = []  # in the order of the last attempt's `AgentGroup`
+        self.agent_workers: list[str] = []  # in the order of the last attempt's `AgentGroup`
         self._full_workers: set[str] = set()
         scenario = load_scenario(directory / layout.SCENARIO_FILE)
         self._has_nodes = scenario.training.scheme != "central"
@@ -143,7 +143,7 @@ class SpanningJob:
 
     def exclude_machine(self, machine: int) -> None:
         """Later attempts use its worker only if no other is left."""
-        self._full_workers.add(self._agent_workers[machine])
+        self._full_workers.add(self.agent_workers[machine])
 
     def release_files(self) -> None:
         """A failed job may still need the disks of a fenced machine, so only a complete one does."""
@@ -199,7 +199,7 @@ class SpanningJob:
             for worker, future in zip(workers, futures, strict=True)
             if not future.exception()
         }
-        self._agent_workers = list(addresses)
+        self.agent_workers = list(addresses)
         if not addresses:
             raise JobError(f"no worker could start an agent: {futures[0].exception()!r}")
         agents = AgentGroup(tuple(addresses.values()), self._create_credentials(secret))

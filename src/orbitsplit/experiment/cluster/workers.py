@@ -18,6 +18,9 @@ from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.attempt_store import AttemptState
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.scratch import ScratchError
+from orbitsplit.experiment.heartbeat import (
+    HeartbeatWriter,
+)
 
 STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered, if a job needs them all
 POLL_INTERVAL_S = 1.0
@@ -46,6 +49,7 @@ class WorkerTable:
         self._updated_s = time.monotonic()
         self._client_id = client.get_client_id()
         self._started_calls: list[Any] = []  # the futures of `start_call`
+        self.heartbeat: HeartbeatWriter | None = None  # the launcher's own, for `status`
         self.timeout_s = math.inf  # of a wait for the first worker
         self.listed_attempts: deque[tuple[str, AttemptState]] = deque()  # by workers that joined
         self.subscribe_topic(tasks.HEARTBEAT_TOPIC, self._receive_heartbeat)
@@ -154,19 +158,24 @@ class WorkerTable:
                     has_warned = True
                     _logger.warning(
                         "waiting for %s, for up to runtime.cluster_timeout_s = %g s",
-                        self._describe_absence(),
+                        self.describe_absence(),
                         self.timeout_s,
                     )
+            self.write_heartbeat()
             time.sleep(START_POLL_INTERVAL_S if self._probes else POLL_INTERVAL_S)
             self.update_workers(0)
         if not workers:
             raise ClusterTimeoutError(
-                f"waited for {self._describe_absence()} for runtime.cluster_timeout_s = "
+                f"waited for {self.describe_absence()} for runtime.cluster_timeout_s = "
                 f"{self.timeout_s:g} s. Repeat the command when the cluster is back."
             )
         return workers
 
-    def _describe_absence(self) -> str:
+    def write_heartbeat(self) -> None:
+        if self.heartbeat:
+            self.heartbeat.write_if_due()
+
+    def describe_absence(self) -> str:
         return "a Dask worker" if self._client.is_connected() else "the Dask scheduler"
 
     def _exclude_if_failed(self, worker: str, future: Any) -> None:

@@ -2,7 +2,9 @@
 
 from typing import Any
 
-from orbitsplit.experiment.output_directory import is_locked
+from orbitsplit.experiment.heartbeat import (
+    is_job_live,
+)
 from orbitsplit.experiment.report.page import Cell
 from orbitsplit.experiment.training_period import correct_summary
 from orbitsplit.records.run import Run
@@ -13,7 +15,7 @@ _STYLES = {"reached": "good", "finished": "good", "failed": "bad"}
 
 def read_state(run: Run) -> tuple[str, dict[str, Any]]:
     """Return the job's state and its summary, which is empty until the job has ended."""
-    is_live = is_locked(run.path)  # The launcher releases the lock after writing the summary.
+    is_live = is_job_live(run.path)  # The launcher releases the lock after writing the summary.
     summary = run.summary
     if summary is None:
         return "running" if is_live else "interrupted", {}
