@@ -2,15 +2,17 @@
 
 import io
 import os
+from functools import partial
 
 import numpy as np
 import pytest
 import soundfile
-from tests.cluster.loopback import kill_tree, wait_for_version, wait_until
+from tests.cluster.loopback import WAIT_TIMEOUT_S, kill_tree, wait_for_version, wait_until
 from tests.experiment.studies import (
     STRATEGY_SETTINGS,
     extend_study,
     get_digest,
+    list_artifacts,
     list_input_names,
     read_artifact_words,
     run_study,
@@ -100,7 +102,7 @@ def test_files_reach_workers_and_return(
     call_ids = (tmp_path / "shared/calls.log").read_text().split()
     assert sorted(read_artifact_words(run, "calls.log")) == sorted(call_ids) != []
     wait_until(lambda: not has_private_notes(cluster.directory))
-    assert not list(cluster.directory.glob("*/*/*/outboxes/*/*"))
+    assert not list(cluster.directory.glob("*/*/*/outbox-*"))
     write_files(study, {"optional.txt": "0.7"})
     with pytest.raises(InputError, match=r"optional\.txt"):
         extend_study(study, job_path)
@@ -110,17 +112,19 @@ def test_files_up_to_a_checkpoint_survive_the_loss_of_their_worker(cluster, tmp_
     files = {"strategy.py": LOGGING_STRATEGY, "sweep.toml": SWEEP}
     study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
     version_gate.allow_versions(2)
-    options = ("--set=runtime.checkpoint_interval_s=0.001", "--set=stop.max_versions=6")
+    options = ("--set=runtime.checkpoint_interval_s=0.001", "--set=stop.max_versions=20")
     launcher = cluster.start_command(
         "sweep", "sweep.toml", "--output=out", "--processes=1", *options, cwd=study
     )
     status = wait_for_version(directory := study / "out/jobs/seed-1", 2)
-    (log,) = wait_until(lambda: list(directory.glob("artifacts/*/*/versions.log")))
+    list_logs = partial(list_artifacts, directory, "versions.log")
+    version_gate.advance_until(list_logs, range(3, 19), WAIT_TIMEOUT_S)
+    (log,) = list_logs()
     kill_tree(cluster.find_worker(status["coordinator_pid"]).pid)
     version_gate.allow_versions()
     assert launcher.wait() == 0
-    assert "1" in log.read_text() and "6" not in log.read_text()
-    assert "6" in read_artifact_words(directory, "versions.log")
+    assert "1" in log.read_text() and "20" not in log.read_text()
+    assert "20" in read_artifact_words(directory, "versions.log")
 
 
 @pytest.mark.parametrize("edited_name", ["gain.txt", "slurm-1.out"])

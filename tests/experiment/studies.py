@@ -107,7 +107,8 @@ def list_input_names(run):
 
 def list_artifacts(directory, pattern):
     """`directory` is that of a run or of a sweep."""
-    return sorted(Path(directory).glob(f"**/artifacts/*/*/{pattern}"))
+    prefix = "jobs/*/" if Path(directory, "jobs").exists() else ""
+    return sorted(Path(directory).glob(f"{prefix}artifacts/*/*/{pattern}"))
 
 
 def read_artifact_words(directory, pattern):

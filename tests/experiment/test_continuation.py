@@ -121,10 +121,11 @@ def test_extension_with_another_frozen_layer_is_refused(tmp_path):
     np.save(weights_path, np.full((2, 1, 3, 3), 0.1))
     resume_run(directory, overrides | {"stop.max_versions": 2})
     np.save(weights_path, np.full((2, 1, 3, 3), 0.2))
-    assert_refused(directory, overrides, r"backbone\.npy, which model\.factory reads")
+    assert_refused(directory, overrides, r"backbone\.npy, which the job has read")
     inputs = json.loads((directory / "inputs.json").read_text())  # as before format 4
     inputs = {key: value for key, value in inputs.items() if not key.startswith("opened")}
     (directory / "inputs.json").write_text(json.dumps(inputs))
+    shutil.rmtree(directory / "snapshot")
     assert_refused(directory, overrides, "frozen parameter 0.weight differs")
     assert verify_run(directory).passed
     recover_versions(directory, tmp_path / "versions")

@@ -3,9 +3,10 @@
 import signal
 import subprocess
 import sys
+from functools import partial
 
 import pytest
-from tests.cluster.loopback import kill_tree, wait_until
+from tests.cluster.loopback import WAIT_TIMEOUT_S, kill_tree
 from tests.experiment.studies import (
     MODEL_SETTINGS,
     STRATEGY_SETTINGS,
@@ -79,22 +80,22 @@ def test_checkpoint_saves_files_and_the_next_command_the_rest(tmp_path, version_
     for name, value in (version_gate.environment | {"TMPDIR": temporary_directory}).items():
         monkeypatch.setenv(name, str(value))
     command = [sys.executable, "-m", "orbitsplit", "run", "scenario.toml", "--output=run"]
-    command += ["--processes=1", "--no-report", "--set=stop.max_versions=6"]
+    command += ["--processes=1", "--no-report", "--set=stop.max_versions=20"]
     version_gate.allow_versions(3)
     with subprocess.Popen(
         [*command, "--set=runtime.checkpoint_interval_s=0.001"], cwd=study
     ) as job:
         try:
-            wait_until(version_gate.blocked_path.exists)
-            wait_until(lambda: list((study / "run").glob("artifacts/1/*/versions.log")))
+            list_logs = partial(list_artifacts, study / "run", "versions.log")
+            version_gate.advance_until(list_logs, range(3, 19), WAIT_TIMEOUT_S)
+            kill_tree(job.pid, signal.SIGSTOP)
             (log,) = temporary_directory.glob(f"*/root{study}/versions.log")
             log.with_name("late.log").write_text("late")
         finally:
-            kill_tree(job.pid, signal.SIGSTOP)
             kill_tree(job.pid)
     version_gate.allow_versions()
     subprocess.run([*command, "--resume"], cwd=study, check=True)
-    assert read_artifact_words(study, "late.log") == ["late"]
+    assert read_artifact_words(study / "run", "late.log") == ["late"]
     assert not list(temporary_directory.glob("orbitsplit-*"))
 
 

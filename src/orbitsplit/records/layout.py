@@ -8,7 +8,6 @@ Tensor = TypeVar("Tensor")
 SCENARIO_FILE = "scenario.toml"
 INPUTS_FILE = "inputs.json"
 KEPT_DEFAULTS_FILE = "kept-defaults.json"  # of a job that descends from an earlier format
-OPENED_FILE_LOG = "opened-files.jsonl"  # the inputs that a job has found after its start
 OPENED_FILE_LOG = "opened-files.jsonl"  # of format 4: the inputs that were found after the start
 CODE_SNAPSHOT_DIRECTORY = "snapshot"
 SNAPSHOT_MANIFEST_FILE = f"{CODE_SNAPSHOT_DIRECTORY}/manifest.json"

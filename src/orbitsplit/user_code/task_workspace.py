@@ -63,16 +63,14 @@ def enter_workspace(
         set_process_workspace(workspace)
         os.register_at_fork(after_in_child=lambda: _separate_offsets(workspace.root))
         if own_paths is not None:
-            paths = [*map(str, own_paths), *plan.stores]
-            if plan.destination and plan.is_outbox:  # It exists only while it has content.
-                os.makedirs(parent := os.path.dirname(plan.destination), exist_ok=True)
-                paths.append(parent)
-            _confine_process(workspace, paths)
+            # An outbox exists only while it has content. A sync of its directories opens them.
+            parents = [os.path.dirname(plan.destination)] if plan.is_outbox else []
+            _confine_process(workspace, [*map(str, own_paths), *plan.stores], parents)
         with watch_call():
             yield
 
 
-def _confine_process(workspace: Workspace, own_paths: list[str]) -> None:
+def _confine_process(workspace: Workspace, own_paths: list[str], listable_paths: list[str]) -> None:
     package_parent = str(Path(__file__).parents[2])
     sys.path[:] = [*workspace.import_directories[:-1], package_parent]
     os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
@@ -82,7 +80,9 @@ def _confine_process(workspace: Workspace, own_paths: list[str]) -> None:
     workspace.policy = ReadPolicy(
         snapshot.directory, [*snapshot.external, str(workspace.directory)]
     )
-    restrict_reads([*workspace.policy.list_permitted_paths(), *own_paths], [package_parent])
+    restrict_reads(
+        [*workspace.policy.list_permitted_paths(), *own_paths], [package_parent, *listable_paths]
+    )
 
 
 def _separate_offsets(root: str) -> None:

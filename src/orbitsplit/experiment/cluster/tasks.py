@@ -69,7 +69,6 @@ HEARTBEAT_INTERVAL_S = 0.5
 PROGRESS_TOPIC = "orbitsplit-progress"
 PROGRESS_INTERVAL_S = 2.0
 POOL_TOPIC = "orbitsplit-pool"
-OUTBOX_DIRECTORY = "outboxes"
 SESSION_POLL_INTERVAL_S = 0.01
 CANCELLATION_TIMEOUT_S = 30.0
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
@@ -301,7 +300,7 @@ def write_pool_list(session_id: str, content: bytes) -> None:
 
 
 def get_outbox(name: str) -> Path:
-    return _get_scratch_directory() / OUTBOX_DIRECTORY / name
+    return _get_scratch_directory() / f"outbox-{name}"
 
 
 def read_checkpoint(attempt_id: str, saved_name: str, encoded_byte_counts: bytes) -> bytes:

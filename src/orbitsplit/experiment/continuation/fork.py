@@ -102,7 +102,7 @@ def initialize_fork(
     inputs: Mapping[str, str],
     source_path: Path,
     version: int,
-    snapshot: JobSnapshot | None,
+    snapshot: JobSnapshot | None = None,
 ) -> None:
     """Make `directory` look like the source, had it been interrupted at `version`.
 
