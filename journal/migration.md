@@ -49,3 +49,7 @@ So a contribution that was the first to set such an element loses that value, an
 Converting the disks of 200 relays and 80 satellites, with `examples/model.py` and 51 payloads of 156 KB, took 0.21 to 0.29 s for format 3.
 Format 4, whose payloads stay, took 0.07 to 0.08 s. Each is of three runs on three cores.
 A new `fedmuon` run of `tests/scenarios/tiny.toml` had format 4's digest after the branches were removed.
+
+A campaign had the four releases write random runs, forks and sweeps with faults, plug-ins and BatchNorm, most of them killed. It read each,
+and resumed or extended it twice, with further kills. Of the last 128 trials, two failed. One was [a false violation](bugs/gradient-before-late-cold-start.md).
+The other was a late handoff in a run of format 3, which format 4's `verify` reports too.

@@ -243,6 +243,16 @@ def test_scheduled_round_with_an_attachment_that_never_existed_violates_f3(build
     assert not builder.verify_files().get_check("F3").passed
 
 
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_cold_start_excuses_only_the_gradients_of_its_interruption(builder, is_interrupted):
+    schedule_round(builder, [0, 0])
+    builder.events.append(events.ColdStarted(1000 * SECOND_US, "resume"))
+    builder.transmissions = [row for row in builder.transmissions if row.time_us < 240 * SECOND_US]
+    if not is_interrupted:
+        builder.add_transmission(0, 1, 900, 901, 1)
+    assert ("but did not log it" in builder.verify_files().format_text()) != is_interrupted
+
+
 def test_planned_fault_after_the_training_excuses_no_unlogged_gradient(builder):
     schedule_round(builder, [0, 0])
     builder.add_fault("pause", [8], 310, 311)  # The training finished at 240 s.

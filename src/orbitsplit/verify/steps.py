@@ -12,7 +12,6 @@ from orbitsplit.records.events import ColdStarted, GradientsSent, TrainingFinish
 from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.faults import is_disconnecting
-from orbitsplit.verify.intervals import has_time_in_range
 from orbitsplit.verify.links import BoolArray, IntArray
 from orbitsplit.verify.run_records import RunRecords, format_time
 from orbitsplit.verify.step_tables import Steps, load_step_tables, number_tuples
@@ -201,6 +200,8 @@ class StepChecker:
         finishes_us = {
             (row.relay, row.base_version): row.time_us for row in records.get_rows(TrainingFinished)
         }
+        # The clock jumps from an interruption to its cold start, which can be more than W later.
+        halts = [(records.find_halt_us(time_us), time_us) for time_us in faults.cold_starts_us]
         for row in records.inferred_gradients if records.is_finished else ():
             # A cell runs ahead of the global clock or lags it, and a fault has that clock's time.
             started_us = records.training_starts_us.get((row.relay, row.base_version), row.time_us)
@@ -210,7 +211,8 @@ class StepChecker:
             # A planned fault has its exact time, so it cannot have ended a finished training.
             finish_us = finishes_us.get((row.relay, row.base_version), NEVER_US)
             planned_end_us = min(period[1], finish_us if finish_us >= row.time_us else NEVER_US)
-            if not has_time_in_range(faults.cold_starts_us, *period) and not any(
+            is_halted = any(first <= period[1] and period[0] <= last for first, last in halts)
+            if not is_halted and not any(
                 is_disconnecting(fault)
                 and period[0] <= fault.end_us
                 and fault.time_us <= (period[1] if fault.fault_index < 0 else planned_end_us)
