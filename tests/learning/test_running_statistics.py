@@ -1,10 +1,15 @@
 """A version's running statistics must describe its own weights."""
 
+import importlib
+
 import numpy as np
 import pytest
 
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles, compute_step_gain
+from orbitsplit.learning.strategies import RoundSummary, build_strategy
+from orbitsplit.scenario import load_scenario
+from orbitsplit.scenario.sections.learning import Strategy
 
 LAYERS = """
 class OwnStatistics(Module):
@@ -101,12 +106,20 @@ def test_statistics_of_untrained_layers_give_no_roles(create_learner, write_mode
 
 
 @pytest.mark.parametrize("layer", TRACKING_LAYERS)
-@pytest.mark.parametrize("scheme", ["merged", "splitfed_v1", "splitfed_v2"])
+@pytest.mark.parametrize(
+    ("scheme", "optimizer"),
+    [
+        ("merged", "adaptive"),
+        ("merged", "fedadam"),
+        ("splitfed_v1", "fedmuon"),
+        ("splitfed_v2", "fedavgm"),
+    ],
+)
 def test_one_round_replaces_pretrained_statistics_in_both_halves(
-    create_learner, write_model, train_version, layer, scheme
+    create_learner, write_model, train_version, layer, scheme, optimizer
 ):
     expression = f"Sequential(Shift(), {layer}, Shift(), {layer}, Flatten(), Linear(240, 5))"
-    settings = {"model.cut": 2, "strategy.optimizer": "adaptive", "training.scheme": scheme}
+    settings = {"model.cut": 2, "strategy.optimizer": optimizer, "training.scheme": scheme}
     learner = create_learner(settings | {"model.factory": write_model(expression, LAYERS)})
     tensors = parse_tensors(learner.initial_version)
     tensors |= {name: np.full_like(tensors[name], 3) for name in learner.buffer_names}
@@ -120,12 +133,12 @@ def test_one_round_replaces_pretrained_statistics_in_both_halves(
     ("name", "parameter", "expected"),
     [
         ("upstream", np.ones(8), 0.25),
-        ("upstream", np.full((8, 16, 3, 3), 0.1), 0.7),
-        ("upstream", np.full((8, 1, 3, 3), 0.2), 0.35),
-        ("upstream", np.zeros((8, 400)), 0.175),
+        ("upstream", np.full((8, 16, 3, 3), 0.05), 0.7),
+        ("upstream", np.full((8, 1, 3, 3), 0.2), 0.7),
+        ("upstream", np.zeros((8, 400)), 0.35),
         ("upstream", np.full((8, 2048), 100.0), 0.5),
-        ("output", np.ones((8, 64)), 4),
-        ("output", np.ones((8, 256)), 2),
+        ("output", np.ones((8, 64)), 2),
+        ("output", np.ones((8, 320)), 1.6),
         ("output", np.ones((8, 2048)), 0.5),
         ("other", np.ones((8, 64)), 1),
         ("other", np.ones(8), 1),
@@ -134,3 +147,48 @@ def test_one_round_replaces_pretrained_statistics_in_both_halves(
 def test_step_gain_follows_the_role(name, parameter, expected):
     roles = ParameterRoles(("upstream",), ("output",))
     assert compute_step_gain(name, parameter, roles) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(("roles", "expected"), [(ParameterRoles(("other",)), 4), (NO_ROLES, 1)])
+def test_weight_with_consistent_changes_keeps_a_larger_step_only_with_statistics(roles, expected):
+    generator, strategy = np.random.default_rng(0), build_strategy(Strategy(), roles)
+    zeros = {name: np.zeros((6, 6)) for name in ("consistent", "first", "second", "third")}
+    state = strategy.create_state(zeros)
+    for version in range(1, 60):
+        changes = {name: generator.normal(size=(6, 6)) for name in zeros} | {
+            "consistent": np.eye(6)
+        }
+        parameters = {name: value.copy() for name, value in zeros.items()}
+        steps, state = strategy.update_parameters(
+            parameters, changes, state, RoundSummary(version, 20, 20, 20)
+        )
+    size = np.sqrt(np.mean(steps["consistent"] ** 2))
+    assert size == pytest.approx(expected * state["step_size"])
+
+
+def test_recall_is_near_that_with_recomputed_statistics(
+    repository_directory, monkeypatch, write_model
+):
+    monkeypatch.syspath_prepend(repository_directory / "benchmarks")
+    factory = write_model(
+        "Sequential(create_block(1, 8), create_block(8, 32), create_block(32, 64), Head(class_count))",
+        """
+        def create_block(input_count, output_count):
+            convolution = Conv2d(input_count, output_count, 3, padding=1)
+            return Sequential(convolution, BatchNorm2d(output_count), ReLU(), MaxPool2d(2))
+
+        class Head(Module):
+            def __init__(self, class_count):
+                super().__init__()
+                self.gru, self.output = GRU(64, 64, batch_first=True), Linear(64, class_count)
+
+            def forward(self, x):
+                return self.output(self.gru(x.mean(2).transpose(1, 2))[0].mean(1))
+        """,
+    )
+    settings = {"model.factory": factory, "fleet.regions": [{"name": "a", "relay_count": 12}]}
+    scenario = load_scenario(None, settings)
+    benchmark = importlib.import_module("statistics_lag")
+    stored, recomputed = np.mean([*benchmark.iterate_recalls(scenario, "fresh", [6, 7, 8, 9])], 0)
+    assert recomputed > 0.5
+    assert stored > recomputed - 0.04

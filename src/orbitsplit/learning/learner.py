@@ -57,7 +57,7 @@ _ROUND_FACTORY_KEYS = (
 BATCH_NORM_POLICY = (
     "batch statistics in training (front: one sensor's batch; back: the batch of a step); "
     "running statistics are averaged, outside the server optimiser; "
-    "adaptive and fedmuon take smaller steps on the parameters that precede them"
+    "adaptive and fedmuon scale the steps of the parameters that precede them"
 )
 
 
@@ -241,7 +241,7 @@ class Learner:
             training,
             strategy.get_logit_adjustment(),
             strategy.logit_smoothing,
-            strategy.is_step_normalized(),
+            strategy.has_lag_correction(),
             dataset.class_count,
             self._model,
             self.merger,

@@ -31,7 +31,7 @@ ADAM_EPSILON = 1e-5
 PEAK_COUNT_DECAY = 0.9
 FULL_STEP_CONTRIBUTION_COUNT = 12
 TARGET_COSINE = 0.4
-UPSTREAM_TARGET_COSINE = 0.2  # of a model with upstream parameters, whose momentum is longer
+MAX_SCHEDULE_GAIN = 4.0
 PROGRESS_GAIN = 2.5
 MIN_PROGRESS_RATE = -0.5
 REFINEMENT_COUNT = 2
@@ -200,6 +200,7 @@ class AdaptiveMuon:
             | create_grams(shapes)
             | create_convergence_state({name: parameters[name] for name in shapes})
             | {key: np.zeros(()) for key in ("progress", "peak_count", "step_size", "weight_decay")}
+            | {f"schedule_gain.{name}": np.ones(()) for name in shapes if self.roles.upstream_names}
         )
 
     def update_parameters(
@@ -209,8 +210,10 @@ class AdaptiveMuon:
         peak_count = max(count, PEAK_COUNT_DECAY * float(state["peak_count"]))
         full_count = max(peak_count / 2, min(summary.relay_count, FULL_STEP_CONTRIBUTION_COUNT))
         participation = min(1.0, count / full_count)
+        blend = participation * (1 - self.momentum)
         shapes, directions, masks = infer_channel_shapes(parameters), {}, {}
         cosines: dict[str, float] = {}
+        gains: dict[str, float] = {}
         row_shares: Tensors = {}
 
         def compute_direction(name: str) -> float:
@@ -235,13 +238,10 @@ class AdaptiveMuon:
                 if not _is_zero(first):
                     whitened = map(preconditioner.whiten_tensor, (change, first))
                     cosines[name] = _compute_cosine(*whitened)
-            blend = participation * (1 - self.momentum)
-            if name in self.roles.upstream_names:
-                blend /= 2  # An oscillation would invalidate the statistics of every version.
             first = first + blend * (change - first)
             lookahead = (first + blend * (change - first)) * masks[name]
-            gain = compute_step_gain(name, parameters[name], self.roles)
-            directions[name] = _compute_direction(lookahead, orthogonalize, gain)
+            gains[name] = compute_step_gain(name, parameters[name], self.roles)
+            directions[name] = _compute_direction(lookahead, orthogonalize, gains[name])
             state[f"first.{name}"] = first.astype(np.float32)
             return squared_norm
 
@@ -256,10 +256,10 @@ class AdaptiveMuon:
         else:
             progress = control.detect_new_data(progress, participation, summary.mean_staleness)
             if cosines:
-                total = sum(cosines[name] for name in mean_change if name in cosines)
-                target = UPSTREAM_TARGET_COSINE if self.roles.upstream_names else TARGET_COSINE
-                rate = _compute_progress_rate(total / len(cosines), target, summary.mean_staleness)
-                progress = max(0.0, progress + participation * rate / (1 + progress))
+                cosines = {name: cosines[name] for name in mean_change if name in cosines}
+                progress = _advance_schedules(
+                    state, progress, cosines, participation, summary.mean_staleness
+                )
             divisor = 1 + progress
             damping = control.compute_damping(divisor)
         step_size = damping * participation * self.learning_rate / divisor
@@ -271,8 +271,11 @@ class AdaptiveMuon:
             direction = directions[name]
             if name in shapes:
                 if self.decay_versions is None:
-                    gains = control.compute_row_gains(name, direction[0].size, divisor)
-                    direction *= gains.reshape(-1, *[1] * (direction.ndim - 1))
+                    schedule_gain = float(state.get(f"schedule_gain.{name}", 1))
+                    row_gains = schedule_gain * control.compute_row_gains(
+                        name, direction[0].size, divisor, schedule_gain * gains[name]
+                    )
+                    direction *= row_gains.reshape(-1, *[1] * (direction.ndim - 1))
                 direction -= weight_decay * parameters[name]
             direction *= masks[name]
             parameters[name] += step_size * direction
@@ -293,9 +296,34 @@ def _map_tensors(function: Callable[[str], Any], tensors: Tensors) -> list[Any]:
     return map_in_threads(function, sorted(tensors, key=lambda name: -tensors[name].size))
 
 
-def _compute_progress_rate(cosine: float, target_cosine: float, staleness: float) -> float:
+def _advance_schedules(
+    state: Tensors,
+    progress: float,
+    cosines: dict[str, float],
+    participation: float,
+    staleness: float,
+) -> float:
+    """Return the next `progress`, and update the `schedule_gain` of each weight that has one.
+
+    That is the model's divisor over the weight's own, which follows the weight's cosine alone.
+    """
+
+    def advance_progress(value: float, cosine: float) -> float:
+        rate = _compute_progress_rate(cosine, staleness)
+        return max(0.0, value + participation * rate / (1 + value))
+
+    next_progress = advance_progress(progress, sum(cosines.values()) / len(cosines))
+    for name, cosine in cosines.items():
+        if (key := f"schedule_gain.{name}") in state:
+            own_progress = max(0.0, (1 + progress) / float(state[key]) - 1)
+            gain = (1 + next_progress) / (1 + advance_progress(own_progress, cosine))
+            state[key] = np.array(min(max(gain, 1 / MAX_SCHEDULE_GAIN), MAX_SCHEDULE_GAIN))
+    return next_progress
+
+
+def _compute_progress_rate(cosine: float, staleness: float) -> float:
     # A stale change has not seen the latest steps, so it agrees with them more than it should.
-    target_cosine *= 1 + staleness / (1 + staleness)
+    target_cosine = TARGET_COSINE * (1 + staleness / (1 + staleness))
     return max(PROGRESS_GAIN * (target_cosine - cosine), MIN_PROGRESS_RATE)
 
 

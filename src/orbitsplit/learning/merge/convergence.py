@@ -91,9 +91,12 @@ class ConvergenceControl:
         """Return the step size's factor: below 1 if the data are fitted or relays are absent."""
         return max(_compute_min_damping(divisor), self._damping)
 
-    def compute_row_gains(self, name: str, fan_in: int, divisor: float) -> Array:
+    def compute_row_gains(
+        self, name: str, fan_in: int, divisor: float, weight_gain: float
+    ) -> Array:
         """Return the multiple of the damped step size that each row of the weight `name` takes."""
         step_count = np.clip(math.sqrt(NEW_ROW_UNIT_FAN_IN / fan_in), *NEW_ROW_STEP_RANGE)
+        step_count /= max(1.0, weight_gain)  # A new row's step does not grow with its weight's.
         novelty = self._state[f"row_novelty.{name}"].astype(np.float64)
         factors = np.maximum(self._damping, step_count * divisor * novelty)
         # Orthogonalisation gives a full step to the row of a class that no contribution has.

@@ -13,10 +13,10 @@ from orbitsplit.learning.layout import Array
 
 FULL_STEP_FAN_IN = 512
 UPSTREAM_VECTOR_GAIN = 0.25
-UPSTREAM_RELATIVE_GAIN = 7.0
+UPSTREAM_RELATIVE_GAIN = 14.0
 UPSTREAM_FULL_STEP_FAN_IN = 144
 MIN_SQUARED_ROW_NORM = 0.25  # A weight that starts at zero must move too.
-MAX_OUTPUT_GAIN = 4.0
+MAX_OUTPUT_GAIN = 2.0
 
 
 class ParameterRoles(msgspec.Struct, frozen=True):

@@ -285,6 +285,10 @@ class Strategy(Section):
     def is_step_normalized(self) -> bool:
         return self.factory is None and self.optimizer in NORMALIZING_OPTIMIZERS
 
+    def has_lag_correction(self) -> bool:
+        """Return whether a contribution's running statistics describe its own round alone."""
+        return self.factory is None and self.optimizer != "fedavg"
+
     def get_logit_adjustment(self) -> float:
         if self.logit_adjustment is None:
             return 1.0 if self.is_step_normalized() else 0.0
