@@ -60,16 +60,18 @@ class ConvergenceState:
         ratio = limit / counted_norm
         return min(progress, max(floor * (1 + staleness), (1 + progress) * ratio * ratio - 1))
 
-    def scale_directions(self, directions, divisor):
+    def scale_directions(self, directions, divisor, step_gains, schedule_gains):
         """Multiply the weights' rows by their gains, and return the damping of the step size."""
         ratio = min(1, 3 / divisor)
         floor, squared_evidence = ratio * ratio * ratio * ratio, self.evidence * self.evidence
         damping = max(floor, squared_evidence)
         for name in directions.keys() & self.shares.keys():
             size = min(6, max(1.6, math.sqrt(2048 / directions[name][0].size)))
+            schedule_gain = schedule_gains.get(name, 1)
+            size /= max(1, schedule_gain * step_gains[name])
             factor = np.maximum(squared_evidence, size * divisor * self.row_novelty[name])
             factor *= np.sqrt(np.minimum(1, self.shares[name] / self.full_share))
-            gains = np.maximum(floor, factor) / damping
+            gains = np.maximum(floor, factor) / damping * schedule_gain
             directions[name] = (directions[name].T * gains).T
         return damping
 

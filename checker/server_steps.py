@@ -50,8 +50,8 @@ def compute_gain(tensor, is_upstream, is_output):
     gain = min(1, np.sqrt(512 / column_count))
     if is_upstream:
         mean_square = max(np.mean(tensor.astype(np.float64) ** 2), 0.25 / column_count)
-        return min(gain, 7 * np.sqrt(min(1, column_count / 144) * mean_square))
-    return max(gain, min(4, 512 / column_count)) if is_output else gain
+        return min(gain, 14 * np.sqrt(min(1, column_count / 144) * mean_square))
+    return max(gain, min(2, 512 / column_count)) if is_output else gain
 
 
 def compute_direction(tensor, shape, roots, refinement_count, gain):
@@ -81,6 +81,11 @@ def count_input_channels(name, tensors):
     return next((count for count in reversed(counts) if width % count == 0), width)
 
 
+def advance_progress(progress, cosine, fraction, staleness):
+    rate = max(2.5 * (0.4 * (1 + staleness / (1 + staleness)) - cosine), -0.5)
+    return max(0, progress + fraction * rate / (1 + progress))
+
+
 class ServerOptimizer:
     """`adaptive`, `fedmuon` or `fedavg`, with its state."""
 
@@ -92,7 +97,7 @@ class ServerOptimizer:
         if self.name != settings["optimizer"]:
             self.moments, self.grams, self.progress, self.peak_count = {}, {}, 0.0, 0.0
             self.last_norm = self.peak_norm = 0.0
-            self.convergence = None
+            self.convergence, self.schedule_gains = None, {}
         self.name, self.is_adaptive = settings["optimizer"], settings["optimizer"] == "adaptive"
         self.revision = settings["revision"]
         roles = settings.get("parameter_roles", {}) if self.revision > 2 else {}
@@ -114,10 +119,8 @@ class ServerOptimizer:
         fraction = min(1, 2 * count / self.peak_count)
         if self.is_adaptive:
             fraction = min(1, count / max(self.peak_count / 2, min(self.relay_count, 12)))
-        directions, cosines = {}, []
+        blend, directions, gains, cosines = fraction * (1 - self.momentum), {}, {}, {}
         for name, change in changes.items():
-            is_upstream = name in self.upstream_names
-            blend = fraction * (1 - self.momentum) / (2 if is_upstream and self.is_adaptive else 1)
             moment, shape, roots = self.moments.get(name, 0 * change), change.shape, {}
             if self.is_adaptive and not change.any():
                 continue
@@ -126,20 +129,25 @@ class ServerOptimizer:
                 if moment.any():
                     left, right = (whiten_tensor(item, shape, roots) for item in (change, moment))
                     squared_norms = np.sum(left * left) * np.sum(right * right)
-                    cosines.append(float(np.sum(left * right) / np.sqrt(squared_norms)))
+                    cosines[name] = float(np.sum(left * right) / np.sqrt(squared_norms))
             moment = moment + blend * (change - moment)
             self.moments[name] = moment.astype(np.float32).astype(np.float64)
             lookahead = self.mask_tensor(moment + blend * (change - moment), change)
             if lookahead.any():
-                gain = compute_gain(parent[name], is_upstream, name in self.output_names)
+                gains[name] = compute_gain(
+                    parent[name], name in self.upstream_names, name in self.output_names
+                )
                 directions[name] = compute_direction(
-                    lookahead, shape, roots, 2 * self.is_adaptive, gain
+                    lookahead, shape, roots, 2 * self.is_adaptive, gains[name]
                 )
         if self.is_adaptive and self.revision > 1:
             self.restart_progress(changes, count, fraction, staleness)
         divisor = self.update_progress(fraction, cosines, staleness)
-        is_damped = self.convergence and not self.decay_versions
-        damping = self.convergence.scale_directions(directions, divisor) if is_damped else 1
+        damping = 1
+        if self.convergence and not self.decay_versions:
+            damping = self.convergence.scale_directions(
+                directions, divisor, gains, self.schedule_gains
+            )
         step_size = damping * fraction * self.learning_rate / divisor
         if self.is_adaptive:
             step_size /= math.sqrt(1 + staleness)
@@ -192,8 +200,11 @@ class ServerOptimizer:
             self.progress += fraction
         else:
             if cosines:
-                target = (0.2 if self.upstream_names else 0.4) * (1 + staleness / (1 + staleness))
-                rate = max(2.5 * (target - sum(cosines) / len(cosines)), -0.5)
-                self.progress = max(0, self.progress + fraction * rate / (1 + self.progress))
+                start, mean = self.progress, sum(cosines.values()) / len(cosines)
+                self.progress = advance_progress(start, mean, fraction, staleness)
+                for name in cosines if self.upstream_names else ():
+                    own_start = max(0, (1 + start) / self.schedule_gains.get(name, 1) - 1)
+                    own = advance_progress(own_start, cosines[name], fraction, staleness)
+                    self.schedule_gains[name] = min(4, max(0.25, (1 + self.progress) / (1 + own)))
             divisor = 1 + self.progress
         return divisor

@@ -386,8 +386,10 @@ def test_server_step_is_recomputed_with_parameter_roles_from_format_5(optimizer,
     if revision < 3:
         strategy = build_earlier_strategy(settings, revision)
     state = strategy.create_state(parent)
-    for version in range(1, 6):
+    for version in range(1, 40):
         changes = {name: generator.normal(size=value.shape) for name, value in parent.items()}
+        changes["hidden"] = np.eye(3, 8)
+        changes["narrow"][0] *= 1e4 if version > 35 else 1e-3  # a new class
         steps = independent.compute_steps(parent, changes, 20, 0.0)
         expected = {name: parent[name] + steps[name] for name in parent}
         summary = RoundSummary(version, 20, 20, 20)
