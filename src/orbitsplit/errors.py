@@ -61,6 +61,12 @@ def describe_failure(error: BaseException) -> str:
     return restore_paths(text).encode(errors="backslashreplace").decode()
 
 
+def is_caused_by_full_disk(error: BaseException | None) -> bool:
+    if isinstance(error, OSError) and error.errno in DISK_FULL_ERRNOS:
+        return True
+    return error is not None and is_caused_by_full_disk(error.__cause__)
+
+
 def is_user_file(path: Path) -> bool:
     """Return whether `path` is a Python source that neither Python nor an installer supplied."""
     return (

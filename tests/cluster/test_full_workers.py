@@ -120,15 +120,16 @@ def test_worker_that_cannot_create_a_directory_is_left_out(start_sweep, text, ha
 FULL_NODE_DISKS = """
 import errno, os, sys
 
-def commit_or_fail(*arguments):
-    if os.path.exists({marker_path!r}):
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-    return commit(*arguments)
+def raise_full_disk(*arguments):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+def write_or_fail(disk, write, *arguments):
+    guard_write(disk, raise_full_disk if os.path.exists({marker_path!r}) else write, *arguments)
 
 if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
     from orbitsplit.backends.node_disk import NodeDisk
 
-    commit, NodeDisk.commit = NodeDisk.commit, commit_or_fail
+    guard_write, NodeDisk._guard_write = NodeDisk._guard_write, write_or_fail
 """
 
 

@@ -20,7 +20,7 @@ from orbitsplit.backends.peers import PeerHandler, Peers
 from orbitsplit.backends.transport import Connection, DeferredPoller, Poller
 from orbitsplit.backends.workers.clients import JobPoolClient, PoolClient, PoolLostError
 from orbitsplit.backends.workers.frames import RoundResult
-from orbitsplit.errors import DISK_FULL_ERRNOS, describe_failure
+from orbitsplit.errors import describe_failure, is_caused_by_full_disk
 from orbitsplit.simulation.control import CommandLog, SaveBodies, SaveState
 from orbitsplit.simulation.storage import DiskLostError, Storage
 from orbitsplit.units import NEVER_US
@@ -270,7 +270,7 @@ class HostProcess:
     def _fail_job(self, connection: Connection, error: BaseException) -> None:
         """End the job of `connection`, and no other. To the job, a lost disk or pool is a crash."""
         if not isinstance(error, DiskLostError | PoolLostError):
-            is_disk_full = isinstance(error, OSError) and error.errno in DISK_FULL_ERRNOS
+            is_disk_full = is_caused_by_full_disk(error)
             connection.send_frame(frames.HostFailure(describe_failure(error), is_disk_full))
             connection.flush_backlog()
         self._remove_coordinator(connection)
