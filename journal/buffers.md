@@ -30,7 +30,7 @@ Macro recall on wildlife30: three blocks with BatchNorm, 24 relays, ideal links,
 | | Values averaged | 0.12 | 0.15 | 0.20 | 0.21 | 0.25 | 0.33 | 0.53 |
 | | And the round's own statistics | 0.17 | 0.21 | 0.29 | 0.30 | 0.37 | 0.44 | 0.53 |
 
-Averaging values alone makes the lag worse under staleness, so the two belong together. The statistics are still one
+[Running statistics](running-statistics.md) continues this section. Averaging values alone makes the lag worse under staleness, so the two belong together. The statistics are still one
 server step old: the aggregator has no clips with which to measure new ones. The published optimisers keep PyTorch's
 moving average, because a FedAvg version must equal plain PyTorch's.
 

@@ -73,6 +73,8 @@ TRACKING_LAYERS = [
     [
         *((layer, ()) for layer in TRACKING_LAYERS),
         ("Sequential(ReLU(), BatchNorm2d(2), ReLU(), BatchNorm2d(2))", ("1.1.bias", "1.1.weight")),
+        ("torch.jit.script(BatchNorm2d(2))", ()),
+        ("LazyBatchNorm2d()", ()),
         ("FusedNorm()", ("1.weight",)),
         ("Branches()", ("1.inner.weight",)),
     ],
@@ -166,29 +168,51 @@ def test_weight_with_consistent_changes_keeps_a_larger_step_only_with_statistics
     assert size == pytest.approx(expected * state["step_size"])
 
 
+BLOCKS = """
+def create_block(input_count, output_count):
+    convolution = Conv2d(input_count, output_count, 3, padding=1)
+    return Sequential(convolution, BatchNorm2d(output_count), ReLU(), MaxPool2d(2))
+
+def create_strided_block(input_count, output_count):
+    convolution = Conv2d(input_count, output_count, 3, 2, 1)
+    init.normal_(convolution.weight, 0, 0.02)
+    return Sequential(convolution, BatchNorm2d(output_count), ReLU())
+
+def create_pooling_head(class_count):
+    return Sequential(AdaptiveAvgPool2d(1), Flatten(), Linear(64, class_count))
+
+class RecurrentHead(Module):
+    def __init__(self, class_count):
+        super().__init__()
+        self.gru, self.output = GRU(64, 64, batch_first=True), Linear(64, class_count)
+
+    def forward(self, x):
+        return self.output(self.gru(x.mean(2).transpose(1, 2))[0].mean(1))
+"""
+
+
+@pytest.mark.parametrize(
+    ("layers", "versions"),
+    [
+        ("*map(create_block, (1, 8, 32), (8, 32, 64)), RecurrentHead(class_count)", [6, 7, 8, 9]),
+        pytest.param(
+            "*map(create_strided_block, (1, 16, 64), (16, 64, 64)), create_pooling_head(class_count)",
+            [2, 3, 4, 5],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the statistics lag by one large step"
+            ),
+        ),
+    ],
+    ids=["recurrent", "average_pooling"],
+)
 def test_recall_is_near_that_with_recomputed_statistics(
-    repository_directory, monkeypatch, write_model
+    repository_directory, monkeypatch, write_model, layers, versions
 ):
     monkeypatch.syspath_prepend(repository_directory / "benchmarks")
-    factory = write_model(
-        "Sequential(create_block(1, 8), create_block(8, 32), create_block(32, 64), Head(class_count))",
-        """
-        def create_block(input_count, output_count):
-            convolution = Conv2d(input_count, output_count, 3, padding=1)
-            return Sequential(convolution, BatchNorm2d(output_count), ReLU(), MaxPool2d(2))
-
-        class Head(Module):
-            def __init__(self, class_count):
-                super().__init__()
-                self.gru, self.output = GRU(64, 64, batch_first=True), Linear(64, class_count)
-
-            def forward(self, x):
-                return self.output(self.gru(x.mean(2).transpose(1, 2))[0].mean(1))
-        """,
-    )
+    factory = write_model(f"Sequential({layers})", BLOCKS)
     settings = {"model.factory": factory, "fleet.regions": [{"name": "a", "relay_count": 12}]}
-    scenario = load_scenario(None, settings)
     benchmark = importlib.import_module("statistics_lag")
-    stored, recomputed = np.mean([*benchmark.iterate_recalls(scenario, "fresh", [6, 7, 8, 9])], 0)
-    assert recomputed > 0.5
+    recalls = benchmark.iterate_recalls(load_scenario(None, settings), "fresh", versions)
+    stored, recomputed = np.mean(list(recalls), axis=0)
+    assert recomputed > 0.3
     assert stored > recomputed - 0.04

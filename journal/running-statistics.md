@@ -1,0 +1,104 @@
+# Running statistics and the server's step
+
+## Problem
+
+A version's BatchNorm statistics are measured on its parent's weights. On the lab's fleet with sensor links of 400 kbit/s, a CRNN (three blocks, a GRU
+and attention) and a ResNet-8 lost up to half of their macro recall to that. The goal was 0.54 twice in succession within 12 and 20 versions, in the median of five seeds.
+No node may use pooled or test clips, and the evaluated model must be the stored one.
+
+All figures are macro recalls. Those in parentheses have statistics recomputed on 1,000 pooled training clips, which no fleet could do. Unless a table says otherwise,
+a row is one seed, and differences under 0.02 are noise. Tuning used seeds 101 and 102.
+
+## Better statistics for the same weights
+
+Training does not read the statistics, so one job of release 15c6c52e (200 relays, seed 101) serves all these candidates. The first three were computed from pooled clips, and so without a fleet's noise.
+
+| Candidate | CRNN, version 4 | 6 | 8 | ResNet, version 8 | 12 | 14 |
+|---|---|---|---|---|---|---|
+| As stored | 0.212 | 0.268 | 0.304 | 0.347 | 0.365 | 0.435 |
+| Recomputed | 0.456 | 0.473 | 0.514 | 0.406 | 0.469 | 0.475 |
+| 1. Measured on the base version, before local steps | 0.203 | 0.242 | 0.282 | 0.326 | 0.337 | 0.409 |
+| 2. The mean corrected by the step times the layer's mean input, the variance by the row's norm | 0.262 | 0.324 | 0.420 | 0.386 | 0.392 | 0.426 |
+| 3. Both corrected with the input's full covariance | 0.363 | 0.389 | 0.442 | 0.392 | 0.423 | 0.447 |
+| 4. The parent's weights stored with the round's statistics | 0.403 | 0.407 | 0.511 | 0.391 | 0.433 | 0.448 |
+| 5. The mean of the last two such models | 0.420 | 0.488 | 0.581 | 0.394 | 0.460 | 0.457 |
+
+Candidate 1 is worse than nothing, probably because local steps move in the server's direction. I expected 3 to be nearly exact, but each layer's input changes too, and it
+would send a matrix of fan-in x fan-in values for each layer.
+
+Candidates 4 and 5 work for any layer, and 5 even beats the recomputed statistics, which shows that the weights oscillate. But relays must then train from other weights than the version's. The download
+would carry the pending step too (25% more at 8 bits), a version would no longer be a plain `state_dict` from which its contributions can be recomputed, and version 1 would be untrained.
+They were not built. They are the way to remove the remaining lag, if that is worth a new file format.
+
+Extrapolating the statistics from the last three versions, on the jobs of the first design below (ResNet, 4 seeds), gave 0.428 for 0.444 at version 8, and 0.482 for 0.478 at version 18.
+With a term for an oscillation of period 2, it gave 0.417 and 0.482.
+
+## Smaller steps
+
+CRNN, 40 of the 200 relays in each version, ideal links:
+
+| Step of the convolutions | Version 4 | 6 | 8 | 10 | 12 |
+|---|---|---|---|---|---|
+| Unchanged | 0.303 | 0.349 | 0.401 | 0.474 | 0.519 |
+| x 0.33 | 0.286 | 0.440 | 0.532 | 0.586 | 0.557 |
+| x 0.1 | 0.337 | 0.356 | 0.533 | 0.594 | 0.575 |
+| x 0.1, and BatchNorm's parameters x 0.33 | 0.356 | 0.392 | 0.542 | 0.579 | 0.569 |
+| At most 0.5 / version of the weight's norm | 0.351 | 0.468 | 0.524 | 0.575 | 0.576 |
+| That, and BatchNorm's parameters x 0.33 | 0.394 | 0.476 | 0.543 | 0.576 | 0.564 |
+
+Any smaller step suffices for the CRNN, and costs no byte. The ResNet is harder. With 24 relays a version, the noise hid the differences between 15 runs
+(0.42 to 0.51 at version 16), so its replay uses all 200 relays with one step on batches of 4. Below, r is the first step of an upstream weight relative to its size, and a figure is the mean of two successive versions.
+
+| ResNet, seed 101 | Version 8 | 12 | 16 |
+|---|---|---|---|
+| Unchanged | 0.255 | 0.360 | 0.425 |
+| r = 0.25, output layer x 5.7 | 0.361 | 0.438 | 0.459 |
+| And separate schedules for upstream and other tensors | 0.378 | 0.468 | 0.472 |
+| That with the output layer x 2.8 | 0.347 | 0.449 | 0.475 |
+| Or with an upstream target cosine of 0.1 | 0.367 | 0.457 | 0.473 |
+| And an upstream momentum of 0.8 | 0.382 | 0.454 | 0.472 |
+| r = 0.2, output layer x 11, later vectors x 6 | 0.342 | 0.406 | 0.432 |
+| r from 0.03 in the stem to 0.25, momentum 0.8, output layer x 4 | 0.420 | 0.466 | 0.492 |
+| r = 0.2, output layer x 4, a schedule for each weight | 0.421 | 0.469 | 0.491 |
+
+**The first design** (fcd89fd1) avoided new state: one schedule, r = 0.21, an upstream momentum of 0.8, a target cosine of 0.2 and the output layer x 4. In complete jobs of seeds 1 to 5, the ResNet had
+0.488, 0.481, 0.510, 0.484 and 0.477 at version 20. Seed 1 alternated between 0.48 and 0.53, also with recomputed statistics. Meanwhile its last convolution moved in a straight line: two steps
+covered 1.9 times the distance of one. So one schedule was too fast for some layers and too slow for others.
+
+| ResNet, seed 102 | Version 8 | 14 | 20 |
+|---|---|---|---|
+| The first design | 0.396 (0.418) | 0.461 (0.477) | 0.481 (0.499) |
+| r up to 0.42, output layer x 2, target cosine 0.4 | 0.363 (0.424) | 0.442 (0.484) | 0.461 (0.482) |
+| r = 0.42, output layer x 2, target cosine 0.4, a schedule for each weight | 0.402 (0.453) | 0.469 (0.504) | 0.510 (0.540) |
+| That with the ordinary momentum, output layer x 4 | 0.396 (0.428) | 0.480 (0.497) | 0.511 (0.528) |
+| Ordinary momentum, output layer x 1, but steps may grow to 4 times the first | 0.380 (0.447) | 0.477 (0.513) | 0.507 (0.538) |
+| Ordinary momentum, target cosine 0.55 | 0.363 (0.448) | 0.456 (0.493) | 0.502 (0.516) |
+| Ordinary momentum, half the step for narrow layers, a third for vectors | 0.402 (0.440) | 0.462 (0.470) | 0.484 (0.490) |
+
+**The design in use** (45c861e2) has r = 0.42, a schedule for each weight, and the ordinary momentum and target cosine. Its output gain is 2, because 4 cost a model with a hidden linear layer 0.02 (0.739 for 0.762 with a gain of 1).
+That model and four other small tasks (seeds 201 to 207) informed this choice, so they do not count as held out.
+
+Three bounds come from reasoning, not from measurements. An upstream gain never exceeds the ordinary one, or a constant relative step would grow the weights exponentially. A weight's
+schedule stays within a factor of 4 of the model's, so that the damping of a converged model still holds. It is stored as that ratio, so a restart and a migrated job need no rule of their own.
+
+## Finding the upstream parameters
+
+Names and positions miss shortcuts and blocks that normalise after the activation, so the roles come from the autograd graph of the model check. That also makes them equal on the native and the PyTorch path.
+A branch that this one step skips keeps its ordinary gain.
+
+## Other strategies
+
+Three strided blocks with global average pooling, MNIST, 12 relays:
+
+| Strategy | Statistics | Version 5 | 10 | 30 |
+|---|---|---|---|---|
+| `fedadam` | Moving average | 0.395 (0.413) | 0.422 (0.477) | 0.723 (0.764) |
+| | The round's (kept) | 0.423 | 0.480 | 0.765 |
+| `fedavgm` | Moving average | 0.251 (0.291) | 0.367 (0.357) | 0.692 (0.710) |
+| | The round's (kept) | 0.297 | 0.361 | 0.703 |
+| `fedavg` | Moving average (kept) | 0.180 (0.228) | 0.266 (0.289) | 0.437 (0.424) |
+| | The round's | 0.237 | 0.301 | 0.438 |
+| `fedmuon` | No roles | 0.588 (0.593) | 0.675 (0.692) | 0.797 (0.800) |
+| | Roles (kept) | 0.566 (0.568) | 0.661 (0.667) | 0.779 (0.788) |
+
+`fedavg` is the baseline that must equal plain PyTorch's, and its lag ends by itself. Roles cost `fedmuon` 0.02 here, but raise the CRNN from 0.345 to 0.383 at version 5, and from 0.459 to 0.484 at version 10.
