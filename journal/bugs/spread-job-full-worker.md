@@ -1,21 +1,13 @@
-# One worker's full disk fails a spread job
+# One worker's full disk failed a spread job
 
-## Found by
+**Symptom.** The job failed with "No space left on device", although the other machines had room.
 
-A spread job on three workers, with `ENOSPC` injected into the node disks of one.
+**Cause.** The coordinator got only the text of a host's error, and every such error failed the job.
 
-## Symptom
+**Fix.** The host says whether a full disk caused it. The attempt ends, and the next replays from the last checkpoint without that worker.
+Fencing the machine would have been an unplanned fault, with other digests.
 
-The job fails at once with "No space left on device". A resume without that worker finishes with no violation.
+The first fix passed its test and failed on a real full tmpfs: the mock raised `OSError` above the layer that wraps it in a `JobError`.
+The mock now fails the write itself.
 
-## Cause
-
-A host reports the error as a failure of the job.
-
-## Fix
-
-Open. Fencing the machine was considered and not tried: a replay's next attempt would use it again, and it would spend the one tolerated loss even if all workers share the full disk.
-
-## Test
-
-`tests/cluster/test_full_workers.py`, as an expected failure.
+**Test.** `tests/cluster/test_full_workers.py::test_spread_job_leaves_a_worker_whose_disk_fills`.
