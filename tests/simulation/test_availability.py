@@ -22,7 +22,6 @@ SETTINGS = {
     "sensors.step_time_sigma": 0.5,
     "sensors.rate_sigma": 0.5,
     "links.sensor_kbit_s": 5,
-    "sensors.duty_period_s": 200,
     "mobility.mobile_fraction": 0.5,
 }
 
@@ -41,7 +40,9 @@ def draw_commands(generator, node_table):
                 (control.MoveSensors(nodes), control.MoveSensors(nodes)),
             ]
         )
-        commands += zip((start_us, start_us + generator.randint(1, 300) * SLOT_US), pair, strict=True)
+        commands += zip(
+            (start_us, start_us + generator.randint(1, 300) * SLOT_US), pair, strict=True
+        )
     return sorted(dict(commands).items())  # at most one in a slot
 
 
@@ -56,14 +57,16 @@ def compute_expected_trainings_us(world, commands, depleted_us):
         for sensor, node in enumerate(table.sensors):
             relay, move_count, _ = world.mobility.get_attachment(sensor, time_us)
             factor = conditions.get_rate_factor(table.get_relay_node(relay), node)
-            factor *= world.sensors.is_awake(sensor, time_us) and (sensor > 0 or time_us < depleted_us)
+            factor *= world.sensors.is_awake(sensor, time_us) and (
+                sensor > 0 or time_us < depleted_us
+            )
             states[sensor].append((relay, move_count, factor))
     for sensor, (relays, move_counts, factors) in enumerate(np.array(states).transpose(0, 2, 1)):
         for factor in set(factors) - {0}:
             traits = factor * world.sensors.kbit_s[sensor], world.sensors.step_us.item(sensor)
-            durations_us = compute_step_durations(world.scenario, world.learner, *traits).list_durations(
-                world.scenario.training.steps_per_round
-            )
+            durations_us = compute_step_durations(
+                world.scenario, world.learner, *traits
+            ).list_durations(world.scenario.training.steps_per_round)
             required_count = sum(durations_us[:3]) // SLOT_US
             for slot in range(SLOT_COUNT - required_count):
                 slots = slice(max(slot - 2, 0), slot + required_count + 1)
@@ -76,15 +79,25 @@ def compute_expected_trainings_us(world, commands, depleted_us):
 @pytest.mark.parametrize(("step_count", "awake_fraction"), [(1, 0.6), (2, 1), (2, 0.3), (5, 0.8)])
 def test_log_gives_the_earliest_result_of_any_usable_sensor(tmp_path, step_count, awake_fraction):
     settings = {"training.steps_per_round": step_count, "sensors.awake_fraction": awake_fraction}
+    settings |= {"sensors.duty_period_s": 600} if awake_fraction < 1 else {}
     world = build_world(create_ring_scenario(tmp_path, overrides=SETTINGS | settings))
-    commands, end_us = draw_commands(random.Random(step_count), world.node_table), SLOT_COUNT * SLOT_US
+    commands, end_us = (
+        draw_commands(random.Random(step_count), world.node_table),
+        SLOT_COUNT * SLOT_US,
+    )
     recorder = AvailabilityRecorder(world, 0)
     recorder.record_depletion(end_us // 2, [0])
-    rows = [row for until_us in (7 * SLOT_US, end_us) for row in recorder.advance_time(until_us, 0, commands)]
+    rows = [
+        row
+        for until_us in (7 * SLOT_US, end_us)
+        for row in recorder.advance_time(until_us, 0, commands)
+    ]
     availability = Availability(rows, (), (), 0, end_us)
     assert availability.is_complete()
     times_us = range(0, end_us, SLOT_US)
-    for relay, expected_us in enumerate(compute_expected_trainings_us(world, commands, end_us // 2)):
+    for relay, expected_us in enumerate(
+        compute_expected_trainings_us(world, commands, end_us // 2)
+    ):
         sensors = availability.get_relay(relay, assumes_sensors=False)
         results_us = np.array(list(map(sensors.find_result_us, times_us)), float)
         results_us[results_us > 2 * end_us] = np.inf

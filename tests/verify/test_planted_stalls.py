@@ -5,7 +5,6 @@ from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial
 from tests.seeded.promises import ViolationError
 
 from orbitsplit.protocol.training import trainer
-from orbitsplit.records.events import SensorAvailability
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.units import SECOND_US
 
@@ -14,13 +13,17 @@ FILES = {
     "sensors.csv": "sensor,sensor_step_s\n0,10\n3,10\n",
     "moves.csv": "time_s,sensor,relay\n"
     + "".join(f"{50 * index},0,{index % 2}\n" for index in range(1, 40)),
-    "selector.py": "def create():\n    return lambda candidate: candidate.sensor\n",
+    "selector.py": "class Selector:\n    def get_priority(self, item):\n        return item.sensor\n",
 }
 
 
 def repeat_fault(kind, targets, **settings):
     duration = {} if kind == "move" else {"duration_s": 1}
-    return {"faults": [{"kind": kind, "targets": targets, "at_s": 5, "every_s": 110} | duration | settings]}
+    return {
+        "faults": [
+            {"kind": kind, "targets": targets, "at_s": 5, "every_s": 110} | duration | settings
+        ]
+    }
 
 
 def impair_sensors(**settings):
@@ -36,9 +39,11 @@ CONDITIONS = {
     "step_timeout": {"round.step_timeout_s": 60},
     "brief_sleeps": {"sensors.awake_fraction": 0.999},
     "long_sleeps": {"sensors.awake_fraction": 0.5, "sensors.duty_period_s": 100},
+    "wakes_of_one_step": {"sensors.awake_fraction": 0.1, "sensors.duty_period_s": 60},
+    "frequent_wakes": {"sensors.awake_fraction": 0.9, "sensors.duty_period_s": 10},
     "batteries": {"energy.deplete_batteries": True},
     "trait_file": {"sensors.path": "sensors.csv"},
-    "selector": {"training.selector_factory": "selector.py:create"},
+    "selector": {"training.selector_factory": "selector.py:Selector"},
     "random_moves": {"mobility.mobile_fraction": 0.5},
     "unannounced_moves": {"mobility.mobile_fraction": 0.3, "mobility.unannounced_fraction": 1.0},
     "move_trace": {"mobility.trace_path": "moves.csv"},
@@ -58,7 +63,11 @@ def plant_missing_invitations(monkeypatch, is_affected):
     select_sensors = trainer.select_sensors
 
     def select_no_sensor(environment, relay, now_us, *arguments):
-        return [] if is_affected(relay, now_us) else select_sensors(environment, relay, now_us, *arguments)
+        return (
+            []
+            if is_affected(relay, now_us)
+            else select_sensors(environment, relay, now_us, *arguments)
+        )
 
     monkeypatch.setattr(trainer, "select_sensors", select_no_sensor)
 

@@ -30,6 +30,7 @@ class _Spans(NamedTuple):
     start_us: Integers
     end_us: Integers
     association_us: Integers
+    first_step_us: Integers
     required_us: Integers
     training_us: Integers
 
@@ -148,6 +149,12 @@ class AvailabilityRecorder:
             return spans
         period_us, awake_us = traits.duty_period_us[spans.sensor], traits.awake_us[spans.sensor]
         first_us, can_sleep = np.maximum(spans.start_us, start_us), awake_us < period_us
+        # A relay invites a sensor when it wakes, so one step's time suffices for a brief wake.
+        is_brief = can_sleep & (awake_us <= spans.association_us + spans.required_us)
+        spans = spans._replace(
+            association_us=np.where(is_brief, 0, spans.association_us),
+            required_us=np.where(is_brief, spans.first_step_us, spans.required_us),
+        )
         first_us -= (first_us - traits.wake_time_us[spans.sensor]) % period_us
         counts = np.maximum(-((first_us - spans.end_us) // period_us), 0)
         counts = np.where(can_sleep, counts * (awake_us > spans.required_us), 1)
@@ -157,7 +164,7 @@ class AvailabilityRecorder:
         sleeps_us = np.where(can_sleep[rows], wakes_us + awake_us[rows], NEVER_US)
         spans = spans.select_rows(rows)
         return spans._replace(
-            start_us=np.maximum(spans.start_us, wakes_us),
+            start_us=np.maximum(spans.start_us, wakes_us + -wakes_us % self._world.timing.slot_us),
             end_us=np.minimum(spans.end_us, sleeps_us),
         )
 

@@ -20,6 +20,7 @@ _Value = TypeVar("_Value", float, FloatArray)
 
 class TrainingTimes(NamedTuple):
     association_us: Integers  # one round trip, after which a relay knows of a returned sensor
+    first_step_us: Integers
     required_us: Integers  # for which the sensor must stay usable, or UNUSABLE_US
     training_us: Integers  # of all steps
 
@@ -67,6 +68,7 @@ def compute_training_times(
         required_us = first_us + (REQUIRED_EXCHANGE_COUNT - 1) * middle_us
     return TrainingTimes(
         2 * (latency_us // slot_us + 1) * slot_us,
+        np.minimum(first_us, UNUSABLE_US).astype(np.int64),
         np.minimum(required_us, UNUSABLE_US).astype(np.int64),
         np.minimum(training_us, UNUSABLE_US).astype(np.int64),
     )
