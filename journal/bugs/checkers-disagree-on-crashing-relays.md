@@ -1,24 +1,11 @@
-# The checkers disagree if every relay crashes in every training
+# The checkers disagreed on relays that crash in every training
 
-## Found by
+**Symptom.** Every relay was down for 1 s in each 15 s. A gap of 1,920 s passed `verify`, and failed `checker/`.
 
-The independent review of the fixes.
+**Cause.** `verify` began a relay's cycle again at each crash. P4 lets a fault of the relays make an
+interval ineligible only by taking their contacts.
 
-## Symptom
+**Fix.** A relay's crash or pause only closes its contacts. Such a job violates P4.
 
-No version commits. `verify` finds no eligible interval, and the independent checker reports P4.
-
-## Cause
-
-In the cycle of `verify`, a relay's crash repeats its fetch and training. In the independent checker it only closes the contacts.
-
-## Fix
-
-Open. A relay that loses its memory and disk more often than it can train has no cycle, which supports `verify`. With an intact disk, a protocol that stored each step could finish, which supports the other.
-Agreement needs either a more lenient independent checker or such a protocol, and neither was tried.
-
-A stricter `verify`, in which a crash repeats nothing, was tried and dropped. It reported rule 2 for a job whose relays lose memory and disk every 3 s, less than one step, where no protocol can commit.
-
-## Test
-
-`test_checkers_agree_if_every_relay_crashes_in_every_training` in `tests/verify/test_known_verdict_errors.py`, an expected failure.
+**Tests.** `test_fault_of_a_relay_only_closes_its_contacts` in `tests/verify/test_progress.py`, and
+`test_brief_crashes_of_every_relay_leave_an_interval_eligible` in `tests/checker/test_verdict_limits.py`.

@@ -1,21 +1,9 @@
-# A false violation of P4 if no attachment lasts for a step
+# A false violation of P4 with attachments shorter than a step
 
-## Found by
+**Symptom.** Every sensor moved each 10 s, and a step took 20 s. No version could commit, and the verdict reported P4.
 
-A review of the checker, with random sensor speeds and `mobility.mean_dwell_s = 10`.
+**Cause.** `verify` let any attachment permit a training.
 
-## Symptom
+**Fix.** A sensor is [usable](../sensor-availability.md) only if it stays for a training's first three exchanges.
 
-Every sensor moves each 10 s for 5W, and a step takes 20 s. No relay can train, but `verify` reports a violation of rule 1.
-
-## Cause
-
-`list_empty_periods` counts an attached sensor as usable, however short its attachment is.
-
-## Fix
-
-Open, and not attempted. The cycle would have to ignore attachments that are shorter than one step of that sensor, and `run.json` does not record the step time of each sensor.
-
-## Test
-
-`tests/verify/test_known_verdict_errors.py::test_attachments_shorter_than_a_step_give_no_false_violation`, a strict expected failure.
+**Test.** `test_attachments_shorter_than_a_step_give_no_false_violation` in `tests/verify/test_sensor_locations.py`.

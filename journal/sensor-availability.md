@@ -1,0 +1,56 @@
+# Judging liveness from a log of usable sensors
+
+## Problem
+
+P4 and F2 apply only to a relay that can train. `verify` inferred that from settings, faults and the
+clients' rows, and each false violation had added an excuse. A loss fraction of 1e-9 hid a gap of
+809 s, a restart of 1 s hid one of 2,252 s, and any `round.step_timeout_s` hid a relay that was in
+none of 25 versions. The inference also erred the other way, with sleeping sensors, short
+attachments and a removed trace. `checker/` had other guesses.
+
+## Design
+
+The main loop already has every command that changes a sensor, and the moves and duty cycles are
+seeded. At each periodic check, `simulation/availability.py` evaluates all sensors as arrays, and
+writes for each relay the ranges in which a training could have started, with its fastest sensor's
+duration. It sends nothing, draws nothing and adds no slot. It is part of the checkpointed
+`Simulation`, and its file is in `links/`, so syncs, replays, forks and copies needed no new code.
+
+A row holds the trainings whose required exchanges *end* in its period. So the writer never looks
+ahead to a fault that has not fired, and no row depends on another. `verify` folds the rows in one
+pass, and keeps only changes. Any slice by time or by relay can be judged alone, which a streaming
+or parallel verifier needs. Today's `verify` does not yet use that: it is one process, and keeps the
+changes of the whole job.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| Who writes | Each cell | Not built. A cell exists only while its relay runs, and knows only the sensors that the protocol invited. |
+| What is logged | Each sensor's changes | Not built. 20,000 sensors with hourly wakes have 6.7 million in a week, and both checkers would need the link model. |
+| How long a sensor must stay | A whole training | It would excuse sensors whose wakes fit several steps but not all, although those give results. |
+| | One step | It would require a relay to invite a sensor at the instant of an unannounced arrival. |
+| | Three exchanges | Chosen. At first it applied to wakes too, which was wrong: with 6 s awake in each 60 s, a relay was in 25 of 25 versions, the log showed no sensor, and a planted stall passed. A relay knows the wakes, so one step now suffices for a brief one. |
+| A slowed link | End the sensor's period at each change of rate | Not built: a slowdown every few seconds would excuse everything. The recorder keeps a start time for each rate factor. |
+| Loss | Only real delays | A relay that did not train has none, so its cycle would assume a lossless link. The log has the mean, and a cell logs what exceeded it for every sensor of a step. |
+| The duration in rule 2 | The fastest sensor's | Tried. Fault-free geometry 1000100303, with `step_time_sigma = 0.5`, then missed three deadlines: one relay's fastest sensor needs 89 s, and its uniform draw took 196 s. Rule 2 keeps the median sensor as a lower limit. Rule 1 has none. |
+| A real training as evidence | At its real end | Tried. Seed 16000038 then missed rule 1 by 0.3 s, because its relay happened to invite 0.5 s after the sensors' return, and the cycle has always waited a round trip. Real trainings get the same round trip. |
+| F2's training | The relay's longest of the job, as before | One slow training removed the bound for the whole job. It now counts only near its own time, and only while a link or a sensor was busy. |
+
+## The run directory suffices
+
+- The written lengths of the logs moved from `/dev/shm` to one file of the run. That file can lose
+  writes together with a log, which the kernel's memory could not. In exchange, a new container is no reboot.
+- W is compared with the planned passes in `run.json`, not with a plan built from the study's files.
+- No move is computed again from a trace.
+
+## Planned partitions
+
+They exempt nothing now. Of the pinned geometries, 3462, 10435 and 10557 then fail their verdicts.
+Their test also shows that each has no other violation.
+
+## Tests
+
+`tests/simulation/test_availability.py` compares the log with a slot-by-slot evaluation under 40
+random faults. `tests/verify/test_planted_stalls.py` plants two bugs, each as a stall and as a
+starved relay, under 25 conditions, with a control for each. Both checkers must report the same waits.
