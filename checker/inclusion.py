@@ -9,10 +9,15 @@ from itertools import pairwise
 
 import numpy as np
 from spans import is_in_contact, send_bytes
-from timeliness import Coverage, get_loss_fraction, get_stop_s, list_involved_losses
+from timeliness import (
+    ROUND_TRIP_BYTE_COUNT,
+    Coverage,
+    get_loss_fraction,
+    get_stop_s,
+    list_involved_losses,
+)
 
 TURN_COUNT, ATTEMPT_COUNT = 2, 4
-ROUND_TRIP_BYTE_COUNT = 256
 MAX_ATTEMPT_IN_WINDOWS = 12
 SAMPLES_PER_WINDOW = 16
 

@@ -1,22 +1,38 @@
 """Arithmetic on spans of time, each a tuple that begins with `start_s` and `end_s`."""
 
 import math
+from itertools import pairwise
+from operator import itemgetter
 
 
-def apply_faults(spans, faults):
-    """Return the parts of the (start_s, end_s, kbit_s, satellite) `spans` that `faults` leave open."""
+def apply_faults(spans, faults, crosslink_kbit_s=math.inf):
+    """Return the parts of the (start_s, end_s, kbit_s, satellite) `spans` that `faults` leave open.
+
+    A slowed gateway passes its bytes on over a slowed crosslink of `crosslink_kbit_s`.
+    """
     for first_s, last_s, factor in faults:
         spans = [
             (*part, satellite)
             for start_s, end_s, kbit_s, satellite in spans
             for part in (
                 (start_s, min(end_s, first_s), kbit_s),
-                (max(start_s, first_s), min(end_s, last_s), kbit_s * factor),
+                (max(start_s, first_s), min(end_s, last_s), min(kbit_s, crosslink_kbit_s) * factor),
                 (max(start_s, last_s), end_s, kbit_s),
             )
             if part[0] < part[1] and part[2]
         ]
     return spans
+
+
+def select_spans(spans, select):
+    """Return disjoint parts of `spans`. Of parallel ones, `select` takes one by its third field."""
+    pending, open_spans, parts = sorted(spans, reverse=True), [], []
+    for start_s, end_s in pairwise(sorted({edge_s for span in spans for edge_s in span[:2]})):
+        while pending and pending[-1][0] <= start_s:
+            open_spans.append(pending.pop())
+        if open_spans := [span for span in open_spans if start_s < span[1]]:
+            parts.append((start_s, end_s, *select(open_spans, key=itemgetter(2))[2:]))
+    return parts
 
 
 def send_bytes(spans, time_s, byte_count, idle_s):

@@ -9,11 +9,12 @@ from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
+from partitions import list_partitions
 from sensors import Sensors
-from spans import advance_clock, apply_faults, count_bytes, is_in_contact, send_bytes
+from spans import advance_clock, apply_faults, count_bytes, is_in_contact, select_spans, send_bytes
 
 WINDOW_TOLERANCE = 0.15
-QUORUM_SIZE = 3
+ROUND_TRIP_BYTE_COUNT = 256
 SAMPLES_PER_WINDOW = 40
 RESOLUTION_S = 0.001
 MAX_LOSS_IN_WINDOWS = 1 / 64
@@ -28,14 +29,16 @@ def list_node_faults(run):
             factor = row["rate_factor"] if row["kind"] == "link_outage" else 0
             for node in row["nodes"]:
                 faults[node].append((row["time_s"], row["end_s"] or math.inf, factor))
-    return faults
+    return defaultdict(list, {node: select_spans(items, min) for node, items in faults.items()})
 
 
 def is_involved(run, satellite, time_s):
     """Return whether `satellite` is a replica or a gateway within W / 2, or carried the round."""
     end_s = time_s + run.window_s / 2
+    rows = run.fleet_events["replicas_changed"]  # The change to the next set may be in progress.
+    first, last = (sum(row["time_s"] <= edge_s for row in rows) for edge_s in (time_s, end_s))
     return (
-        satellite in get_replicas(run, time_s) | get_replicas(run, end_s)
+        any(satellite in row["satellites"] for row in rows[max(first - 1, 0) : last + 1])
         or any(
             is_in_contact(run.contacts.get((relay, satellite), ()), time_s, end_s)
             for relay in run.relays
@@ -50,14 +53,14 @@ def is_involved(run, satellite, time_s):
     )
 
 
-def list_involved_losses(run):
+def list_involved_losses(run, kinds=("crash", "pause", "link_outage")):
     """Return the time and satellite of each crash, pause or total outage that could cost time."""
-    faults = list_node_faults(run)
     return sorted(
-        (start_s, satellite)
-        for satellite in run.satellites
-        for start_s, _, factor in faults[satellite]
-        if not factor and is_involved(run, satellite, start_s)
+        (row["time_s"], node)
+        for row in run.fleet_events["fault_fired"]
+        if row["kind"] in kinds and not row.get("rate_factor")
+        for node in row["nodes"]
+        if node in run.satellites and is_involved(run, node, row["time_s"])
     )
 
 
@@ -86,15 +89,13 @@ class Coverage:
 
     def __init__(self, run):
         self.run, self.faults = run, list_node_faults(run)
-        crashes = {
-            (row["time_s"], node)
-            for row in run.fleet_events["fault_fired"]
-            if row["kind"] == "crash"
-            for node in row["nodes"]
-        }
-        self.losses = [loss for loss in list_involved_losses(run) if loss in crashes]
-        self.exemptions = list_exemptions(run)
-        self.round_trip_s = 2 * run.scenario["links"]["slot_ms"] / 1000
+        self.losses, partitions = list_involved_losses(run, ["crash"]), list_partitions(run)
+        self.exemptions, self.fastest_spans = list_exemptions(run, partitions), {}
+        self.round_trip_s = compute_round_trip_s(run, "relay")
+        crosslink_kbit_s = np.median(
+            [span[2] for spans in run.crosslinks.values() for span in spans]
+        )
+        self.crosslink_bytes_per_s = 125 * crosslink_kbit_s
         merged_digests = {entry["payload_digest"] for _, entry in run.entries}
         self.update_byte_count = max(  # A codec's `update_byte_count` is only a bound.
             (
@@ -116,15 +117,15 @@ class Coverage:
                     (start_s, end_s, min(kbit_s, budget), satellite)
                     for start_s, end_s, kbit_s in spans
                 ]
-                live = apply_faults(limited, self.faults[satellite] + self.exemptions)
+                cuts = [(a, b, 0) for a, b, nodes, _ in partitions if satellite in nodes]
+                live = apply_faults(
+                    limited, self.faults[satellite] + self.exemptions + cuts, crosslink_kbit_s
+                )
                 self.planned[relay] += live
                 usable = (self.uplinks if is_uplink else self.downlinks)[relay]
                 usable += apply_faults(live, self.faults[relay])
         for spans in (*self.uplinks.values(), *self.downlinks.values()):
             spans.sort()
-        self.crosslink_bytes_per_s = 125 * np.median(
-            [span[2] for spans in run.crosslinks.values() for span in spans]
-        )
         self.lost_rows, self.diverged_s = defaultdict(list), {}
         for row in run.fleet_events["transmission_lost"]:
             self.lost_rows[min(row["source"], row["destination"])].append(row)  # by relay
@@ -144,9 +145,7 @@ class Coverage:
     def compute_loss_allowance_s(self, start_s, end_s):
         """Return W / 2 for each satellite whose loss still costs time in the range."""
         half_s = self.run.window_s / 2
-        return half_s * len(
-            {node for time_s, node in self.losses if start_s - half_s < time_s <= end_s}
-        )
+        return half_s * sum(start_s - half_s < time_s <= end_s for time_s, _ in self.losses)
 
     def compute_quorum_write_s(self, time_s):
         """Return the time of a contribution across the constellation, and of the commit's bytes."""
@@ -173,8 +172,14 @@ class Coverage:
         The control messages that were lost before `fetched_s` were charged to that fetch.
         """
         is_upload = direction == "upload"
-        spans = apply_faults((self.uplinks if is_upload else self.downlinks)[relay], closures)
+        if (key := (relay, direction, *closures)) not in self.fastest_spans:
+            contacts = apply_faults(
+                (self.uplinks if is_upload else self.downlinks)[relay], closures
+            )
+            self.fastest_spans[key] = contacts, select_spans(contacts, max)
+        contacts, spans = self.fastest_spans[key]
         byte_count = self.update_byte_count if is_upload else self.run.info["version_byte_count"]
+        byte_count += ROUND_TRIP_BYTE_COUNT
         if not has_allowances:
             return send_bytes(spans, time_s, byte_count, self.round_trip_s)[0]
 
@@ -191,7 +196,7 @@ class Coverage:
                 if row["kind"] == ("upload" if is_upload else "version")
                 or (row["kind"] == "control" and row["time_s"] >= fetched_s)
             ]
-            lost_s = self.measure_losses_s(spans, rows)
+            lost_s = self.measure_losses_s(contacts, rows)
             previous_s, end_s = end_s, finish(byte_count, lost_s)
         return max(end_s, finish(byte_count / (1 - get_loss_fraction(self.run, relay)), 0))
 
@@ -311,74 +316,27 @@ class Coverage:
         )
 
 
-def get_replicas(run, time_s):
-    rows = [row for row in run.fleet_events["replicas_changed"] if row["time_s"] <= time_s]
-    return set((rows or run.fleet_events["replicas_changed"])[-1 if rows else 0]["satellites"])
-
-
-def separates_quorum(run, isolated, time_s):
-    """Return whether cutting off `isolated` keeps most relays that have a satellite from a quorum."""
-    replicas = get_replicas(run, time_s)
-    quorum_sides = [
-        side
-        for side in (isolated, set(run.satellites) - isolated)
-        if len(side & replicas) >= QUORUM_SIZE
-    ]
-    links = [
-        link
-        for link, spans in run.contacts.items()
-        if link[0].startswith("relay") and is_in_contact(spans, time_s, time_s)
-    ]
-    served = {relay for relay, satellite in links if quorum_sides and satellite in quorum_sides[0]}
-    return not quorum_sides or 2 * len(served) < len({relay for relay, _ in links})
-
-
-def count_losses(run, losses, time_s):
-    """Count, of `losses`, the crashes within 3W, or the replicas that are lost or silent at `time_s`.
-
-    Three such replicas leave no quorum, as in a partition.
-    """
-    crash_count, absent_satellites = 0, set()
-    for row in run.fleet_events["fault_fired"]:
-        victims = {node for node in row["nodes"] if (row["time_s"], node) in losses}
-        if row["kind"] == "crash" and 0 <= time_s - row["time_s"] < 3 * run.window_s:
-            crash_count += len(victims)
-            absent_satellites |= victims
-        elif row["time_s"] <= time_s < (row["end_s"] or math.inf):
-            absent_satellites |= victims
-    replicas = get_replicas(run, time_s) | get_replicas(run, time_s + run.window_s / 2)
-    return max(crash_count, len(absent_satellites & replicas))
-
-
-def list_exemptions(run):
+def list_exemptions(run, partitions=None):
     """Return the periods of the faults beyond the promises, as sorted (start_s, end_s, 0)."""
-    window_s, commit_times_s = run.window_s, run.get_commit_times()
+    window_s = run.window_s
 
     def find_repair_s(time_s):
         """A round that closes after `time_s` and commits shows that the replicas are repaired."""
-        versions = [item["version"] for item in run.manifests if item["time_s"] > time_s]
-        return min(
-            [time_s + 3 * window_s, *(commit_times_s.get(item, math.inf) for item in versions)]
-        )
+        closes_s = [item["time_s"] for item in run.manifests if item["time_s"] > time_s]
+        return min([time_s + 3 * window_s, *closes_s])
 
-    losses = list_involved_losses(run)
+    crashes_s = [time_s for time_s, _ in list_involved_losses(run, ["crash"])]
     periods = [
         (time_s, find_repair_s(time_s))
-        for time_s, _ in losses
-        if count_losses(run, losses, time_s) >= 3
+        for first_s, time_s in zip(crashes_s, crashes_s[2:], strict=False)
+        if time_s - first_s < 3 * window_s
     ]
     for row in run.fleet_events["cold_started"]:
         if row["reason"] == "resume":  # Every satellite has stopped.
             starts_s = [link["start_s"] for link in run.links if link["start_s"] < row["time_s"]]
             periods.append((max(starts_s, default=0), find_repair_s(row["time_s"])))
-    step_s = window_s / SAMPLES_PER_WINDOW
-    for row in run.fleet_events["fault_fired"]:
-        end_s = row["end_s"] or run.summary["simulated_time_s"]
-        periods += [
-            (time_s, min(time_s + step_s, end_s))
-            for time_s in np.arange(row["time_s"], end_s, step_s)
-            if row["kind"] == "partition" and separates_quorum(run, set(row["nodes"]), time_s)
-        ]
+    partitions = list_partitions(run) if partitions is None else partitions
+    periods += [(start_s, end_s) for start_s, end_s, _, is_exempt in partitions if is_exempt]
     exemptions = []
     periods = [(first_s, last_s + window_s / 2) for first_s, last_s in periods]
     for first_s, last_s in sorted(periods + run.exempt_periods):

@@ -1,6 +1,6 @@
 """P4 in `checker/`, on a constructed record with W = 640 s and one relay.
 
-A version and an update take 10 s on a ground link, and the training takes 20 s.
+A transfer takes 10 s on a ground link, with its round trip's 256 bytes, and the training takes 20 s.
 """
 
 import importlib
@@ -36,8 +36,8 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
         contacts=crosslinks | dict.fromkeys(permutations(["relay-0", "satellite-0"]), spans),
         scenario={"links": links},
         info={
-            "version_byte_count": 10_000,
-            "update_byte_count": 10_000,
+            "version_byte_count": 10_000 - 256,
+            "update_byte_count": 10_000 - 256,
             "training_duration_s": 20,
             "region_names": ["region"],
             "relay_regions": [0],
@@ -171,7 +171,7 @@ def test_cold_start_without_a_loss_exempts_only_a_resume(timeliness, reason, is_
     assert bool(timeliness.list_exemptions(run)) == is_exempt
 
 
-@pytest.mark.parametrize(("third_victim", "expected"), [(4, [(100, 520, 0)]), (6, [])])
+@pytest.mark.parametrize(("third_victim", "expected"), [(4, [(100, 519, 0)]), (6, [])])
 def test_third_involved_loss_exempts_until_the_repair(timeliness, third_victim, expected):
     run = create_run([(0, END_S)])
     run.manifests, run.get_commit_times = [{"version": 2, "time_s": 199}], lambda: {2: 200}

@@ -62,7 +62,7 @@ SEEDS = {
 
 @pytest.mark.parametrize("cause", SEEDS)
 def test_seed_has_no_violation(cause):
-    Trial(SEEDS[cause]).run()
+    Trial(SEEDS[cause]).run(compares_checkers=True)
 
 
 @pytest.mark.xfail(
@@ -110,3 +110,10 @@ def test_outage_of_several_satellites_misses_no_deadline(seed):
 )
 def test_round_leaves_its_aggregator_before_the_setting(seed):
     Trial(seed).run()
+
+
+@pytest.mark.parametrize("seed", [8089839, 1_007_100_221, 19010079, 19007830])
+def test_both_checkers_report_a_known_miss(seed):
+    with pytest.raises(ViolationError, match="P4") as error:
+        Trial(seed).run(compares_checkers=True)
+    assert "disagreement" not in str(error.value)

@@ -1,0 +1,94 @@
+"""Which live satellites the faults separate from a quorum of the replicas."""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+
+import numpy as np
+from spans import is_in_contact
+
+REPLICA_COUNT, QUORUM_SIZE = 5, 3
+SAMPLES_PER_WINDOW = 40
+
+
+def list_groups(run, time_s, faults):
+    """Return the sets of live satellites that can reach each other under `faults`."""
+    silent = {node for row in faults if row["kind"] != "partition" for node in row["nodes"]}
+    sides = [row["nodes"] for row in faults if row["kind"] == "partition"]
+    neighbors, remaining, groups = defaultdict(set), set(run.satellites) - silent, []
+    for (source, destination), spans in run.crosslinks.items():
+        if all((source in side) == (destination in side) for side in sides) and is_in_contact(
+            spans, time_s, time_s
+        ):
+            neighbors[source].add(destination)
+    while remaining:
+        group = {min(remaining)}
+        while added := {other for node in group for other in neighbors[node]} & remaining - group:
+            group |= added
+        groups.append(group)
+        remaining -= group
+    return groups
+
+
+def find_quorum_group(run, groups, time_s):
+    """Return the group with a quorum of the present replicas and of the next ones, if any.
+
+    A replica that has crashed since its admission counts only once its replacement is overdue.
+    """
+    rows = run.fleet_events["replicas_changed"]
+    index = max(sum(row["time_s"] <= time_s for row in rows) - 1, 0)
+    crashed, overdue = set(), set()
+    for row in run.fleet_events["fault_fired"]:
+        if row["kind"] == "crash" and rows[index]["time_s"] <= row["time_s"] <= time_s:
+            is_overdue = (
+                time_s - row["time_s"] >= 3 * run.window_s
+                and sum(map(len, groups)) >= REPLICA_COUNT
+            )
+            (overdue if is_overdue else crashed).update(row["nodes"])
+    replica_sets = [set(row["satellites"]) for row in rows[index : index + 2]]
+    replica_sets[0] -= crashed
+    for group in groups:
+        counts = [len(replicas & (group | overdue)) for replicas in replica_sets]
+        if min(len(group), *counts) >= QUORUM_SIZE:
+            return group
+    return set()
+
+
+def list_partitions(run):
+    """Return (start_s, end_s, the satellites cut off, whether that is an exemption).
+
+    A split that the contacts have without a fault cuts off no satellite.
+    """
+    end_s = run.summary["simulated_time_s"]
+    faults = [
+        row | {"end_s": row["end_s"] or math.inf}
+        for row in run.fleet_events["fault_fired"]
+        if not row.get("rate_factor") and not set(row["nodes"]).isdisjoint(run.satellites)
+    ]
+    edges_s = {row[key] for row in faults for key in ("time_s", "end_s")} - {math.inf}
+    edges_s |= {*np.arange(0, end_s, run.window_s / SAMPLES_PER_WINDOW).tolist(), end_s}
+    uplinks = [item for item in run.contacts.items() if item[0][0].startswith("relay")]
+    partitions = []
+    for time_s, next_s in pairwise(sorted(edges_s)):
+        if not (active := [row for row in faults if row["time_s"] <= time_s < row["end_s"]]):
+            continue
+        groups = list_groups(run, time_s, active)
+        live, connected = set().union(*groups), find_quorum_group(run, groups, time_s)
+        if len(groups) > 1:
+            planned = find_quorum_group(run, list_groups(run, time_s, []), time_s)
+            if not planned:
+                connected = find_quorum_group(run, [live], time_s)
+            elif connected:
+                connected = connected | (live - planned)
+        if connected and connected == live:
+            continue
+        links = [link for link, spans in uplinks if is_in_contact(spans, time_s, time_s)]
+        served, covered = (
+            {relay for relay, node in links if node in nodes} for nodes in (connected, live)
+        )
+        is_exempt = not connected or (served < covered and 2 * len(served) < len(run.relays))
+        state, start_s = (live - connected, is_exempt), time_s
+        if partitions and partitions[-1][1:] == (time_s, *state):
+            start_s = partitions.pop()[0]
+        partitions.append((start_s, next_s, *state))
+    return partitions
