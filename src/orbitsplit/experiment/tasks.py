@@ -243,7 +243,7 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
         if task.has_standing_pool and runs_user_code(world):
             raise RestartError("its factories' code cannot run on hosts that other jobs share")
         identity = describe_machine(world)
-        if task.required_machine not in (None, identity):
+        if task.required_machine and not task.required_machine.matches_identity(identity):
             raise OtherMachineError(f"its worker has {identity}, not {task.required_machine}")
         process_limit = fit_job(world, task, machine)
         record_machine(Path(task.directory), identity, task.expected_platform)

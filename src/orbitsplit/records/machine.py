@@ -31,6 +31,10 @@ class MachineIdentity(msgspec.Struct, frozen=True):
     instruction_set: str = ""
     libraries: str = ""
 
+    def matches_identity(self, other: "MachineIdentity") -> bool:
+        """Return whether `other` has all fields that are known here. run.json has only some."""
+        return all(value in ("", getattr(other, name)) for name, value in asdict(self).items())
+
 
 class MachineRecord(msgspec.Struct, frozen=True):
     """The content of machine.json."""
@@ -76,6 +80,8 @@ def record_machine(
     """Add a machine that begins or continues the job. No earlier one is ever removed."""
     stored = read_machine_record(directory)
     record = stored or MachineRecord(identity)
+    if record.identity.matches_identity(identity):
+        record = replace(record, identity=identity)
     if identity not in (record.identity, *record.other_identities):
         record = replace(
             record, is_mixed=True, other_identities=(*record.other_identities, identity)
@@ -114,5 +120,5 @@ def _read_origin(directory: Path) -> MachineIdentity | None:
     provenance, kernel = info.get("provenance", {}), info.get("model", {}).get("kernel")
     instruction_set = kernel if kernel in INSTRUCTION_SETS else ""
     return MachineIdentity(
-        provenance.get("cpu", ""), provenance.get("build", ""), "", instruction_set
+        provenance.get("cpu", ""), provenance.get("build", "unknown"), "", instruction_set
     )
