@@ -15,6 +15,7 @@ from merge_formulas import (
     list_payload_formats,
 )
 from safetensors.numpy import load_file
+from sensors import check_depletions
 from server_steps import ServerOptimizer
 from timeliness import check_commit_gaps, check_delivery, check_open_rounds
 from user_code import EXTRAS_PREFIX, compute_broadcast
@@ -414,6 +415,7 @@ CHECKS = [
     check_open_links,
     check_rates,
     check_inclusion_waits,
+    check_depletions,
     check_exclusive_species,
     check_summary,
 ]

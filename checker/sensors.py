@@ -19,6 +19,16 @@ def list_trainings(run):
     return trainings
 
 
+def check_depletions(run):
+    """P4, F2: a sensor counts as depleted only after its own history says so."""
+    times_s = {row["client"]: row["time_s"] for row in reversed(run.events["battery_depleted"])}
+    for row in run.fleet_events["sensors_depleted"]:
+        for sensor in row["sensors"]:
+            run.counts["depletions"] += 1
+            if times_s.get(sensor, math.inf) > row["time_s"]:
+                yield f"{sensor} counts as depleted from {row['time_s']} s without its own row"
+
+
 class Sensors:
     """Where the log has no row, only a training with a result shows that its relay could train."""
 

@@ -13,8 +13,8 @@ from orbitsplit.records.run import load_run
 from orbitsplit.units import NEVER_US, to_seconds
 
 with mock.patch.object(sys, "path", [str(Path(__file__).parents[2] / "checker"), *sys.path]):
-    check_promises, timeliness, inclusion = map(
-        importlib.import_module, ("check_promises", "timeliness", "inclusion")
+    check_promises, timeliness, inclusion, sensors = map(
+        importlib.import_module, ("check_promises", "timeliness", "inclusion", "sensors")
     )
 
 P4_CHECKS = (timeliness.check_commit_gaps, timeliness.check_open_rounds, timeliness.check_delivery)
@@ -45,7 +45,7 @@ def list_checker_violations(run_directory, judged_range_us=(0, NEVER_US)):
     """P4 is judged only in `judged_range_us`, and not at all if that is None."""
     with mock.patch.object(check_promises, "export_history", export_in_process):
         run = check_promises.RunRecords(run_directory)
-    violations = list(inclusion.check_inclusion_waits(run))
+    violations = [*inclusion.check_inclusion_waits(run), *sensors.check_depletions(run)]
     if judged_range_us:
         start_s, end_s = map(to_seconds, judged_range_us)
         run.exempt_periods = [(0, start_s), (end_s, to_seconds(NEVER_US))]
