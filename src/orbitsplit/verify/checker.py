@@ -26,6 +26,7 @@ from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
 from orbitsplit.verify.copies import check_copies
+from orbitsplit.verify.depletions import check_depletions
 from orbitsplit.verify.handoffs import check_handoffs
 from orbitsplit.verify.inclusion_waits import check_inclusion_waits
 from orbitsplit.verify.intervals import merge_intervals
@@ -115,6 +116,7 @@ def _judge_run(run: Run, path: str, exact: bool, runs_code: bool) -> Verdict:
         check_handoffs(records, checks["F1"])
         check_budgets(records, checks["F2"])
         check_inclusion_waits(records, checks["F2"])
+        check_depletions(records, checks["P4"], checks["F2"])
         steps.check_gradients(checks["F3"])
         quantities = compute_quantities(records)
     _report_log_gaps(records, list(checks.values()))

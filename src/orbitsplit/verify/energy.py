@@ -79,6 +79,18 @@ def list_sensor_traffic(run: Run, get_table: TableLookup) -> dict[str, list[Traf
 def estimate_energy(
     run: Run, steps: RowTable[events.StepSent], traffic: dict[str, list[Traffic]], stop_us: int
 ) -> dict[str, float]:
+    parts_j = compute_sensor_energy_j(run, steps, traffic, stop_us)
+    spent_j = np.sum(list(parts_j.values()), axis=0)
+    return {name: float(part_j.sum()) for name, part_j in parts_j.items()} | {
+        "total_j": float(spent_j.sum()),
+        "mean_sensor_j": float(spent_j.mean()),
+        "max_sensor_j": float(spent_j.max()),
+    }
+
+
+def compute_sensor_energy_j(
+    run: Run, steps: RowTable[events.StepSent], traffic: dict[str, list[Traffic]], stop_us: int
+) -> dict[str, NDArray[np.float64]]:
     """Apply `[energy]` to each sensor's steps and bytes until `stop_us`.
 
     Of traffic without sensors, each has the share of its steps.
@@ -106,16 +118,10 @@ def estimate_energy(
     flop_counts = np.bincount(
         sensors, _select_by_phase(run, steps, step_flop_counts)[is_counted], sensor_count
     )
-    parts_j = {
+    return {
         "transmit_j": sent * 8e-9 * model["transmit_nj_per_bit"],
         "receive_j": received * 8e-9 * model["receive_nj_per_bit"],
         "compute_j": flop_counts * 1e-9 * model["compute_nj_per_flop"],
-    }
-    spent_j = np.sum(list(parts_j.values()), axis=0)
-    return {name: float(part_j.sum()) for name, part_j in parts_j.items()} | {
-        "total_j": float(spent_j.sum()),
-        "mean_sensor_j": float(spent_j.mean()),
-        "max_sensor_j": float(spent_j.max()),
     }
 
 
