@@ -15,8 +15,10 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
 
+from inclusion import check_inclusion_waits
 from promise_checks import CHECKS, compute_digest
-from timeliness import list_passes_s
+from sensors import fill_unlogged_periods
+from timeliness import check_commit_gaps, get_stop_s, list_passes_s
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
 
@@ -148,6 +150,16 @@ class RunRecords:
         }
 
 
+def run_check(check, run):
+    """Return the result and its messages. `partial` marks delays outside the availability log."""
+    if violations := list(check(run)):
+        return "FAIL", violations
+    reads_log = check in (check_commit_gaps, check_inclusion_waits)
+    filled = fill_unlogged_periods(run, get_stop_s(run)) if reads_log else None
+    delays = [f"if the sensors were usable: {text}" for text in check(filled)] if filled else []
+    return "partial" if delays else "pass", delays
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--run", type=Path, metavar="DIRECTORY", required=True)
@@ -162,9 +174,9 @@ def main():
         )
     for check in CHECKS:
         run.counts.clear()
-        violations = list(check(run))
-        failed |= bool(violations)
-        print("FAIL" if violations else "pass", check.__doc__)
+        result, violations = run_check(check, run)
+        failed |= result == "FAIL"
+        print(result, check.__doc__)
         print("    ", ", ".join(f"{key}: {value}" for key, value in run.counts.items()))
         for message in violations[:5]:
             print("     -", message)

@@ -1,5 +1,6 @@
 """What each relay's sensors permitted, from `history --availability`."""
 
+import copy
 import math
 from collections import defaultdict
 from operator import itemgetter
@@ -27,6 +28,23 @@ def check_depletions(run):
             run.counts["depletions"] += 1
             if times_s.get(sensor, math.inf) > row["time_s"]:
                 yield f"{sensor} counts as depleted from {row['time_s']} s without its own row"
+
+
+def fill_unlogged_periods(run, stop_s):
+    """Return a copy of `run` whose relays can train where the log has no row, or None without a gap."""
+    rows, training_s = run.sensor_events["sensors_available"], run.info["training_duration_s"]
+    periods, logged_s = [], 0
+    for start_s, end_s in sorted([*map(itemgetter("time_s", "end_s"), rows), (stop_s, math.inf)]):
+        if logged_s < start_s:
+            gap = {"start_s": logged_s - training_s, "end_s": start_s, "training_s": training_s}
+            periods += [gap | {"relay": relay} for relay in run.relays]
+        logged_s = max(logged_s, end_s)
+    if not periods:
+        return None
+    filled = copy.copy(run)
+    filled.counts = run.counts.copy()
+    filled.sensor_events = run.sensor_events | {"sensors_available": [*rows, {"periods": periods}]}
+    return filled
 
 
 class Sensors:
