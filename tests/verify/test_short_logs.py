@@ -4,6 +4,7 @@ import os
 
 from tests.experiment.releases import resume_run
 
+from orbitsplit.records.layout import AVAILABILITY_LOG
 from orbitsplit.verify.checker import verify_run
 
 
@@ -15,3 +16,12 @@ def test_short_log_is_named_and_no_promise_is_kept(tmp_path):
     verdict = verify_run(directory)
     assert "kept" not in {check.result for check in verdict.checks}
     assert "history/relay-0.log" in verdict.format_text()
+
+
+def test_availability_log_that_is_longer_than_the_jobs_own_is_an_omission(tmp_path):
+    directory = resume_run(tmp_path / "run").path
+    path = directory / AVAILABILITY_LOG
+    path.write_bytes(2 * path.read_bytes())
+    verdict = verify_run(directory)
+    assert [check.promise for check in verdict.checks if check.result != "kept"] == ["P4", "F2"]
+    assert f"{AVAILABILITY_LOG} is longer" in verdict.format_text()
