@@ -36,6 +36,13 @@ def test_late_repair_is_a_violation_although_the_final_disks_are_complete(builde
     )
 
 
+@pytest.mark.parametrize(("migration_s", "expected_result"), [(200, "violated"), (700, "partial")])
+def test_late_repair_before_a_change_of_contacts_is_not_kept(builder, migration_s, expected_result):
+    lose_copy(builder, 600)
+    builder.facts["contacts_start_us"] = migration_s * SECOND_US
+    assert builder.verify_files().get_check("P3").result == expected_result
+
+
 @pytest.mark.parametrize(("repair_s", "is_kept"), [(640, True), (660, False)])
 def test_slow_crosslinks_allow_twice_their_time(builder, repair_s, is_kept):
     kbit_s = 2 * builder.facts["version_byte_count"] * 8 / 1000 / 200  # two copies in 200 s

@@ -29,7 +29,7 @@ from orbitsplit.verify.intervals import (
     merge_intervals,
 )
 from orbitsplit.verify.measures import Adoption
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.run_records import RunRecords, describe_earlier_contacts, format_time
 from orbitsplit.verify.verdict import Check
 
 REQUIRED_COPY_COUNT = 3
@@ -55,6 +55,8 @@ def check_repairs(records: RunRecords, check: Check, reported_versions: Collecti
             "the copies during the run, because its disks' changes are not logged"
         )
         return
+    if start_us := records.facts.contacts_start_us:
+        check.omissions.append(f"the deadlines of repairs {describe_earlier_contacts(start_us)}")
     history = _CopyHistory(records)
     # The logs of a live job were read at different moments.
     end_us = records.end_us - (records.pass_window_us if records.state == "unfinished" else 0)
