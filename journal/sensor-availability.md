@@ -33,9 +33,23 @@ changes of the whole job.
 | | Three exchanges | Chosen. At first it applied to wakes too, which was wrong: with 6 s awake in each 60 s, a relay was in 25 of 25 versions, the log showed no sensor, and a planted stall passed. A relay knows the wakes, so one step now suffices for a brief one. |
 | A slowed link | End the sensor's period at each change of rate | Not built: a slowdown every few seconds would excuse everything. The recorder keeps a start time for each rate factor. |
 | Loss | Only real delays | A relay that did not train has none, so its cycle would assume a lossless link. The log has the mean, and a cell logs what exceeded it for every sensor of a step. |
+| A step timeout | Compare it with the mean loss included | Wrong: with a timeout equal to the step, a loss fraction of 1e-4 made every sensor unusable. The lossless step is compared. |
 | The duration in rule 2 | The fastest sensor's | Tried. Fault-free geometry 1000100303, with `step_time_sigma = 0.5`, then missed three deadlines: one relay's fastest sensor needs 89 s, and its uniform draw took 196 s. Rule 2 keeps the median sensor as a lower limit. Rule 1 has none. |
 | A real training as evidence | At its real end | Tried. Seed 16000038 then missed rule 1 by 0.3 s, because its relay happened to invite 0.5 s after the sensors' return, and the cycle has always waited a round trip. Real trainings get the same round trip. |
 | F2's training | The relay's longest of the job, as before | One slow training removed the bound for the whole job. It now counts only near its own time, and only while a link or a sensor was busy. |
+
+## Cost
+
+CPU time of the recorder alone, with 200 relays and 20,000 sensors. One run each, on a loaded machine.
+
+| Fleet | Simulated | Log | Recorder | `verify`'s fold |
+|---|---|---|---|---|
+| Equal sensors | 1,920 s | 26 kB | 0.016 s | 0.001 s |
+| Unequal sensors, 0.5% loss | A day | 1.2 MB | 0.88 s | 0.06 s |
+| The same, awake for 10% of each hour | A day | 3.0 MB | 1.39 s | 0.40 s |
+
+`tests/scenarios/checker.toml` with `fedavg` and `awake_fraction = 0.7` has the same final digest and
+history as under 15c6c52e.
 
 ## The run directory suffices
 
@@ -53,4 +67,4 @@ Their test also shows that each has no other violation.
 
 `tests/simulation/test_availability.py` compares the log with a slot-by-slot evaluation under 40
 random faults. `tests/verify/test_planted_stalls.py` plants two bugs, each as a stall and as a
-starved relay, under 25 conditions, with a control for each. Both checkers must report the same waits.
+starved relay, under 26 conditions, with a control for each. Both checkers must report the same waits.

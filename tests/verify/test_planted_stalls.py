@@ -37,6 +37,7 @@ CONDITIONS = {
     "latency": impair_sensors(latency_s=1),
     "late_messages": impair_sensors(late_fraction=0.05, late_delay_s=3),
     "step_timeout": {"round.step_timeout_s": 60},
+    "exact_step_timeout": {"round.step_timeout_s": 5} | impair_sensors(loss_fraction=1e-4),
     "brief_sleeps": {"sensors.awake_fraction": 0.999},
     "long_sleeps": {"sensors.awake_fraction": 0.5, "sensors.duty_period_s": 100},
     "wakes_of_one_step": {"sensors.awake_fraction": 0.1, "sensors.duty_period_s": 60},

@@ -45,12 +45,14 @@ def compute_training_times(
     loss_fraction = np.array([quality.loss_fraction for quality in qualities], float)[regions]
     byte_us = 8000 / (traits.kbit_s[sensors] * rate_factor)
 
-    def compute_message_us(compute_us: Integers | int, byte_count: int) -> FloatArray:
+    def compute_message_us(
+        compute_us: Integers | int, byte_count: int, has_loss: bool = True
+    ) -> FloatArray:
         transmission_us = byte_count * byte_us
         time_us: FloatArray = (
             np.ceil((compute_us + transmission_us + latency_us) / slot_us) * slot_us
         )
-        if loss_fraction.any():
+        if has_loss and loss_fraction.any():
             time_us += compute_mean_loss_us(transmission_us, loss_fraction, timing.link_timeout_us)
         return time_us
 
@@ -61,7 +63,10 @@ def compute_training_times(
     timeout_us = round_up(to_microseconds(timeout_s), slot_us) if timeout_s else np.inf
     middle_us = np.minimum(gradient_us + activations_us, timeout_us)
     last_us = np.minimum(gradient_us + compute_message_us(0, sizes.front_weights), timeout_us)
-    first_us[(first_us > timeout_us) | (world.partition.clip_counts[sensors] == 0)] = np.inf
+    lossless_us = compute_message_us(0, sizes.invitation, has_loss=False)
+    lossless_us += compute_message_us(traits.step_us[sensors], sizes.activations, has_loss=False)
+    first_us = np.minimum(first_us, timeout_us)
+    first_us[(lossless_us > timeout_us) | (world.partition.clip_counts[sensors] == 0)] = np.inf
     step_count = phase.scenario.training.steps_per_round
     training_us = required_us = first_us + (step_count - 1) * middle_us + last_us
     if step_count >= REQUIRED_EXCHANGE_COUNT:
