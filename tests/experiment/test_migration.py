@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import safetensors.numpy
+import torch
 from tests.experiment.releases import (
     SCENARIO_PATH,
     read_file_states,
@@ -187,6 +188,16 @@ def test_reading_changes_no_file(format_version, tmp_path):
     assert read_file_states(directory) == files
     write_report(directory)
     assert files.items() <= read_file_states(directory).items()
+
+
+@pytest.mark.parametrize(("format_version", "expected"), [(3, torch.float32), (4, torch.float64)])
+def test_version_loads_with_the_buffer_type_that_trained_it(format_version, expected, tmp_path):
+    directory = unpack_killed_job(format_version, "buffers", tmp_path)
+    factory = f"{STUDY_DIRECTORY}/study.py:create_model"
+    assert load_run(directory).load_model(2, factory=factory)[0][2].gain.dtype == expected
+    run = resume_study(directory)
+    assert run.load_model(2)[0][2].gain.dtype == expected
+    assert run.load_model(8)[0][2].gain.dtype == torch.float64
 
 
 def test_earlier_part_is_not_judged_by_other_contacts(tmp_path):

@@ -144,7 +144,8 @@ def _build_model(
     code, run = _open_code(run, settings, factory), Run(run.path.absolute())
     settings = code.scenario.model
     description = f"{run.path}: model.factory = {settings.factory!r}"
-    probe = read_probe(run, version)
+    # The logits of a migrated job are those of a model that may have float64 tensors.
+    probe = None if _was_trained_in_float32(run, version) else read_probe(run, version)
     clips = probe.clips if probe else _draw_clips(input_shape)
     needs_same_logits = probe is not None and factory is None
 
@@ -173,7 +174,7 @@ def _build_model(
             modules = torch_model.load_model_factory(settings, run.settings["seed"]).modules
             apply_process_settings(_factory_settings.setdefault(modules, read_process_settings()))
             sample, model = rebuild_modules(
-                _bind_factory(run, settings),
+                _bind_factory(run, settings, version),
                 input_shape,
                 lambda module: compute_logits(module, settings.cut, tensors, clips),
                 description,
@@ -207,13 +208,20 @@ def _draw_clips(input_shape: tuple[int, ...]) -> FloatArray:
     return np.random.default_rng(0).random((PROBE_CLIP_COUNT, *input_shape), np.float32)
 
 
-def _bind_factory(run: Run, settings: Model) -> Callable[[], nn.Sequential]:
-    from orbitsplit.learning.models.torch_model import create_user_module
+def _was_trained_in_float32(run: Run, version: int) -> bool:
+    """Formats 1 to 3 converted a model's float64 tensors too."""
+    is_earlier = version < run.format_history.first_current_version
+    return bool(is_earlier and run.earlier_release and run.earlier_release.format_version < 4)
+
+
+def _bind_factory(run: Run, settings: Model, version: int) -> Callable[[], nn.Sequential]:
+    from orbitsplit.learning.models.torch_model import call_model_factory, create_user_module
 
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
-    return functools.partial(
-        create_user_module, settings, input_shape, class_count, run.settings["seed"]
-    )
+    arguments = settings, input_shape, class_count, run.settings["seed"]
+    if _was_trained_in_float32(run, version):
+        return lambda: call_model_factory(*arguments).float()
+    return functools.partial(create_user_module, *arguments)
 
 
 def _compute_reference(
@@ -222,7 +230,7 @@ def _compute_reference(
     """Return the logits of `clips`, in a disposable process."""
     run = Run(run_directory)
     code = _open_code(run, _convert_section(run, "model", Model), factory)
-    create_module = _bind_factory(run, code.scenario.model)
+    create_module = _bind_factory(run, code.scenario.model, version)
 
     def run_model() -> FloatArray:
         run_first_pass(create_module(), clips.shape[1:])

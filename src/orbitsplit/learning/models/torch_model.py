@@ -173,7 +173,7 @@ def create_user_module(
     settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
 ) -> nn.Sequential:
     """Return the model of `settings.factory`, initialised from `seed`."""
-    create_module = functools.partial(_call_factory, settings, input_shape, class_count, seed)
+    create_module = functools.partial(call_model_factory, settings, input_shape, class_count, seed)
     return create_converted_module(create_module, settings.cut, input_shape)
 
 
@@ -184,7 +184,7 @@ def load_model_factory(settings: Model, seed: int) -> Factory:
     return factory
 
 
-def _call_factory(
+def call_model_factory(
     settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
 ) -> nn.Sequential:
     specification = str(settings.factory)
