@@ -152,6 +152,16 @@ class Mobility:
             sensors.update(sensor for sensor in forced if self._is_listed(sensor, relay, time_us))
         return sorted(sensors)
 
+    def find_next_arrival_us(self, relay: int, after_us: int, until_us: int) -> int:
+        """Return the first scheduled move to `relay` after `after_us`, but at most `until_us`.
+
+        The result is NEVER_US if no sensor has scheduled moves.
+        """
+        if not self._has_schedule:
+            return NEVER_US
+        _, relays, times_us = self.list_scheduled_moves(after_us + 1, until_us)
+        return int(times_us[relays == relay].min(initial=until_us))
+
     def force_move(self, sensor: int, time_us: int) -> None:
         """Move `sensor` to a neighbouring relay at the first slot boundary from `time_us`.
 

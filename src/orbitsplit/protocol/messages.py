@@ -81,6 +81,14 @@ class DownloadRequest(Message, frozen=True):
     is_prefetch: bool = False  # the relay is busy; this request does not replace its other one
 
 
+class VersionSubscription(DownloadRequest, frozen=True):
+    """The request of a relay without a usable sensor. Its gateway fetches no earlier version."""
+
+
+class TrainingNotice(Message, frozen=True):
+    """Tells the aggregator, through a gateway, that a relay trains for a round that may be overdue."""
+
+
 class UploadRequest(Message, frozen=True):
     last_served_us: int
     header: ContributionHeader
@@ -355,6 +363,7 @@ class Handoff(Message, frozen=True):
     stall_count: int
     close_us: int = 0  # of the open round, if it holds a contribution
     suspects: tuple[Suspect, ...] = ()
+    region_expiries_us: dict[int, int] | None = None  # as in `RegionActivity`
 
 
 # Archive.
@@ -407,7 +416,7 @@ HolderMessage = ArchivePoll | ArchiveQuery | ArchiveCopy | ArchiveMiss | Manifes
 
 SatelliteMessage = (
     UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply | VersionOrder
-    | Announcement | AggregatorQuery | SlowSatellites
+    | Announcement | AggregatorQuery | SlowSatellites | TrainingNotice
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | WitnessRequest | WitnessReply | TermEnded | Nomination
     | BlobPart | BlobQuery | LinkTest | LinkTestReply | RateTest | Resignation | Handoff
@@ -448,7 +457,10 @@ class Packet(Message, frozen=True):
     is_redundant: bool = False  # a copy has taken a detour, so this packet takes none
 
 
-RelayMessage = DownloadRequest | UploadRequest | CancelRequest | UploadPart | Submission | BootQuery
+RelayMessage = (
+    DownloadRequest | VersionSubscription | UploadRequest | CancelRequest | UploadPart | Submission
+    | BootQuery | TrainingNotice
+)  # fmt: skip
 GatewayMessage = VersionPart | UploadGrant | SlowGateway | Reply
 LinkMessage = RelayMessage | GatewayMessage | Packet
 

@@ -5,7 +5,8 @@ gateway until it has it. After a restart it cannot tell whether its disk is old,
 sends a nonce and learns the latest version from a write that began afterwards.
 
 After a round without a completed step, it trains again on the version that it holds, unless it
-learns of a later one first. A relay that is busy when a later version is due asks to prefetch it.
+learns of a later one first. Without a usable sensor, it only subscribes to the next version until one
+wakes, arrives or associates again. A relay that is busy when a later version is due asks to prefetch it.
 A nonce also carries its request for a reservation (`access/turns.py`).
 
 If a commit may be overdue, there is no time to find a gateway slow or lost. On uncontended links, the
@@ -26,6 +27,7 @@ from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.access.turns import Turns
 from orbitsplit.protocol.access.upload import Upload
+from orbitsplit.protocol.aggregation.activity import ACTIVITY_TICK_COUNT
 from orbitsplit.protocol.aggregation.ledger import STALE, SUPERSEDED
 from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
@@ -67,6 +69,7 @@ class Relay:
         self._training_us = 0  # of its last one with a result; if that was abandoned, a lower bound
         self._is_training_abandoned = False
         self.abandon_us = NEVER_US  # from then on, it ends a training that has gone stale
+        self._lacks_sensors = False  # Its last attempt has left no usable one.
         self._held: AdoptedVersion | None = None  # it has no contribution yet
         contribution, payload = read_contribution(context.read)
         self.upload = Upload(context, contribution, payload) if contribution else None
@@ -77,7 +80,7 @@ class Relay:
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
         context, upload = self._context, self.upload
-        self._selector.backoff.record_reply(sender)
+        self._selector.record_reply(sender)
         # Before the first request, a reply is a late copy for an earlier, identical payload.
         upload = upload if upload and upload.is_announced else None
         match message:
@@ -115,24 +118,23 @@ class Relay:
                     self._continue_work(0)
 
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
-        if isinstance(message, m.CancelRequest):
+        if isinstance(message, m.CancelRequest | m.TrainingNotice):
             return
-        context = self._context
-        if self._plan.get_contact(context.node, destination, context.now_us):
-            self._selector.backoff.record_timeout(destination)
+        self._selector.record_timeout(destination)
         if isinstance(message, m.DownloadRequest) and message.is_prefetch:
-            self._schedule_prefetch()
+            self._schedule_prefetch(self._selector.find_repeat_us())
         elif isinstance(message, m.UploadPart):
             if self.upload and message.header == self.upload.header:
                 self.upload.handle_undelivered(destination, message)
                 self._schedule_request(0)
         elif destination in self._gateways:
-            self._schedule_request(0)
+            self._schedule_request(self._selector.find_repeat_us())
 
     def handle_association(self, restarted_sensors: list[int]) -> None:
         """Train again at once if the last attempt failed, and other sensors may answer now."""
         held = self._held
-        if self._nonce_us is None or self._is_busy() or held is None:
+        has_failed = self._nonce_us is not None or self._lacks_sensors
+        if not has_failed or self._is_busy() or held is None:
             return
         mobility, now_us = self._context.environment.mobility, self._context.now_us
         if any(mobility.has_moved(item, held.confirmed_us, now_us) for item in restarted_sensors):
@@ -144,12 +146,16 @@ class Relay:
     def finish_slot(self) -> None:
         self._context.run_timers()
 
-    def finish_training(self, result: TrainingResult | None) -> None:
-        """Take the trainer's result, which is None if no step was completed."""
+    def finish_training(self, result: TrainingResult | None, lacks_sensors: bool = False) -> None:
+        """Take the trainer's result, which is None if no step was completed.
+
+        If the relay then `lacks_sensors`, another attempt would fail too.
+        """
         context, base = self._context, self._training_base
         if base is None:
             return
         self._training_base, self.abandon_us = None, NEVER_US
+        context.cancel_timers(self._send_notice)
         duration_us = context.now_us - self._training_started_us
         if self._is_training_abandoned:
             self._training_us = max(self._training_us, duration_us)
@@ -157,9 +163,11 @@ class Relay:
             self._training_us = duration_us
         if result is None:
             self._turns.finish_attempt(is_stale=self._is_training_abandoned)
+            had_reservation = self._reservation is not None
             self._request_reservation()
+            self._lacks_sensors = lacks_sensors and not (had_reservation or self._reservation)
             # Sensors that moved and restarted accept only a version that was confirmed since.
-            self._nonce_us = context.now_us
+            self._nonce_us = None if self._lacks_sensors else context.now_us
             self._held = self._held or base
             # An attempt that found no sensor took almost no time, so the next one waits for a poll.
             is_empty = duration_us <= context.timing.link_timeout_us
@@ -178,14 +186,15 @@ class Relay:
         self._report_activity()
 
     def _schedule_wake_attempt(self) -> None:
-        """Train again when a sensor wakes that slept at the start of the failed attempt."""
-        context, sensors = self._context, self._context.environment.sensors
+        """Train again when a sensor arrives or wakes after the start of the failed attempt."""
+        context, started_us = self._context, self._training_started_us
+        sensors, mobility = context.environment.sensors, context.environment.mobility
+        horizon_us = context.now_us + context.timing.round_us
+        wake_us = mobility.find_next_arrival_us(self._relay, started_us, horizon_us)
         if sensors.has_duty_cycle:
-            attached = context.environment.mobility.list_attached(self._relay, context.now_us)
-            wakes_us = (
-                sensors.find_next_wake_us(item, self._training_started_us) for item in attached
-            )
-            context.set_timer(self._handle_wake, min(wakes_us, default=NEVER_US))
+            for sensor in mobility.list_attached(self._relay, context.now_us):
+                wake_us = min(wake_us, sensors.find_next_wake_us(sensor, started_us))
+        context.set_timer(self._handle_wake, wake_us)
 
     def _handle_wake(self) -> None:
         if not self._reservation:  # It holds only for the version in its reply.
@@ -239,12 +248,14 @@ class Relay:
             isinstance(request, m.DownloadRequest)
         )
         if not contacts:
-            held = None if self._is_busy() else self._held
+            is_waiting = self._lacks_sensors and self._nonce_us is None
+            held = None if self._is_busy() or is_waiting else self._held
             if held and retry_us > context.now_us + context.timing.training_us:
                 self._start_training(held)
             else:
                 self._schedule_request(retry_us)
             return
+        self._selector.record_request()
         previous, self._gateways = self._gateways, [contact.destination for contact in contacts]
         for satellite in previous:
             if satellite not in self._gateways and self._plan.get_contact(
@@ -341,8 +352,8 @@ class Relay:
         return bool(self._training_base or self.upload or self.is_stopped)
 
     def _create_download_request(self) -> m.DownloadRequest:
-        download = self._download
-        return m.DownloadRequest(
+        download, is_subscriber = self._download, self._lacks_sensors and not self._is_busy()
+        return (m.VersionSubscription if is_subscriber else m.DownloadRequest)(
             self._turns.last_served_us,
             max(self._minimum_version, self._adoptable_version, download.version),
             download.version,
@@ -350,12 +361,12 @@ class Relay:
             is_prefetch=self._is_busy(),
         )
 
-    def _schedule_prefetch(self) -> None:
+    def _schedule_prefetch(self, earliest_us: int = 0) -> None:
         context, self._prefetch_contacts = self._context, []
         stride = -(-context.environment.relays.count // PROMPT_RELAY_COUNT)
         delay_us = context.timing.pass_window_us // 2 if self._relay % stride else 0
         context.set_timer(
-            self._send_prefetch, max(self._next_version_us + delay_us, context.now_us)
+            self._send_prefetch, max(self._next_version_us + delay_us, context.now_us, earliest_us)
         )
 
     def _send_prefetch(self) -> None:
@@ -391,6 +402,8 @@ class Relay:
             if not ((is_uploading or is_sent) and contact.get_pass_key() in requested_keys):
                 context.send(contact.destination, request)
         self._prefetch_contacts = contacts
+        if contacts:
+            self._selector.record_request()
         if retry_us != NEVER_US:  # one slot later, so that an upload's request goes first
             context.set_timer(self._send_prefetch, retry_us + context.timing.slot_us)
 
@@ -468,10 +481,32 @@ class Relay:
         fresh_us = environment.scenario.round.max_staleness_versions * environment.timing.round_us
         self.abandon_us = max(base.info.closed_us + fresh_us, self._next_version_us)
         self._report_activity()
-        self._schedule_prefetch()
+        # By this time, an attempt that finds no sensor has ended.
+        timing = self._context.timing
+        joined_us = self._context.now_us + timing.link_timeout_us
+        self._schedule_prefetch(joined_us if self._lacks_sensors else 0)
+        self._lacks_sensors = False
+        self._context.set_timer(self._send_notice, max(joined_us, self._find_notice_us(base)))
         self._context.effects.training_base = base._replace(
             relay_state=load_relay_state(self._context)
         )
+
+    def _find_notice_us(self, latest: AdoptedVersion) -> int:
+        """Return the first time at which a notice would count when the round after `latest` is overdue."""
+        timing = self._context.timing
+        overdue_us = RoundDeadline(latest.info.closed_us, timing.pass_window_us).overdue_us
+        return overdue_us - (ACTIVITY_TICK_COUNT - 1) * timing.tick_us
+
+    def _send_notice(self) -> None:
+        """Report the training at every tick, as long as it is short enough for a deadline of P4."""
+        context, base, timing = self._context, self._training_base, self._context.timing
+        end_us = RoundDeadline(self._training_started_us, timing.pass_window_us).commit_us
+        if base is None or context.now_us > end_us:
+            return
+        if context.now_us >= self._find_notice_us(self._held or base):
+            for contact in self._selector.choose_gateways(is_download=False).contacts[:1]:
+                context.send(contact.destination, m.TrainingNotice())
+        context.set_timer(self._send_notice, context.now_us + timing.tick_us)
 
     def _upload_part(self, upload: Upload, contact: Contact, grant: m.UploadGrant | None) -> None:
         """Send a part, and then the next one or a query for the outcome."""

@@ -96,7 +96,11 @@ class Satellite:
             case m.UploadPart() if aggregator:
                 aggregator.handle_upload_part(source, message)
             case m.VersionQuery() if aggregator:
-                aggregator.round.responder.handle_version_query(source, message)
+                aggregator.handle_version_query(source, message)
+            case m.TrainingNotice() if aggregator:
+                aggregator.handle_activity(source)
+            case m.TrainingNotice():
+                self._submitter.redirect_sender(source)
             case m.BootQuery() if aggregator:
                 aggregator.handle_boot_query(source, message)
             case m.ReplicaStatus() if aggregator:

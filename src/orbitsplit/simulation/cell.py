@@ -182,6 +182,14 @@ class Cell:
     def list_closed_links(self, now_us: int) -> set[int]:
         return {sensor for sensor in self._links if not self._get_kbit_s(sensor, now_us)}
 
+    def has_usable_sensor(self, now_us: int) -> bool:
+        """Return whether an eligible sensor is not known to be silent, or has associated again."""
+        trainer = self.trainer
+        return any(
+            sensor not in trainer.silent_sensors or self._get_kbit_s(sensor, now_us)
+            for sensor in trainer.list_eligible_sensors(now_us)
+        )
+
     def reopen_links(self, time_us: int, sensors: set[int], have_restarted: bool) -> None:
         """Stop waiting for those of `sensors` whose new association shows that they cannot reply."""
         self.trainer.silent_sensors -= sensors

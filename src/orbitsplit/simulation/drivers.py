@@ -201,7 +201,7 @@ class RelayDriver(Driver):
         return min(super().get_wake_us(now_us), self.cell.get_wake_us(now_us), self._association_us)
 
     def associate_sensors(self, time_us: int, sensors: set[int], have_restarted: bool) -> None:
-        """The radios of `sensors`, which the relay had invited, associate again at `time_us`."""
+        """The radios of `sensors` associate with the relay at `time_us`."""
         self.cell.reopen_links(time_us, sensors, have_restarted)
         self._association_us = time_us
         self._restarted_sensors += sorted(sensors) if have_restarted else []
@@ -220,7 +220,8 @@ class RelayDriver(Driver):
             self.context.now_us = now_us
             self.cell.clear_result()
             self._record_result()
-            self.machine.finish_training(self._result)
+            lacks_sensors = self._result is None and not self.cell.has_usable_sensor(now_us)
+            self.machine.finish_training(self._result, lacks_sensors)
             if self.cell.trainer.battery_levels:
                 self._report_depleted_sensors()
             if self._result is None and self.cell.has_new_candidates:

@@ -267,9 +267,14 @@ class Host:
                 self._world.node_table.get_sensor_index(node)
                 for node in control.unpack_nodes(command.nodes)
             }
+            arrival_us = time_us + self._slot_us
             for driver in relays:
                 if driver.cell.cut_links(time_us, sensors):
                     self._schedule_node(driver.node, time_us)
+                attached = self._world.mobility.list_attached(driver.cell.relay, arrival_us)
+                if not sensors.isdisjoint(attached):
+                    driver.associate_sensors(arrival_us, set(), have_restarted=False)
+                    self._schedule_node(driver.node, arrival_us)
 
     def _end_trainings(self, time_us: int, nodes: NodeRanges) -> None:
         for node in self._select_nodes(nodes):

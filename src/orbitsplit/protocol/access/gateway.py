@@ -80,6 +80,8 @@ class Gateway:
             case m.BootQuery():
                 self._pop_request(node)
                 self._submitter.submit_request(message)
+            case m.TrainingNotice():
+                self._submitter.send_message(message, "control")
 
     def handle_undelivered(self, node: int, message: m.GatewayMessage) -> None:
         """Repeat a lost message, because the relay would notice only at its request's timeout."""
@@ -237,8 +239,18 @@ class Gateway:
         if self._prefetches:
             needs_version |= self._serve_prefetches()
         if needs_version or (self._server.downloads and not cache.is_complete(cache.latest)):
-            cache.query_version()
+            cache.query_version(self._find_minimum_version())
             context.advance_timer(self._serve_relays, cache.next_query_us)
+
+    def _find_minimum_version(self) -> int:
+        """Return the lowest version that a relay needs if all are subscribers, and else 0."""
+        requests = [relay.request for relay in self._downlink.waiting.values()]
+        has_other_work = self._uplink.waiting or self._prefetches
+        if has_other_work or not all(isinstance(item, m.VersionSubscription) for item in requests):
+            return 0
+        if not self._cache.is_complete(self._cache.latest):
+            return 0
+        return min((item.minimum_version for item in requests), default=0)
 
     def _cancel_unused_grants(self) -> None:
         """Free the booking of a relay that has failed, has left, or never got its grant."""

@@ -34,6 +34,7 @@ class VersionCache:
         self.current_until_us = 0
         self.is_subscribed = False  # otherwise `current_until_us` is the scheduled close
         self.next_query_us = 0
+        self._skipped_version = -1  # The last query asked for no file up to it.
 
     def add_reply(self, reply: m.VersionReply) -> None:
         number, file = reply.info.number, reply.file
@@ -74,15 +75,17 @@ class VersionCache:
         is_current = self._context.now_us < self.current_until_us
         return is_current and self.latest >= request.minimum_version
 
-    def query_version(self) -> None:
+    def query_version(self, minimum_version: int = 0) -> None:
+        """Ask for the latest version, with its file if that is at least `minimum_version`."""
         context, timing = self._context, self._context.timing
-        if context.now_us >= self.next_query_us:
+        known_version = max(self.latest - (not self.is_complete(self.latest)), minimum_version - 1)
+        if context.now_us >= self.next_query_us or known_version < self._skipped_version:
+            self._skipped_version = minimum_version - 1
             self.next_query_us = context.now_us + timing.round_trip_us + timing.tick_us
             # A gateway that missed the announcement of a term gets no reply.
             reply_us = context.now_us + timing.control_round_trip_us + timing.link_timeout_us
-            query = m.VersionQuery(self.latest - (not self.is_complete(self.latest)))
             self._submitter.record_query()
-            self._submitter.send_message(query, "control", reply_us)
+            self._submitter.send_message(m.VersionQuery(known_version), "control", reply_us)
 
     def restart_query(self) -> None:
         """Ask a new aggregator again, because it has not inherited this gateway's query."""

@@ -5,10 +5,12 @@ how a close and a handoff yield to each other. `actions.py` has the order of tho
 """
 
 from collections.abc import Callable
+from copy import copy
 
 from msgspec.structs import replace
 
 from orbitsplit.protocol.aggregation.actions import Action, AggregatorState, choose_next_action
+from orbitsplit.protocol.aggregation.activity import ACTIVITY_TICK_COUNT
 from orbitsplit.protocol.aggregation.round_coordinator import RoundCoordinator
 from orbitsplit.protocol.consensus.election import Campaign
 from orbitsplit.protocol.consensus.leader import TermLeader
@@ -22,6 +24,7 @@ from orbitsplit.protocol.messages import (
     Resignation,
     Submission,
     UploadPart,
+    VersionQuery,
     WitnessReply,
 )
 from orbitsplit.protocol.network import Network
@@ -66,8 +69,30 @@ class Aggregator:
             return
         self.leader.succession.record_upload_part(gateway, part)
         payload = self.round.add_upload_part(gateway, part)
-        if payload is not None:
+        if payload is None:
+            self.handle_activity(gateway)
+        else:
             self.handle_submission(gateway, Submission(header, payload))
+
+    def handle_version_query(self, gateway: int, query: VersionQuery) -> None:
+        self.round.responder.handle_version_query(gateway, query)
+        if query.known_version < self.round.ledger.get_latest().number:
+            self.handle_activity(gateway)
+
+    def handle_activity(self, gateway: int) -> None:
+        """Note that a relay under `gateway` works on a contribution."""
+        context = self._context
+        expiry_us = context.now_us + ACTIVITY_TICK_COUNT * context.timing.tick_us
+        if self.round.is_empty_and_overdue(expiry_us):
+            was_idle = self._is_idle()
+            self.round.activity.record_work(gateway)
+            if was_idle:
+                self._test_link_rates()
+
+    def _is_idle(self) -> bool:
+        """Return whether the round is overdue, and no contribution is expected within two ticks."""
+        context = self._context
+        return self.round.activity.is_idle_until(context.now_us + 2 * context.timing.tick_us)
 
     def handle_submission(self, gateway: int, submission: Submission) -> None:
         if submission.header.base_version > self.round.ledger.get_latest().number:
@@ -136,14 +161,16 @@ class Aggregator:
             leader.announce_term_end()
             self._step_down()
             return
-        if leader.stall_detector.detect_stall():
+        if self.round.is_empty_and_overdue(context.now_us):
+            self.round.activity.remove_idle_regions()
+        if leader.stall_detector.detect_stall(self._is_idle()):
             self._resign_term()
             return
         if confirmed := leader.confirmed:
             leader.stall_detector.detect_slow_holders(archive.find_lagging_holders(confirmed))
             archive.poll_holders(confirmed)
             leader.announce_term(confirmed)
-            self.round.responder.supply_gateways(confirmed.round.versions[-1])
+            self.round.responder.supply_gateways(confirmed.round.versions[-1], self.round.activity)
             self._test_link_rates()
         has_new_holders = leader.record.archive != archive.archive
         if self._can_write_at_tick() and (self.round.is_dirty or has_new_holders):
@@ -164,9 +191,8 @@ class Aggregator:
 
     def _test_link_rates(self) -> None:
         """Repeat the test while a contribution can arrive. A tick or a new term starts it."""
-        context, plan = self._context, self._context.environment.plan
-        now_us, end_us = context.now_us, context.now_us + 2 * context.timing.tick_us
-        if self.round.is_empty_and_overdue(now_us) and plan.list_region_passes(now_us, end_us):
+        context, now_us = self._context, self._context.now_us
+        if self.round.is_empty_and_overdue(now_us) and not self._is_idle():
             self.leader.stall_detector.start_rate_test()
             context.set_timer(self._test_link_rates, now_us + context.timing.poll_us)
 
@@ -232,7 +258,8 @@ class Aggregator:
             case Action.READMIT_MEMBERS:
                 is_final = self._change_members(leader.propose_readmission())
             case Action.CHANGE_MEMBERS:
-                is_final = self._change_members(leader.propose_replicas())
+                is_idle = self.round.activity.is_idle_until(leader.succession.pass_end_us)
+                is_final = self._change_members(leader.propose_replicas(is_idle))
             case Action.COMMIT_DUE_ROUND:
                 if is_final := self._confirm_close():
                     self._commit_round()
@@ -357,7 +384,8 @@ class Aggregator:
 
     def _offer_handoff(self) -> None:
         count = self.round.count_contributions()
-        self.leader.offer_handoff(count, self.round.get_scheduled_close_us() if count else 0)
+        close_us = self.round.get_scheduled_close_us() if count else 0
+        self.leader.offer_handoff(count, close_us, copy(self.round.activity.expiries_us))
         self._context.set_timer(self._advance_round, self.leader.succession.resend_us)
 
     def _write_changes(

@@ -211,6 +211,10 @@ class Ledger:
         while len(self.versions) > 1 and self.versions[0].number < archived_count:
             del self.versions[0]
 
+    def drop_merged_sum(self) -> None:
+        """Forget the sum of the latest version, which must have been published."""
+        self._merged_sum_digest = b""
+
     def export_state(self) -> RoundState:
         return RoundState(
             tuple(self.versions),

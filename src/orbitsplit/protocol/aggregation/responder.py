@@ -8,6 +8,7 @@ contradicts.
 from msgspec.structs import replace
 
 from orbitsplit.contacts.plan import RegionPass
+from orbitsplit.protocol.aggregation.activity import RegionActivity
 from orbitsplit.protocol.aggregation.closing import CloseSchedule
 from orbitsplit.protocol.aggregation.ledger import UNKNOWN, Ledger
 from orbitsplit.protocol.aggregation.long_rounds import PENDING
@@ -86,7 +87,7 @@ class Responder:
         if has_latest or latest != info:
             self._subscriptions_us[gateway] = NEVER_US
 
-    def supply_gateways(self, info: VersionInfo) -> None:
+    def supply_gateways(self, info: VersionInfo, activity: RegionActivity) -> None:
         """Send `info` to the satellites that are about to rise, if coverage has had a gap.
 
         The next commit may then be due within one cycle, which has no time for a gateway's query.
@@ -96,9 +97,7 @@ class Responder:
         end_us = now_us + timing.tick_us + timing.round_trip_us // 2
         if plan.is_coverage_continuous(max(now_us - 2 * timing.pass_window_us, 0), end_us):
             return
-        passes = {
-            item for item in plan.list_region_passes(now_us, end_us) if item.start_us > now_us
-        }
+        passes = {item for item in activity.list_active_passes(end_us) if item.start_us > now_us}
         if gateways := {item.satellite for item in passes - self._supplied_passes}:
             self._send_version(info, sorted(gateways), includes_file=True)
         self._supplied_passes = passes

@@ -6,6 +6,7 @@ record that implies it: `responder.py` holds the replies until then.
 
 from msgspec.structs import replace
 
+from orbitsplit.protocol.aggregation.activity import RegionActivity
 from orbitsplit.protocol.aggregation.assembly import UploadAssembler
 from orbitsplit.protocol.aggregation.closing import CloseSchedule
 from orbitsplit.protocol.aggregation.commit_rules import CommitRule
@@ -44,6 +45,7 @@ class RoundCoordinator:
         self.commit_rule = CommitRule(context, self.ledger, self.schedule)
         if (handoff := campaign.handoff) and handoff.position == leader.record.get_position():
             self.schedule.inherit_close(self.ledger.get_latest(), handoff.close_us)
+        self.activity = RegionActivity(context, handoff.region_expiries_us if handoff else None)
         versions = VersionSender(context, network, leader.monitor, leader.replicator)
         self.responder = Responder(
             context, network, self.ledger, self.schedule, self.archive, versions
@@ -116,6 +118,7 @@ class RoundCoordinator:
             self.responder.add_request(satellite, submission.header)
         if was_empty and self.ledger.manifest:
             self.schedule.record_first_merge(self.ledger.get_latest(), self._context.now_us)
+            self.activity.clear_expiries()
 
     def add_boot_query(self, gateway: int, query: BootQuery) -> None:
         # Only a write that begins now proves that this aggregator's latest version is the latest.
@@ -164,6 +167,8 @@ class RoundCoordinator:
         ledger, archive = self.ledger, self.archive
         archive.add_shards(ledger.get_latest().number)
         ledger.drop_versions(archive.count_archived(ledger.versions))
+        if self.responder.confirmed and self.is_empty_and_overdue(self._context.now_us):
+            ledger.drop_merged_sum()  # Each further successor would otherwise receive it.
         self.is_dirty = False
         self.responder.prepare_replies()
         return replace(

@@ -180,11 +180,14 @@ class TermLeader:
         """Return the replica set with the restarted members, or None while a probe is unanswered."""
         return propose_members(self._context.node, None, self.record.members, self.monitor)
 
-    def propose_replicas(self) -> tuple[Member, ...] | None:
-        """Return the replica set with the successor, or None while a probe is unanswered."""
+    def propose_replicas(self, is_idle: bool) -> tuple[Member, ...] | None:
+        """Return the replica set with the successor, or None while a probe is unanswered.
+
+        If `is_idle`, this term expects no commit.
+        """
         node, successor, current = self._context.node, self.get_successor(), self.record.members
         members = propose_members(node, successor, current, self.monitor)
-        if members == current and self._needs_near_quorum():
+        if members == current and not is_idle and self._needs_near_quorum():
             nearest = self._network.list_by_distance(preferred=dict(current))
             members = propose_members(node, successor, current, self.monitor, nearest)
             self._has_near_quorum = members is not None
@@ -277,7 +280,9 @@ class TermLeader:
         self.succession.has_flushed |= is_ready
         return is_ready
 
-    def offer_handoff(self, contribution_count: int, close_us: int) -> None:
+    def offer_handoff(
+        self, contribution_count: int, close_us: int, region_expiries_us: dict[int, int] | None
+    ) -> None:
         """Tell the successor to take over. It has the last record, so it needs no bulk transfer."""
         context, succession = self._context, self.succession
         successor = succession.successor
@@ -304,5 +309,6 @@ class TermLeader:
                 self.stall_detector.stall_count,
                 close_us,
                 self.monitor.list_suspects(),
+                region_expiries_us,
             )
             self._network.send(successor.satellite, handoff, mechanism)

@@ -7,7 +7,7 @@ The timeout doubles with each resignation and halves with each quick transfer, s
 constellation whose links are all slow still finishes its writes.
 
 An overdue commit has no time for any of that, so the aggregator tests the rates of its links
-repeatedly while it waits for the first contribution, and resigns before that arrives.
+repeatedly while it expects the first contribution, and resigns before that arrives.
 
 An archive holder that lags gets the link test too. Its copies have the lowest priority, so only
 that test shows whether it is slow or the links are busy. One test or its reply may be lost, so the
@@ -135,8 +135,11 @@ class StallDetector:
         if self.stall_count and duration_us < timing.write_us + self._get_timeout_us() // 8:
             self.stall_count -= 1
 
-    def detect_stall(self) -> bool:
-        """Return whether this aggregator has stalled. Suspect the replicas that alone have."""
+    def detect_stall(self, is_idle: bool) -> bool:
+        """Return whether this aggregator has stalled. Suspect the replicas that alone have.
+
+        While the fleet `is_idle`, only a sign of delay starts a link test.
+        """
         if self._context.now_us > self._test_deadline_us or self._is_write_stalled():
             return True
         for member in self._replicator.list_stalled(self._get_timeout_us()):
@@ -146,8 +149,8 @@ class StallDetector:
                 self._context.count_branch("slow_replica")
                 self._monitor.suspect_slow(member.satellite)
                 self.start_link_test()
-        idle_us = self._context.now_us - self._transfer_us
-        if idle_us > self._context.timing.round_us or self._network.has_slow_link():
+        is_test_due = self._context.now_us > self._transfer_us + self._context.timing.round_us
+        if (is_test_due and not is_idle) or self._network.has_slow_link():
             self.start_link_test()
         return False
 

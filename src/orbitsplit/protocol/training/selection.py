@@ -16,6 +16,19 @@ MAX_MOBILE_WEIGHT = 4.0  # a sensor that hardly ever completes a step would disp
 RATE_ROUND_COUNT = 16  # A trace's move rate is measured over this many training durations.
 
 
+def list_eligible_sensors(
+    environment: Environment, relay: int, now_us: int, battery_levels: Mapping[int, float]
+) -> list[int]:
+    """Return the sensors that `relay` believes attached, charged and awake, and that hold a clip."""
+    traits, attached = environment.sensors, environment.mobility.list_attached(relay, now_us)
+    eligible = list(filter(environment.partition.clip_counts.item, attached))
+    if battery_levels:
+        eligible = [sensor for sensor in eligible if battery_levels.get(sensor, 1.0)]
+    if traits.has_duty_cycle:
+        eligible = [sensor for sensor in eligible if traits.is_awake(sensor, now_us)]
+    return eligible
+
+
 def select_sensors(
     environment: Environment,
     relay: int,
@@ -30,11 +43,7 @@ def select_sensors(
     """
     count, mobility = environment.scenario.training.sensors_per_round, environment.mobility
     traits, clip_counts = environment.sensors, environment.partition.clip_counts
-    eligible = list(filter(clip_counts.item, mobility.list_attached(relay, now_us)))
-    if battery_levels:
-        eligible = [sensor for sensor in eligible if battery_levels.get(sensor, 1.0)]
-    if traits.has_duty_cycle:
-        eligible = [sensor for sensor in eligible if traits.is_awake(sensor, now_us)]
+    eligible = list_eligible_sensors(environment, relay, now_us, battery_levels)
     if silent_sensors:
         eligible = [sensor for sensor in eligible if sensor not in silent_sensors] or eligible
     if selector := environment.policies.selector:

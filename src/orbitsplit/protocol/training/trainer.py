@@ -15,7 +15,7 @@ from orbitsplit.protocol.context import AdoptedVersion, Environment
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
 from orbitsplit.protocol.training.effects import TrainingEffects
-from orbitsplit.protocol.training.selection import select_sensors
+from orbitsplit.protocol.training.selection import list_eligible_sensors, select_sensors
 from orbitsplit.protocol.training.steps import (
     UNKNOWN_ATTACHMENT,
     Activations,
@@ -87,6 +87,9 @@ class Trainer:
 
     def is_training(self) -> bool:
         return self._round is not None
+
+    def list_eligible_sensors(self, now_us: int) -> list[int]:
+        return list_eligible_sensors(self._get_phase(), self._relay, now_us, self.battery_levels)
 
     def start_round(self, now_us: int, base: AdoptedVersion) -> list[int]:
         """Return the sensors that are invited. Without one, the round has already ended."""
@@ -181,7 +184,7 @@ class Trainer:
         limit_us = self._get_step_limit_us(current)
         if timely_us := [end_us for end_us in ends_us if end_us <= limit_us]:
             self._extend_step(now_us, current, max(timely_us))
-        elif current.received:
+        elif current.received or self._has_long_sleep(now_us, current):
             self.complete_step(now_us)
         elif self._prefers_other_sensors(now_us, current, min(ends_us)):
             self._slow_sensors.update(current.awaited)
@@ -190,6 +193,16 @@ class Trainer:
         else:
             self._extend_step(now_us, current, min(ends_us))
         return False
+
+    def _has_long_sleep(self, now_us: int, current: TrainingRound) -> bool:
+        """Return whether each awaited sensor sleeps for over W more, and can then start a new round."""
+        traits, window_us = self._environment.sensors, self._environment.timing.pass_window_us
+        return all(
+            not traits.is_awake(sensor, now_us)
+            and traits.find_next_wake_us(sensor, now_us) > now_us + window_us
+            and traits.awake_us.item(sensor) >= current.timeouts_us[0]
+            for sensor in current.awaited
+        )
 
     def _extend_step(self, now_us: int, current: TrainingRound, end_us: int) -> None:
         """Wait until `end_us`, but for at most one timeout, after which a closed link is noticed."""
