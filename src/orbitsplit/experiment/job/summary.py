@@ -23,6 +23,7 @@ from orbitsplit.experiment.training_period import (
 )
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.timing import compute_step_durations, describe_round_limit
+from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
@@ -233,6 +234,7 @@ def summarize_job(
         ),
         "round_duration_s": to_seconds(world.timing.round_us),
         "round_duration_note": describe_round_limit(world.scenario, world.timing),
+        "slow_sensor_note": describe_stragglers(world),
         **(
             {"short_version_count": sum(row["contribution_count"] < count for row in trained[1:])}
             if (count := world.scenario.round.get_contribution_count(world.relays.count))

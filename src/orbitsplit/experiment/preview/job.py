@@ -27,6 +27,7 @@ from orbitsplit.experiment.preview.costs import (
 from orbitsplit.experiment.preview.partitions import summarize_cut_off_relays
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
+from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.link_budget import explain_insufficient_rate
 from orbitsplit.simulation.world import World, build_world
@@ -204,6 +205,8 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
     if world.scenario.training.scheme == "central":
         warnings.append('training.scheme = "central" uses no link, so contacts do not affect it')
     if message := describe_round_limit(world.scenario, world.timing):
+        warnings.append(message)
+    if message := describe_stragglers(world):
         warnings.append(message)
     if world.timing.has_long_rounds():
         warnings.append(

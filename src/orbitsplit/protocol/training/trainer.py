@@ -5,6 +5,7 @@ result, which is what lets a cell run ahead of the global clock.
 """
 
 import itertools
+import random
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -14,6 +15,7 @@ from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.context import AdoptedVersion, Environment
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
+from orbitsplit.protocol.training import stragglers
 from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.selection import list_eligible_sensors, select_sensors
 from orbitsplit.protocol.training.steps import (
@@ -63,6 +65,7 @@ class TrainingRound:
     received: dict[int, int] = field(default_factory=dict)  # likewise
     departed: set[int] = field(default_factory=set)
     step_counts: dict[int, int] = field(default_factory=dict)  # of used activations, by sensor
+    step_limits: dict[int, int] = field(default_factory=dict)  # by straggler
     sent_byte_count: int = 0
     received_byte_count: int = 0
 
@@ -96,10 +99,7 @@ class Trainer:
         self._base_version = base.info.number
         environment, info = self._get_phase(), base.info
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
-        avoided = self.silent_sensors | self._slow_sensors
-        sensors = select_sensors(
-            environment, self._relay, now_us, generator, self.battery_levels, avoided
-        )
+        sensors, step_limits = self._select_sensors(now_us, generator)
         self.effects.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
         self.clip_count = 0
         if not sensors:
@@ -119,6 +119,10 @@ class Trainer:
         self.earliest_end_us = now_us + min(
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
         )
+        if step_limits:
+            environment.branch_counts["straggler_limited"] += 1
+            self._round.step_limits = step_limits
+            self.fastest_end_us = self.earliest_end_us = now_us + fastest_us[0]
         # Sensors that have stayed since the confirmation can have no later version than the relay.
         mobility, confirmed_us = environment.mobility, base.confirmed_us
         if not any(mobility.has_moved(sensor, confirmed_us, now_us) for sensor in sensors):
@@ -126,6 +130,26 @@ class Trainer:
         invitation = Invitation(attachments, tag, info.digest, confirmed_us, expires_us)
         self._send_message(self._round, 0, invitation)
         return sensors
+
+    def _select_sensors(
+        self, now_us: int, generator: random.Random
+    ) -> tuple[list[int], dict[int, int]]:
+        """Return the sensors to invite, and the step counts of the stragglers among them."""
+        phase, levels = self._get_phase(), self.battery_levels
+        avoided = self.silent_sensors | self._slow_sensors
+        sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
+        if not stragglers.may_exceed_limit(phase, sensors):
+            return sensors, {}
+        candidates = sorted(set(self.list_eligible_sensors(now_us)) - avoided) or sensors
+        eligible = stragglers.list_planned_durations(phase, candidates)
+        if (limit_us := stragglers.compute_limit_us(phase, eligible)) is None:
+            return sensors, {}
+        excluded = stragglers.list_excluded_sensors(eligible, limit_us)
+        if not excluded.isdisjoint(sensors):
+            avoided |= excluded
+            sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
+        invited = stragglers.list_planned_durations(phase, sensors)
+        return sensors, stragglers.plan_step_limits(invited, limit_us)
 
     def handle_message(self, now_us: int, message: FromSensor) -> None:
         current, tag, attachments = self._round, message.tag, message.attachments
@@ -255,6 +279,9 @@ class Trainer:
             )
         )
         current.step_counts.update(dict.fromkeys(sensors, tag.step + 1))
+        for sensor, step_limit in current.step_limits.items():
+            if step_limit == tag.step + 1:  # Its next activations are refused as late.
+                current.departed.add(sensor)
         remaining = {
             sensor: received[sensor] for sensor in sensors if sensor not in current.departed
         }
@@ -268,9 +295,11 @@ class Trainer:
         self.timeout_us = now_us + current.timeouts_us[tag.step + 1]
 
     def meets_timeouts(self, completions_us: list[int]) -> bool:
-        """Return whether no step of the new round times out if each completes at its given time."""
+        """Return whether no step of the new round drops a sensor if each completes at its given time."""
         current = self._round
-        return current is not None and all(
+        if current is None or current.step_limits:
+            return False
+        return all(
             end_us - start_us < timeout_us
             for (start_us, end_us), timeout_us in zip(
                 itertools.pairwise([current.step_started_us, *completions_us]),

@@ -1,0 +1,108 @@
+"""Limits how long slow sensors prolong a training, so that they delay no commit (P4).
+
+A step waits for all of its sensors. A training may last 3W/2, or as long as the fastest sensor
+needs if that is longer. A *straggler* takes only the first steps, as many as fit into that time.
+One that fits no step is not invited while a faster sensor is eligible, and the job reports it.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from orbitsplit.protocol.context import Environment
+from orbitsplit.protocol.round_deadline import RoundDeadline
+from orbitsplit.protocol.timing import STEP_TIMEOUT_FACTOR, compute_step_durations
+
+MAX_NAMED_SENSOR_COUNT = 5
+
+Durations = dict[int, list[int]]  # by sensor: of each step, and then of its front layers' return
+
+
+def list_planned_durations(phase: Environment, sensors: Iterable[int]) -> Durations:
+    traits, scenario = phase.sensors, phase.scenario
+    return {
+        sensor: compute_step_durations(
+            scenario, phase.learner, traits.kbit_s.item(sensor), traits.step_us.item(sensor)
+        ).list_durations(scenario.training.steps_per_round)
+        for sensor in sensors
+    }
+
+
+def may_exceed_limit(phase: Environment, sensors: Iterable[int]) -> bool:
+    """Return whether a training with `sensors` is over 3W/2. `round.step_timeout_s` lifts the limit."""
+    limit_us = _get_min_limit_us(phase)
+    if phase.scenario.round.step_timeout_s or phase.timing.max_training_us <= limit_us:
+        return False
+    durations = list_planned_durations(phase, sensors).values()
+    return sum(map(max, zip(*durations, strict=True))) > limit_us
+
+
+def compute_limit_us(phase: Environment, eligible: Durations) -> int | None:
+    """Return the longest training, or None if no sensor is fast enough for a deadline of P4."""
+    fastest_us = min(map(sum, eligible.values()))
+    if fastest_us > RoundDeadline(0, phase.timing.pass_window_us).commit_us:
+        return None
+    return max(_get_min_limit_us(phase), int(STEP_TIMEOUT_FACTOR * fastest_us))
+
+
+def list_excluded_sensors(eligible: Durations, limit_us: int) -> set[int]:
+    """Return the sensors after whose first step the fastest one could not finish in time."""
+    rest_us = sum(min(eligible.values(), key=sum)[1:])
+    return {sensor for sensor, steps_us in eligible.items() if steps_us[0] + rest_us > limit_us}
+
+
+def plan_step_limits(invited: Durations, limit_us: int) -> dict[int, int]:
+    """Return the number of steps, at least 1, of each sensor that leaves the training early."""
+    fastest_us = min(invited.values(), key=sum)
+    elapsed_us, step_limits = max(steps_us[0] for steps_us in invited.values()), dict[int, int]()
+    can_finish = elapsed_us + sum(fastest_us[1:]) <= limit_us
+    for step in range(1, len(fastest_us)):
+        available_us = limit_us - elapsed_us - can_finish * sum(fastest_us[step + 1 :])
+        duration_us = 0
+        for sensor, steps_us in invited.items():
+            if steps_us[step] > available_us:
+                step_limits.setdefault(sensor, step)
+            elif sensor not in step_limits:
+                duration_us = max(duration_us, steps_us[step])
+        elapsed_us += duration_us
+    return step_limits
+
+
+def describe_stragglers(phase: Environment) -> str | None:
+    """Return a message that names the sensors that the limit affects at their home relays."""
+    sensors = np.flatnonzero(phase.partition.clip_counts)
+    if phase.scenario.training.scheme == "central" or not may_exceed_limit(phase, sensors):
+        return None
+    excluded, limited = list[int](), list[int]()
+    for group in np.split(sensors, np.flatnonzero(np.diff(phase.sensors.home_relay[sensors])) + 1):
+        eligible = list_planned_durations(phase, group.tolist())
+        if limit_us := compute_limit_us(phase, eligible):
+            stepless = list_excluded_sensors(eligible, limit_us)
+            excluded += sorted(stepless)
+            limited += [
+                sensor
+                for sensor, steps_us in eligible.items()
+                if sum(steps_us) > limit_us and sensor not in stepless
+            ]
+    parts = [
+        f"{effect}: {_format_sensors(affected)}"
+        for affected, effect in (
+            (excluded, "slow sensors that take no step while a faster one is available"),
+            (limited, "slow sensors that take only a training's first steps"),
+        )
+        if affected
+    ]
+    remedy = "so that they delay no commit; set round.step_timeout_s to wait for them"
+    return f"{'; '.join(parts)} ({remedy})" if parts else None
+
+
+def _format_sensors(sensors: list[int]) -> str:
+    names = ", ".join(f"sensor-{sensor}" for sensor in sensors[:MAX_NAMED_SENSOR_COUNT])
+    rest_count = len(sensors) - MAX_NAMED_SENSOR_COUNT
+    return f"{names} and {rest_count:,} more" if rest_count > 0 else names
+
+
+def _get_min_limit_us(phase: Environment) -> int:
+    """A training that begins W/2 after its base's close then ends before the round is overdue."""
+    window_us = phase.timing.pass_window_us
+    return RoundDeadline(0, window_us).overdue_us - window_us // 2
