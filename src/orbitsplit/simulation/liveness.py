@@ -1,6 +1,7 @@
 """Fails a job that no longer commits versions, and names the cause."""
 
 from orbitsplit.errors import JobError
+from orbitsplit.records.events import SensorAvailability
 from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
@@ -8,6 +9,9 @@ from orbitsplit.simulation.world import World
 from orbitsplit.units import round_up, to_microseconds, to_seconds
 
 _DEFAULT_LIMIT_S = Stop().max_commit_gap_s
+# Of the longest duty period. Later sleep counts, or sensors that never complete a step would
+# keep a job running for ever.
+MAX_AWAITED_PERIOD_COUNT = 3
 
 
 class LivenessMonitor:
@@ -15,14 +19,38 @@ class LivenessMonitor:
         self._world = world
         self._progress = progress
         self._supervisor = supervisor
+        periods_us, awake_us = world.sensors.duty_period_us, world.sensors.awake_us
+        period_us = int(periods_us[(awake_us > 0) & (awake_us < periods_us)].max(initial=0))
+        self._max_sleep_us = MAX_AWAITED_PERIOD_COUNT * period_us
+        # The time in which no relay had a usable sensor, by the start of the current gap.
+        self._sleep_us: dict[int, int] = {}
+
+    def record_availability(self, row: SensorAvailability, since_us: int) -> None:
+        """Exclude from the commit gap the time in `row` in which no relay could start a training."""
+        if not self._max_sleep_us:
+            return
+        gap_start_us = self._get_gap_start_us(since_us)
+        sleep_us, time_us = self._sleep_us.get(gap_start_us, 0), max(row.time_us, gap_start_us)
+        periods = sorted((start_us, end_us) for _, start_us, end_us, _ in row.iterate_periods())
+        # A row's periods precede its range by the duration of the required exchanges.
+        usable_us, covered_us = 0, gap_start_us
+        for start_us, end_us in periods:
+            usable_us += max(end_us - max(start_us, covered_us), 0)
+            covered_us = max(covered_us, end_us)
+        sleep_us += max(row.end_us - time_us - usable_us, 0)
+        self._sleep_us = {gap_start_us: min(sleep_us, self._max_sleep_us)}
+
+    def _get_gap_start_us(self, since_us: int) -> int:
+        """Version 0 is not a commit."""
+        return max(self._progress.commit_us if self._progress.version > 0 else 0, since_us)
 
     def compute_timeout_us(self, since_us: int, is_stopped: bool) -> int:
         """Return the first slot at which the time without a commit exceeds its limit.
 
-        Version 0 is not a commit. The drain also gets the time that its last round needs to close.
+        The drain also gets the time that its last round needs to close.
         """
-        progress, timing = self._progress, self._world.timing
-        start_us = max(progress.commit_us if progress.version > 0 else 0, since_us)
+        timing, start_us = self._world.timing, self._get_gap_start_us(since_us)
+        start_us += self._sleep_us.get(start_us, 0)
         limit_s = self._world.scenario.stop.max_commit_gap_s
         limit_us = to_microseconds(limit_s)
         # The default must not end a job because its rounds are long, so nor must a higher limit.

@@ -256,6 +256,7 @@ class Simulation:
             commands = self.supervisor.command_log
             for row in self._availability.advance_time(self.now_us, version, commands):
                 self.observer.record_availability(row)
+                self._liveness.record_availability(row, self._fault_end_us)
 
     def _await_fault_end(self, row: FaultFired) -> None:
         if row.end_us != NEVER_US:

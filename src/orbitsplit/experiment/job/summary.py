@@ -23,8 +23,8 @@ from orbitsplit.experiment.training_period import (
 )
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.timing import compute_step_durations, describe_round_limit
-from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
+from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.file_digests import hash_input

@@ -23,6 +23,7 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import JobSize
 from orbitsplit.experiment.job.checkpoint_store import RECENT_CHECKPOINT_COUNT
+from orbitsplit.experiment.preview.duty_cycles import forecast_timeline
 from orbitsplit.learning import kernels
 from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, REPLICA_COUNT
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
@@ -110,26 +111,16 @@ def estimate_shortest_round_us(world: World) -> int:
     return min(timing.round_us, max(training_us, timing.write_us))
 
 
-def count_versions(world: World, round_us: int) -> int:
-    """Return the versions of a job that runs to its limit with rounds of `round_us`."""
-    stop = world.scenario.stop
-    if stop.max_time_s is None:
-        return stop.max_versions
-    return min(stop.max_versions, math.ceil(stop.max_time_s / to_seconds(round_us)))
-
-
 def count_certain_versions(world: World) -> int:
     """Return the versions that a job commits even if it reaches its target at once."""
-    version_count = count_versions(world, world.timing.round_us)
+    version_count = forecast_timeline(world, world.timing.round_us).version_count
     return min(version_count, 2) if world.scenario.stop.has_target() else version_count
 
 
 def estimate_costs(world: World, process_limit: int | None, machine: Resources) -> dict[str, Any]:
     """Return the costs of a job that runs to its limit, with complete versions."""
-    size, version_count = (
-        measure_job_size(world),
-        count_versions(world, estimate_shortest_round_us(world)),
-    )
+    timeline = forecast_timeline(world, estimate_shortest_round_us(world))
+    size, version_count = measure_job_size(world), timeline.version_count
     arithmetic_s, protocol_s = _estimate_version_cpu_s(world, size)
     host_count = fit_process_count(size, process_limit, machine)
     process_count, _, memory_bytes = estimate_job_resources(size, host_count, machine)
@@ -143,6 +134,8 @@ def estimate_costs(world: World, process_limit: int | None, machine: Resources) 
     start_s = PYTORCH_START_S if size.uses_pytorch else START_S
     return {
         "version_count": version_count,
+        "simulated_time_s": to_seconds(timeline.duration_us),
+        "longest_sleep_s": to_seconds(timeline.longest_sleep_us),
         "process_count": process_count,
         "core_count": core_count,
         "memory_byte_count": memory_bytes,
@@ -251,7 +244,10 @@ def _estimate_time_bytes(world: World, version_count: int) -> tuple[int, int]:
     """Return the bytes of the records, and of the cache, that grow with the simulated time."""
     timing, block = world.timing, world.plan.blocks.get_block(0)
     round_us = max(estimate_shortest_round_us(world), timing.training_us)
-    duration_us = version_count * min(round_us, timing.max_round_us)
+    round_us = min(round_us, timing.max_round_us)
+    timeline = forecast_timeline(world, round_us)
+    sleeping_round_us = timeline.duration_us // max(timeline.version_count, 1)
+    duration_us = version_count * max(round_us, sleeping_round_us)
     if world.scenario.stop.max_time_s is not None:
         duration_us = min(duration_us, to_microseconds(world.scenario.stop.max_time_s))
     tick_count = len(world.node_table.routers) * (duration_us // timing.tick_us)

@@ -174,6 +174,7 @@ def _list_rounds(preview: dict[str, Any]) -> _Lines:
             "Round",
             f"{round_text}; a relay trains for {format_duration(preview['training_s'])}",
         ),
+        ("Duration", _format_timeline(preview["costs"])),
         ("Longest wait", wait_text),
         ("Wait bound (F2)", _format_wait_bound(preview["wait_bound"])),
         (
@@ -182,6 +183,16 @@ def _list_rounds(preview: dict[str, Any]) -> _Lines:
             + (late_text if late_relays else "no relay waits longer"),
         ),
     ]
+
+
+def _format_timeline(costs: dict[str, Any]) -> str:
+    text = (
+        f"{_format_count(costs['version_count'], 'version')} in about "
+        f"{format_duration(costs['simulated_time_s'])} of simulated time"
+    )
+    if sleep_s := costs["longest_sleep_s"]:
+        text += f"; none commits while all sensors sleep, for up to {format_duration(sleep_s)}"
+    return text
 
 
 def _format_wait_bound(bound: dict[str, Any] | None) -> str:
