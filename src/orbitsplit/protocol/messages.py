@@ -213,11 +213,12 @@ class VersionOrder(Message, frozen=True):
     reply: VersionReply
 
 
-class Announcement(Message, frozen=True):
+class Announcement(Message, frozen=True, omit_defaults=True):
     """The satellite of `term` is the aggregator."""
 
     term: Term
     replicas: tuple[int, ...]
+    idle_regions: tuple[int, ...] = ()  # The term needs no part of their interrupted uploads.
 
 
 class SlowSatellites(Message, frozen=True):

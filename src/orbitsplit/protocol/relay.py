@@ -36,7 +36,7 @@ from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
 from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
-from orbitsplit.units import NEVER_US, compute_transmission_us
+from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
 # This many relays, spread over the fleet, prefetch as soon as a version is due. The others wait
 # for half a pass window, by when most have finished their work.
@@ -247,6 +247,9 @@ class Relay:
         contacts, is_uncontended, retry_us = self._selector.choose_gateways(
             isinstance(request, m.DownloadRequest)
         )
+        is_subscriber = isinstance(request, m.VersionSubscription)
+        if is_subscriber and self._held and context.now_us > self._find_notice_us(self._held):
+            retry_us = round_up(retry_us, context.timing.tick_us)  # Idle relays share their slots.
         if not contacts:
             is_waiting = self._lacks_sensors and self._nonce_us is None
             held = None if self._is_busy() or is_waiting else self._held

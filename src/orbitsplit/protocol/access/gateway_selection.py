@@ -15,9 +15,9 @@ from orbitsplit.protocol.access.budget import Budget, Request
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import DownloadRequest, UploadRequest
-from orbitsplit.units import NEVER_US, compute_transmission_us
+from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
-# In an outage of over W, the delay between requests is this share of the rest, up to a tick.
+# In an outage of over W, the delay between requests is this share of the rest, until the next tick.
 OUTAGE_DELAY_DIVISOR = 64
 
 
@@ -64,7 +64,7 @@ class GatewaySelector:
         if delay_us < timing.link_timeout_us:
             return now_us
         rise_us = self._plan.find_next_rise_us(self._relay, now_us)
-        return min(now_us + min(delay_us, timing.tick_us), rise_us)
+        return min(now_us + delay_us, round_up(now_us, timing.tick_us), rise_us)
 
     def choose_gateways(self, is_download: bool) -> Selection:
         context, backoff = self._context, self.backoff

@@ -55,6 +55,8 @@ class Submitter:
         self._announcement = announcement
         self.cancel_search()
         for request in self._pending.values():
+            if self._is_abandoned(request):
+                continue
             message, needs_query = request.message, True
             has_copies = was_aggregator and not request.is_unaccepted
             request.attempt_count = request.arrival_us = 0
@@ -66,6 +68,17 @@ class Submitter:
             elif has_copies:
                 self.send_message(message, "control")
         return True
+
+    def _is_abandoned(self, request: PendingRequest) -> bool:
+        """Return whether `request` is an upload that stopped before its region became idle."""
+        context, message = self._context, request.message
+        return (
+            isinstance(message, m.Submission)
+            and request.timeout_us == NEVER_US
+            and request.arrival_us + context.timing.tick_us < context.now_us
+            and context.environment.relays.region_index[message.header.relay]
+            in self._announcement.idle_regions
+        )
 
     def handle_redirection(self, source: int, announcement: m.Announcement) -> None:
         """Search at once if the presumed aggregator has stepped down and knows no later one."""

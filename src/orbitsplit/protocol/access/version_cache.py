@@ -11,6 +11,7 @@ from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
+from orbitsplit.units import round_up
 
 CACHED_VERSION_COUNT = 2
 
@@ -82,6 +83,8 @@ class VersionCache:
         if context.now_us >= self.next_query_us or known_version < self._skipped_version:
             self._skipped_version = minimum_version - 1
             self.next_query_us = context.now_us + timing.round_trip_us + timing.tick_us
+            if minimum_version:  # The subscribers' gateways share their slots.
+                self.next_query_us = round_up(self.next_query_us, timing.tick_us)
             # A gateway that missed the announcement of a term gets no reply.
             reply_us = context.now_us + timing.control_round_trip_us + timing.link_timeout_us
             self._submitter.record_query()

@@ -69,10 +69,12 @@ class Aggregator:
             return
         self.leader.succession.record_upload_part(gateway, part)
         payload = self.round.add_upload_part(gateway, part)
-        if payload is None:
-            self.handle_activity(gateway)
-        else:
+        context, environment = self._context, self._context.environment
+        relay_node = environment.node_table.get_relay_node(header.relay)
+        if payload is not None:
             self.handle_submission(gateway, Submission(header, payload))
+        elif environment.plan.get_contact(relay_node, gateway, context.now_us):
+            self.handle_activity(gateway)  # Any other satellite has only repeated a stored part.
 
     def handle_version_query(self, gateway: int, query: VersionQuery) -> None:
         self.round.responder.handle_version_query(gateway, query)

@@ -41,6 +41,9 @@ class TermLeader:
         self._network = network
         self._cause = campaign.cause
         self._started_us = context.now_us
+        active = campaign.handoff.region_expiries_us if campaign.handoff else None
+        regions = range(len(context.environment.relays.region_names))
+        self._idle_regions = () if active is None else tuple(sorted(set(regions) - set(active)))
         self.monitor = PeerMonitor(context, network)
         self.replicator = Replicator(context, network, self.monitor, campaign.record)
         if resignation:
@@ -221,7 +224,8 @@ class TermLeader:
             self._uninformed_satellites = self._network.find_unreachable(satellites)
             replicas = tuple(member.satellite for member in confirmed.members)
             self._network.multicast(
-                satellites - self._uninformed_satellites, Announcement(self.term, replicas)
+                satellites - self._uninformed_satellites,
+                Announcement(self.term, replicas, self._idle_regions),
             )
         self.monitor.announce_slow_satellites()
 
