@@ -136,7 +136,7 @@ MUTATIONS = {
     "hop_forwards_duplicates": ("protocol/network.py", "self._received.add(key)", "pass"),
     "stalled_aggregator_stays": (
         "protocol/aggregation/aggregator.py",
-        "if leader.stall_detector.detect_stall(self._is_idle()):",
+        "if leader.stall_detector.detect_stall(is_overdue):",
         "if False:",
     ),
     "campaign_timeout_is_fixed": (

@@ -2,10 +2,8 @@
 
 import itertools
 
-import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
 from tests.seeded.contact_plans import write_contact_plan
-from tests.seeded.promises import ViolationError
 from tests.verify.test_inclusion_waits import list_late_waits, starved  # noqa: F401
 
 from orbitsplit.experiment.job.summary import describe_run
@@ -67,6 +65,5 @@ def test_shortest_training_uses_the_rate_and_the_step_time_of_one_sensor(tmp_pat
     assert durations_s[0] > 400 > durations_s[1]
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a step waits for its slowest sensor")
 def test_one_slow_sensor_at_each_relay_delays_no_commit(tmp_path):
     run_job(create_uneven_scenario(tmp_path, "0,400,\n3,400,"), 1200)

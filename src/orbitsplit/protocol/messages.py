@@ -85,10 +85,6 @@ class VersionSubscription(DownloadRequest, frozen=True):
     """The request of a relay without a usable sensor. Its gateway fetches no earlier version."""
 
 
-class TrainingNotice(Message, frozen=True):
-    """Tells the aggregator, through a gateway, that a relay trains for a round that may be overdue."""
-
-
 class UploadRequest(Message, frozen=True):
     last_served_us: int
     header: ContributionHeader
@@ -190,10 +186,11 @@ class Replies(Message, frozen=True):
     replies: tuple[Reply, ...]
 
 
-class VersionQuery(Message, frozen=True):
+class VersionQuery(Message, frozen=True, omit_defaults=True):
     """Asks for the latest version after `known_version`, now or when it commits."""
 
     known_version: int
+    is_for_subscribers: bool = False  # No relay of this gateway works on a contribution.
 
 
 class VersionReply(Message, frozen=True, omit_defaults=True):
@@ -299,6 +296,10 @@ class RateTest(Message, frozen=True):
     """Bulk traffic without a reply. Its time in the sender's queue shows the link's real rate."""
 
     padding: bytes
+
+
+class RateProbe(Message, frozen=True):
+    """An empty bulk packet. The link layer's report shows that a link is slowed, but not how much."""
 
 
 class Resignation(Message, frozen=True):
@@ -417,11 +418,11 @@ HolderMessage = ArchivePoll | ArchiveQuery | ArchiveCopy | ArchiveMiss | Manifes
 
 SatelliteMessage = (
     UploadPart | Submission | BootQuery | Replies | VersionQuery | VersionReply | VersionOrder
-    | Announcement | AggregatorQuery | SlowSatellites | TrainingNotice
+    | Announcement | AggregatorQuery | SlowSatellites
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | WitnessRequest | WitnessReply | TermEnded | Nomination
-    | BlobPart | BlobQuery | LinkTest | LinkTestReply | RateTest | Resignation | Handoff
-    | HolderMessage | ArchiveStatus | ManifestReply
+    | BlobPart | BlobQuery | LinkTest | LinkTestReply | RateTest | RateProbe | Resignation
+    | Handoff | HolderMessage | ArchiveStatus | ManifestReply
 )  # fmt: skip
 
 
@@ -460,7 +461,7 @@ class Packet(Message, frozen=True):
 
 RelayMessage = (
     DownloadRequest | VersionSubscription | UploadRequest | CancelRequest | UploadPart | Submission
-    | BootQuery | TrainingNotice
+    | BootQuery
 )  # fmt: skip
 GatewayMessage = VersionPart | UploadGrant | SlowGateway | Reply
 LinkMessage = RelayMessage | GatewayMessage | Packet

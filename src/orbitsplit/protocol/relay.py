@@ -27,7 +27,6 @@ from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway_selection import GatewaySelector
 from orbitsplit.protocol.access.turns import Turns
 from orbitsplit.protocol.access.upload import Upload
-from orbitsplit.protocol.aggregation.activity import ACTIVITY_TICK_COUNT
 from orbitsplit.protocol.aggregation.ledger import STALE, SUPERSEDED
 from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
@@ -69,7 +68,8 @@ class Relay:
         self._training_us = 0  # of its last one with a result; if that was abandoned, a lower bound
         self._is_training_abandoned = False
         self.abandon_us = NEVER_US  # from then on, it ends a training that has gone stale
-        self._lacks_sensors = False  # Its last attempt has left no usable one.
+        self._has_failed = False  # Its last attempt completed no step.
+        self._lacks_sensors = False  # That attempt has left no usable one.
         self._held: AdoptedVersion | None = None  # it has no contribution yet
         contribution, payload = read_contribution(context.read)
         self.upload = Upload(context, contribution, payload) if contribution else None
@@ -118,7 +118,7 @@ class Relay:
                     self._continue_work(0)
 
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
-        if isinstance(message, m.CancelRequest | m.TrainingNotice):
+        if isinstance(message, m.CancelRequest):
             return
         self._selector.record_timeout(destination)
         if isinstance(message, m.DownloadRequest) and message.is_prefetch:
@@ -133,8 +133,8 @@ class Relay:
     def handle_association(self, restarted_sensors: list[int]) -> None:
         """Train again at once if the last attempt failed, and other sensors may answer now."""
         held = self._held
-        has_failed = self._nonce_us is not None or self._lacks_sensors
-        if not has_failed or self._is_busy() or held is None:
+        is_waiting = self._nonce_us is not None or self._lacks_sensors
+        if not is_waiting or self._is_busy() or held is None:
             return
         mobility, now_us = self._context.environment.mobility, self._context.now_us
         if any(mobility.has_moved(item, held.confirmed_us, now_us) for item in restarted_sensors):
@@ -155,12 +155,12 @@ class Relay:
         if base is None:
             return
         self._training_base, self.abandon_us = None, NEVER_US
-        context.cancel_timers(self._send_notice)
         duration_us = context.now_us - self._training_started_us
         if self._is_training_abandoned:
             self._training_us = max(self._training_us, duration_us)
         elif result:
             self._training_us = duration_us
+        self._has_failed = result is None
         if result is None:
             self._turns.finish_attempt(is_stale=self._is_training_abandoned)
             had_reservation = self._reservation is not None
@@ -247,9 +247,12 @@ class Relay:
         contacts, is_uncontended, retry_us = self._selector.choose_gateways(
             isinstance(request, m.DownloadRequest)
         )
-        is_subscriber = isinstance(request, m.VersionSubscription)
-        if is_subscriber and self._held and context.now_us > self._find_notice_us(self._held):
-            retry_us = round_up(retry_us, context.timing.tick_us)  # Idle relays share their slots.
+        if isinstance(request, m.VersionSubscription) and self._held:
+            deadline = RoundDeadline(self._held.info.closed_us, context.timing.pass_window_us)
+            if deadline.is_overdue(
+                context.now_us
+            ):  # The relays of an idle fleet share their slots.
+                retry_us = round_up(retry_us, context.timing.tick_us)
         if not contacts:
             is_waiting = self._lacks_sensors and self._nonce_us is None
             held = None if self._is_busy() or is_waiting else self._held
@@ -485,31 +488,12 @@ class Relay:
         self.abandon_us = max(base.info.closed_us + fresh_us, self._next_version_us)
         self._report_activity()
         # By this time, an attempt that finds no sensor has ended.
-        timing = self._context.timing
-        joined_us = self._context.now_us + timing.link_timeout_us
-        self._schedule_prefetch(joined_us if self._lacks_sensors else 0)
+        joined_us = self._context.now_us + self._context.timing.link_timeout_us
+        self._schedule_prefetch(joined_us if self._has_failed else 0)
         self._lacks_sensors = False
-        self._context.set_timer(self._send_notice, max(joined_us, self._find_notice_us(base)))
         self._context.effects.training_base = base._replace(
             relay_state=load_relay_state(self._context)
         )
-
-    def _find_notice_us(self, latest: AdoptedVersion) -> int:
-        """Return the first time at which a notice would count when the round after `latest` is overdue."""
-        timing = self._context.timing
-        overdue_us = RoundDeadline(latest.info.closed_us, timing.pass_window_us).overdue_us
-        return overdue_us - (ACTIVITY_TICK_COUNT - 1) * timing.tick_us
-
-    def _send_notice(self) -> None:
-        """Report the training at every tick, as long as it is short enough for a deadline of P4."""
-        context, base, timing = self._context, self._training_base, self._context.timing
-        end_us = RoundDeadline(self._training_started_us, timing.pass_window_us).commit_us
-        if base is None or context.now_us > end_us:
-            return
-        if context.now_us >= self._find_notice_us(self._held or base):
-            for contact in self._selector.choose_gateways(is_download=False).contacts[:1]:
-                context.send(contact.destination, m.TrainingNotice())
-        context.set_timer(self._send_notice, context.now_us + timing.tick_us)
 
     def _upload_part(self, upload: Upload, contact: Contact, grant: m.UploadGrant | None) -> None:
         """Send a part, and then the next one or a query for the outcome."""

@@ -59,7 +59,7 @@ class Satellite:
         if isinstance(message, m.Packet) and message.is_delayed:
             self._network.handle_delayed(message)
             if self._aggregator:
-                self._aggregator.handle_delayed_packet()
+                self._aggregator.handle_delayed_packet(message)
             else:
                 self._election.handle_delayed_packet()
         elif isinstance(message, m.Packet):
@@ -97,10 +97,6 @@ class Satellite:
                 aggregator.handle_upload_part(source, message)
             case m.VersionQuery() if aggregator:
                 aggregator.handle_version_query(source, message)
-            case m.TrainingNotice() if aggregator:
-                aggregator.handle_activity(source)
-            case m.TrainingNotice():
-                self._submitter.redirect_sender(source)
             case m.BootQuery() if aggregator:
                 aggregator.handle_boot_query(source, message)
             case m.ReplicaStatus() if aggregator:
@@ -114,8 +110,7 @@ class Satellite:
             case m.LinkTestReply() if aggregator:
                 aggregator.leader.stall_detector.record_test_reply(source, message)
             case m.AggregatorQuery() if aggregator:
-                # A gateway searches for the aggregator when its requests go unanswered.
-                aggregator.leader.stall_detector.start_link_test()
+                aggregator.handle_search()
                 self._submitter.redirect_sender(source)
             case m.Submission() | m.VersionQuery() | m.BootQuery() | m.AggregatorQuery():
                 self._submitter.redirect_sender(source)

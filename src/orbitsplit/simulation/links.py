@@ -34,6 +34,7 @@ from orbitsplit.protocol.messages import (
     TRAFFIC_PRIORITIES,
     LinkMessage,
     Packet,
+    RateProbe,
     TrafficKind,
     UploadPart,
     VersionPart,
@@ -278,6 +279,12 @@ class SatelliteLinks(Links):
                         )
                     )
                     self._complete_transfers(now_us, [(transfer, finish_us, True)])
+                    if (
+                        factor < 1
+                        and isinstance(message, Packet)
+                        and type(message.body) is RateProbe
+                    ):
+                        self._report_delay(now_us, transfer)
                     continue
                 self._crosslinks[destination] = Channel(math.inf, self.log)
             self._crosslinks[destination].add_transfer(start_us, transfer)

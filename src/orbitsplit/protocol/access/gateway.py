@@ -80,8 +80,6 @@ class Gateway:
             case m.BootQuery():
                 self._pop_request(node)
                 self._submitter.submit_request(message)
-            case m.TrainingNotice():
-                self._submitter.send_message(message, "control")
 
     def handle_undelivered(self, node: int, message: m.GatewayMessage) -> None:
         """Repeat a lost message, because the relay would notice only at its request's timeout."""

@@ -87,8 +87,9 @@ class VersionCache:
                 self.next_query_us = round_up(self.next_query_us, timing.tick_us)
             # A gateway that missed the announcement of a term gets no reply.
             reply_us = context.now_us + timing.control_round_trip_us + timing.link_timeout_us
+            query = m.VersionQuery(known_version, is_for_subscribers=minimum_version > 0)
             self._submitter.record_query()
-            self._submitter.send_message(m.VersionQuery(known_version), "control", reply_us)
+            self._submitter.send_message(query, "control", reply_us)
 
     def restart_query(self) -> None:
         """Ask a new aggregator again, because it has not inherited this gateway's query."""
@@ -97,4 +98,4 @@ class VersionCache:
         if not context.environment.is_close_scheduled(self.latest):
             self.current_until_us = 0
         elif self.is_subscribed and context.now_us < self.current_until_us:
-            self.query_version()
+            self.query_version(self._skipped_version + 1)

@@ -1,15 +1,15 @@
 """Which regions may still send a contribution to a round that is overdue and empty.
 
-Its commit may be due as soon as that arrives, so the aggregator prepares for it with bulk traffic:
-it tests its links, supplies rising gateways and keeps a quorum near. It does so only for *active*
-regions. A region is active until it has had contact for a tick without a sign of work: a fetch,
-a training notice or an upload. So one that lost contact during its work stays active in the gap.
+Its commit may be due as soon as that arrives, so the aggregator prepares for it: it probes its links
+often, supplies rising gateways and keeps a quorum near. It does so only for *active* regions.
+A region is active until it has had contact for a tick without a sign of work: a fetch, a busy
+relay's prefetch or an upload. So one that lost contact during its work stays active in the gap.
 """
 
 from orbitsplit.contacts.plan import RegionPass
 from orbitsplit.protocol.context import NodeContext
 
-ACTIVITY_TICK_COUNT = 3  # for which a sign of work counts. A relay sends a notice at every tick.
+ACTIVITY_TICK_COUNT = 3  # for which a sign of work counts, beyond a round trip
 
 
 class RegionActivity:
@@ -21,13 +21,21 @@ class RegionActivity:
     def clear_expiries(self) -> None:
         self.expiries_us = None
 
+    def compute_expiry_us(self) -> int:
+        """Return until when a sign of work counts that arrives now."""
+        timing = self._context.timing
+        return self._context.now_us + ACTIVITY_TICK_COUNT * timing.tick_us + timing.round_trip_us
+
     def record_work(self, gateway: int) -> None:
         """Activate the regions that `gateway` serves."""
         now_us, tick_us = self._context.now_us, self._context.timing.tick_us
         expiries_us = self._get_expiries_us()
         for item in self._context.environment.plan.list_region_passes(now_us - tick_us, now_us + 1):
             if item.satellite == gateway:
-                expiries_us[item.region] = now_us + ACTIVITY_TICK_COUNT * tick_us
+                expiries_us[item.region] = self.compute_expiry_us()
+
+    def has_recent_work(self) -> bool:
+        return self._context.now_us <= max((self.expiries_us or {}).values(), default=-1)
 
     def remove_idle_regions(self) -> None:
         now_us, tick_us = self._context.now_us, self._context.timing.tick_us

@@ -10,16 +10,18 @@ from copy import copy
 from msgspec.structs import replace
 
 from orbitsplit.protocol.aggregation.actions import Action, AggregatorState, choose_next_action
-from orbitsplit.protocol.aggregation.activity import ACTIVITY_TICK_COUNT
 from orbitsplit.protocol.aggregation.round_coordinator import RoundCoordinator
 from orbitsplit.protocol.consensus.election import Campaign
 from orbitsplit.protocol.consensus.leader import TermLeader
 from orbitsplit.protocol.consensus.record import Member, Record
+from orbitsplit.protocol.consensus.succession import NO_REGION
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import (
     ArchiveStatus,
     BootQuery,
     ManifestReply,
+    Packet,
+    RateProbe,
     ReplicaStatus,
     Resignation,
     Submission,
@@ -30,6 +32,8 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.observations import WriteObserved
 from orbitsplit.units import NEVER_US
+
+FREQUENT_PROBE_WINDOW_COUNT = 3
 
 
 class Aggregator:
@@ -57,7 +61,7 @@ class Aggregator:
             self._handle_tick,
             self._advance_round,
             self._handle_overdue_write,
-            self._test_link_rates,
+            self._probe_link_rates,
             self._poll_replicas,
             self._force_handoff,
         )
@@ -74,22 +78,17 @@ class Aggregator:
         if payload is not None:
             self.handle_submission(gateway, Submission(header, payload))
         elif environment.plan.get_contact(relay_node, gateway, context.now_us):
-            self.handle_activity(gateway)  # Any other satellite has only repeated a stored part.
+            self._record_work(gateway)  # Any other satellite has only repeated a stored part.
 
     def handle_version_query(self, gateway: int, query: VersionQuery) -> None:
         self.round.responder.handle_version_query(gateway, query)
-        if query.known_version < self.round.ledger.get_latest().number:
-            self.handle_activity(gateway)
+        if not query.is_for_subscribers:
+            self._record_work(gateway)
 
-    def handle_activity(self, gateway: int) -> None:
+    def _record_work(self, gateway: int) -> None:
         """Note that a relay under `gateway` works on a contribution."""
-        context = self._context
-        expiry_us = context.now_us + ACTIVITY_TICK_COUNT * context.timing.tick_us
-        if self.round.is_empty_and_overdue(expiry_us):
-            was_idle = self._is_idle()
+        if self.round.is_empty_and_overdue(self.round.activity.compute_expiry_us()):
             self.round.activity.record_work(gateway)
-            if was_idle:
-                self._test_link_rates()
 
     def _is_idle(self) -> bool:
         """Return whether the round is overdue, and no contribution is expected within two ticks."""
@@ -146,7 +145,14 @@ class Aggregator:
         if search := self.round.responder.lookup.handle_reply(source, reply):
             self.handle_submission(search.gateway, Submission(search.header))
 
-    def handle_delayed_packet(self) -> None:
+    def handle_search(self) -> None:
+        """A gateway searches for the aggregator when its requests go unanswered."""
+        if not self._is_idle():
+            self.leader.stall_detector.start_link_test()
+
+    def handle_delayed_packet(self, packet: Packet) -> None:
+        if isinstance(packet.body, RateProbe):
+            self.leader.stall_detector.record_delayed_probe()
         is_waiting = self.round.is_empty_and_overdue(self._context.now_us)
         if self.leader.stall_detector.detect_slow_links(is_waiting):
             self._resign_term()
@@ -163,9 +169,9 @@ class Aggregator:
             leader.announce_term_end()
             self._step_down()
             return
-        if self.round.is_empty_and_overdue(context.now_us):
+        if is_overdue := self.round.is_empty_and_overdue(context.now_us):
             self.round.activity.remove_idle_regions()
-        if leader.stall_detector.detect_stall(self._is_idle()):
+        if leader.stall_detector.detect_stall(is_overdue):
             self._resign_term()
             return
         if confirmed := leader.confirmed:
@@ -173,7 +179,7 @@ class Aggregator:
             archive.poll_holders(confirmed)
             leader.announce_term(confirmed)
             self.round.responder.supply_gateways(confirmed.round.versions[-1], self.round.activity)
-            self._test_link_rates()
+            self._probe_link_rates()
         has_new_holders = leader.record.archive != archive.archive
         if self._can_write_at_tick() and (self.round.is_dirty or has_new_holders):
             self._write_changes()
@@ -191,12 +197,17 @@ class Aggregator:
             or self._context.now_us < leader.next_write_us
         )
 
-    def _test_link_rates(self) -> None:
-        """Repeat the test while a contribution can arrive. A tick or a new term starts it."""
-        context, now_us = self._context, self._context.now_us
-        if self.round.is_empty_and_overdue(now_us) and not self._is_idle():
-            self.leader.stall_detector.start_rate_test()
-            context.set_timer(self._test_link_rates, now_us + context.timing.poll_us)
+    def _probe_link_rates(self) -> None:
+        """Probe at each poll of an overdue round, but only at each tick of a long idle time."""
+        context = self._context
+        if self.round.is_empty_and_overdue(context.now_us):
+            self.leader.stall_detector.send_rate_probes()
+            earlier_us = (
+                context.now_us - FREQUENT_PROBE_WINDOW_COUNT * context.timing.pass_window_us
+            )
+            is_recent = not self.round.is_empty_and_overdue(earlier_us)
+            if is_recent or not self._is_idle():
+                context.set_timer(self._probe_link_rates, context.now_us + context.timing.poll_us)
 
     def _handle_overdue_write(self) -> None:
         context = self._context
@@ -348,9 +359,16 @@ class Aggregator:
         return self._is_rotation_due() and leader.would_delay_handoff(write_us)
 
     def _find_offer_us(self) -> int:
-        """Return when the handoff begins. It waits for an overdue round's first upload to end."""
+        """Return when the handoff begins. It waits for an overdue round's first upload to end.
+
+        A term that began over no region has no setting, so it also waits for a running training.
+        """
         succession = self.leader.succession
         handoff_us, end_us = succession.get_handoff_us(), succession.upload_end_us
+        if succession.anchor_region == NO_REGION and self.round.activity.has_recent_work():
+            timing = self._context.timing
+            wait_us = min(timing.training_us + timing.write_us, timing.pass_window_us // 4)
+            end_us = max(end_us, succession.pass_end_us + wait_us)
         is_awaited = (
             end_us > handoff_us
             and self.round.is_empty_and_overdue(end_us)
@@ -417,7 +435,7 @@ class Aggregator:
         self._report_write(leader.record)
         leader.announce_write(previous)
         if previous is None:
-            self._test_link_rates()
+            self._probe_link_rates()
         self.round.publish_record(leader.record, leader.replicator.blobs)
 
     def _report_write(self, record: Record) -> None:

@@ -6,8 +6,8 @@ If the queues to three neighbors are slow, it waits for no timeout.
 The timeout doubles with each resignation and halves with each quick transfer, so that a
 constellation whose links are all slow still finishes its writes.
 
-An overdue commit has no time for any of that, so the aggregator tests the rates of its links
-repeatedly while it expects the first contribution, and resigns before that arrives.
+An overdue commit has no time for any of that, so the aggregator probes its links while it waits for
+the first contribution. If they are slowed, it tests their rates, and resigns before that arrives.
 
 An archive holder that lags gets the link test too. Its copies have the lowest priority, so only
 that test shows whether it is slow or the links are busy. One test or its reply may be lost, so the
@@ -18,7 +18,7 @@ from orbitsplit.protocol.consensus.peers import MAX_PROBE_COUNT, PeerMonitor
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member, has_enough_copies
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.messages import LinkTest, LinkTestReply, RateTest
+from orbitsplit.protocol.messages import LinkTest, LinkTestReply, RateProbe, RateTest
 from orbitsplit.protocol.network import MAX_FAULTY_COUNT, SLOW_LINK_FACTOR, Network
 from orbitsplit.units import NEVER_US
 
@@ -58,6 +58,8 @@ class StallDetector:
         self._tested_holders: set[Member] = set()  # until their reply
         self._holder_deadline_us = NEVER_US  # counted from the quorum's replies
         self._repeat_count = 0  # of the holders' test
+        self._delayed_probe_count = 0  # of the last rate probes
+        self._next_rate_test_us = 0
 
     def start_link_test(self) -> None:
         """Test the links after a sign of delay, unless a test began within the timeout."""
@@ -77,7 +79,23 @@ class StallDetector:
         self._network.multicast(set(satellites) - slow, test, "record")
         self._network.multicast(slow, test, "slow_record")
 
-    def start_rate_test(self) -> None:
+    def send_rate_probes(self) -> None:
+        self._delayed_probe_count = 0
+        self._network.multicast(list_tested_neighbors(self._context), RateProbe(), "slow_record")
+
+    def record_delayed_probe(self) -> None:
+        """Test the rates, once in W, if more probes are delayed than the neighbors' faults explain."""
+        context = self._context
+        self._delayed_probe_count += 1
+        required_count = min(len(list_tested_neighbors(context)), MAX_FAULTY_COUNT + 1)
+        if (
+            self._delayed_probe_count >= required_count
+            and context.now_us >= self._next_rate_test_us
+        ):
+            self._next_rate_test_us = context.now_us + context.timing.pass_window_us
+            self._start_rate_test()
+
+    def _start_rate_test(self) -> None:
         """Send a packet that is still queued at the link layer's report only if its link is slow."""
         context, timing = self._context, self._context.timing
         context.count_branch("rate_test")
@@ -135,10 +153,10 @@ class StallDetector:
         if self.stall_count and duration_us < timing.write_us + self._get_timeout_us() // 8:
             self.stall_count -= 1
 
-    def detect_stall(self, is_idle: bool) -> bool:
+    def detect_stall(self, is_probing: bool) -> bool:
         """Return whether this aggregator has stalled. Suspect the replicas that alone have.
 
-        While the fleet `is_idle`, only a sign of delay starts a link test.
+        While the aggregator `is_probing` its rates, only a sign of delay starts a link test.
         """
         if self._context.now_us > self._test_deadline_us or self._is_write_stalled():
             return True
@@ -150,7 +168,7 @@ class StallDetector:
                 self._monitor.suspect_slow(member.satellite)
                 self.start_link_test()
         is_test_due = self._context.now_us > self._transfer_us + self._context.timing.round_us
-        if (is_test_due and not is_idle) or self._network.has_slow_link():
+        if (is_test_due and not is_probing) or self._network.has_slow_link():
             self.start_link_test()
         return False
 

@@ -147,7 +147,7 @@ class Round(Section):
     step_timeout_s: Annotated[
         PositiveFloat | None,
         Meta(
-            description="A relay waits this long for a sensor's reply. Absent: 1.25 times what its slowest sensor needs at its planned rate, and longer while a slow or lossy link still carries the step.",
+            description="A relay waits this long for a sensor's reply. Absent: 1.25 times what its slowest sensor needs at its planned rate, and longer while a slow or lossy link still carries the step; a sensor that would delay a commit then takes [fewer steps](data.md#slow-sensors).",
         ),
     ] = None
     handoff: Annotated[

@@ -1,0 +1,68 @@
+"""A slow sensor delays no commit, takes the steps that fit, and is reported."""
+
+import itertools
+
+import pytest
+from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
+from tests.seeded.promises import select_rows
+
+from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.protocol.training.stragglers import describe_stragglers
+from orbitsplit.records import events
+from orbitsplit.units import SECOND_US
+
+STEP_COUNT = 4
+
+
+def create_scenario(directory, traits, overrides=()):
+    path = directory / "sensors.csv"
+    path.write_text(f"sensor,sensor_step_s,sensor_kbit_s\n{traits}\n")
+    settings = {"sensors.path": str(path), "training.steps_per_round": STEP_COUNT}
+    return create_ring_scenario(directory, relay_count=1, overrides=settings | dict(overrides))
+
+
+def count_steps(trial, sensor):
+    """Return the most steps that `sensor` has applied in one training."""
+    rows = select_rows(trial.read_history(), events.StepApplied)
+    return max((row.step + 1 for row in rows if row.sensor == sensor), default=0)
+
+
+@pytest.mark.parametrize("sensors_per_round", [1, 2, 3])
+@pytest.mark.parametrize(
+    ("traits", "step_count", "expected_note"),
+    [
+        ("0,30,", STEP_COUNT, None),
+        ("0,70,", 2, "first steps: sensor-0"),
+        ("0,150,", 1, "first steps: sensor-0"),
+        ("0,400,", 0, "available: sensor-0"),
+        ("0,400,\n1,400,", 0, "available: sensor-0, sensor-1"),
+        ("0,,0.01", 0, "available: sensor-0"),
+    ],
+)
+def test_slow_sensor_takes_the_steps_that_fit(
+    tmp_path, sensors_per_round, traits, step_count, expected_note
+):
+    scenario = create_scenario(tmp_path, traits, {"training.sensors_per_round": sensors_per_round})
+    trial = run_job(scenario, 15 * WINDOW_S)
+    gaps_us = [new.time_us - old.time_us for old, new in itertools.pairwise(trial.versions)]
+    assert max(gaps_us) <= 2 * WINDOW_S * SECOND_US
+    assert (count_steps(trial, 0), count_steps(trial, 2)) == (step_count, STEP_COUNT)
+    note = describe_stragglers(trial.world)
+    assert expected_note in note if expected_note else note is None
+
+
+def test_plan_names_the_slow_sensor(tmp_path):
+    warnings = preview_scenario(create_scenario(tmp_path, "0,400,"))["warnings"]
+    assert any("take no step" in text and "sensor-0" in text for text in warnings)
+
+
+@pytest.mark.parametrize(
+    ("traits", "overrides"),
+    [("0,100,\n1,100,\n2,100,", {}), ("0,100,", {"round.step_timeout_s": 200})],
+    ids=["all_are_slow", "step_timeout"],
+)
+def test_slow_sensor_takes_every_step(tmp_path, traits, overrides):
+    trial = create_trial(create_scenario(tmp_path, traits, overrides), 15 * WINDOW_S)
+    trial.simulate()
+    assert count_steps(trial, 0) == STEP_COUNT
+    assert describe_stragglers(trial.world) is None
