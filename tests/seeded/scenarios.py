@@ -42,6 +42,7 @@ MAX_CROSSING_S = 60  # of one link by a record
 MAX_ROUTE_WINDOW_FRACTION = 0.3  # the most that a record takes across the constellation
 ORBIT_WINDOW_S = 450  # approximately, in the default constellation
 COMMON_SETTINGS = {
+    "links.slot_ms": 500,  # also on long routes
     "fleet.sensors_per_relay": 3,
     "data.synthetic": {
         "class_count": 2,

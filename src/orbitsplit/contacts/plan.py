@@ -9,7 +9,6 @@ import hashlib
 import itertools
 import math
 import struct
-from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from operator import attrgetter
 from pathlib import Path
@@ -45,7 +44,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
-from orbitsplit.units import SECOND_US, round_up
+from orbitsplit.units import SECOND_US
 
 __all__ = ["Contact", "ContactPlan", "RegionPass", "build_contact_plan"]
 
@@ -81,7 +80,7 @@ class ContactPlan:
         self._router_count = len(self.node_table.routers)
         self.plane_index = blocks.source.plane_index
         self.pass_window_us = pass_window_us
-        self.pass_counts = Counter(pass_durations_us)  # of the passes whose median W is
+        self.pass_durations_us = pass_durations_us  # of the passes whose median W is
         self._failure_key = hashlib.sha256(f"contact-failures:{seed}".encode()).digest()
         self._failure_fraction = failure_fraction
         self._early_end_fraction = early_end_fraction
@@ -420,10 +419,7 @@ def build_contact_plan(
         scenario.seed,
         links.contact_failure_fraction,
         links.contact_early_end_fraction,
-        [
-            round_up(duration_us, links.slot_ms * 1000)
-            for duration_us in durations_us or [window_us]
-        ],
+        durations_us or [window_us],
     )
 
 

@@ -36,7 +36,7 @@ class Mobility:
         cache_directory: Path | None = None,
     ) -> None:
         settings = scenario.mobility
-        self._slot_us = scenario.links.slot_ms * 1000
+        self._slot_us = scenario.links.get_slot_us()
         self._neighbors = find_nearest_relays(
             relays.latitude_deg,
             relays.longitude_deg,

@@ -10,6 +10,7 @@ from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.learning.learner import Learner
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.network import DEFAULT_SLOT_MS
 from orbitsplit.units import SECOND_US, compute_transmission_us, round_up, to_microseconds
 
 STEP_HEADER_BYTES = 48
@@ -25,6 +26,9 @@ MIN_TICK_BYTE_COUNT = 5000
 MAX_HOP_LOSS_FRACTION = 0.01  # of the packets, after all retries
 MAX_HOP_RETRY_COUNT = 15
 HANDOFF_ROUND_TRIP_COUNT = 4
+AUTOMATIC_SLOTS_MS = (DEFAULT_SLOT_MS, 250, 100, 50, 20)
+ROUTES_PER_PASS_WINDOW = 24  # A round trip across the constellation then fits a tick.
+SHORT_ROUTE_HOP_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -89,7 +93,7 @@ class StepDurations:
 def compute_step_durations(
     scenario: Scenario, learner: Learner, kbit_s: float, sensor_step_us: int
 ) -> StepDurations:
-    slot_us = scenario.links.slot_ms * 1000
+    slot_us = scenario.links.get_slot_us()
     latency_us = get_max_latency_us(scenario, "sensor")
     relay_step_us = to_microseconds(learner.relay_step_s)
     label_bytes = learner.link_label_byte_count
@@ -111,7 +115,15 @@ def compute_step_timeout_us(scenario: Scenario, expected_us: int) -> int:
     """Return how long a relay waits for a reply that should take `expected_us`, unless it extends that."""
     timeout_s = scenario.round.step_timeout_s
     timeout_us = to_microseconds(timeout_s) if timeout_s else int(expected_us * STEP_TIMEOUT_FACTOR)
-    return round_up(timeout_us, scenario.links.slot_ms * 1000)
+    return round_up(timeout_us, scenario.links.get_slot_us())
+
+
+def choose_slot_ms(plan: ContactPlan) -> int:
+    """Return the default slot. Each hop costs a whole one, so long routes need a shorter one."""
+    if plan.hop_diameter <= SHORT_ROUTE_HOP_COUNT:
+        return DEFAULT_SLOT_MS
+    limit_ms = plan.pass_window_us / 1000 / ROUTES_PER_PASS_WINDOW / plan.hop_diameter
+    return next((item for item in AUTOMATIC_SLOTS_MS if item <= limit_ms), AUTOMATIC_SLOTS_MS[-1])
 
 
 def describe_round_limit(scenario: Scenario, timing: Timing) -> str | None:
@@ -166,7 +178,7 @@ def _estimate_light_time_us(plan: ContactPlan) -> int:
 def derive_timing(
     scenario: Scenario, plan: ContactPlan, sensors: Sensors, relay_count: int, learner: Learner
 ) -> Timing:
-    slot_us = scenario.links.slot_ms * 1000
+    slot_us = scenario.links.get_slot_us()
     window_us = plan.pass_window_us
     duration_us = max(to_microseconds(scenario.round.duration_s), slot_us)
     has_timer = scenario.round.commit_rule == "timer"

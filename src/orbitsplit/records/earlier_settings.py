@@ -28,6 +28,7 @@ EARLIER_DEFAULTS: dict[int, Settings] = {
         ("training", "relay_mflop_s"): 1147.20768,
     },
     4: {
+        ("links", "slot_ms"): 500,
         ("model", "match_initial_weights"): False,
         ("runtime", "strict_inputs"): False,
     },

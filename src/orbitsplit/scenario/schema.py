@@ -67,6 +67,11 @@ class Scenario(Section):
     faults: tuple[Fault, ...] = ()
     before_fork: tuple[BeforeFork, ...] = ()
 
+    def resolve_slot(self, slot_ms: int | None) -> "Scenario":
+        """Return the scenario with `slot_ms`, unless it sets `links.slot_ms` itself."""
+        links = msgspec.structs.replace(self.links, slot_ms=self.links.slot_ms or slot_ms)
+        return msgspec.structs.replace(self, links=links)
+
     def list_phases(self) -> list["Scenario"]:
         """Return the scenario before each fork, and then this one."""
         return [

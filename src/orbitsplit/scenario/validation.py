@@ -73,7 +73,7 @@ def _check_fork(scenario: Scenario, index: int) -> None:
 
 
 def _check_fault(scenario: Scenario, key: Key, fault: Fault) -> None:
-    slot_s = scenario.links.slot_ms / 1000
+    slot_s = scenario.links.get_slot_us() / 1e6
     conflicts = (
         ("disk", fault.disk != "intact" and fault.kind != "crash", 'requires kind = "crash"'),
         (

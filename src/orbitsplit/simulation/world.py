@@ -18,7 +18,7 @@ from orbitsplit.protocol.aggregation.commit_rules import check_buffer_size
 from orbitsplit.protocol.aggregation.long_rounds import lengthen_rounds
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.policies import load_policies
-from orbitsplit.protocol.timing import derive_timing
+from orbitsplit.protocol.timing import choose_slot_ms, derive_timing
 from orbitsplit.protocol.training.batteries import check_battery_capacity
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.fault_targets import check_fault_targets
@@ -51,6 +51,7 @@ def build_world(
     relays = build_relays(scenario)
     sensors = build_sensors(scenario, relays)
     plan = build_contact_plan(scenario, relays, cache_directory)
+    scenario = scenario.resolve_slot(choose_slot_ms(plan))
     dataset = load_dataset(scenario)
     check_weights_origin(scenario, dataset)
     check_target(scenario, dataset)

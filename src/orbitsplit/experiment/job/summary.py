@@ -4,6 +4,7 @@ import contextlib
 import importlib.metadata
 import itertools
 import platform
+from collections import Counter
 from typing import Any
 
 import msgspec
@@ -34,7 +35,7 @@ from orbitsplit.scenario.forks import list_forks
 from orbitsplit.scenario.schema import convert_to_toml
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, to_seconds
+from orbitsplit.units import NEVER_US, round_up, to_seconds
 from orbitsplit.user_code.input_check import get_checked_digest
 from orbitsplit.user_code.workspace import get_workspace
 
@@ -61,6 +62,11 @@ def describe_provenance(world: World) -> dict[str, Any]:
     }
 
 
+def _count_passes(world: World) -> Counter[int]:
+    """Return the passes whose median W is, by their duration in whole slots."""
+    return Counter(round_up(item, world.timing.slot_us) for item in world.plan.pass_durations_us)
+
+
 def describe_run(world: World) -> dict[str, Any]:
     relays, learner = world.relays, world.learner
     return {
@@ -81,9 +87,10 @@ def describe_run(world: World) -> dict[str, Any]:
         "preprocessing": msgspec.to_builtins(describe_preprocessing(world.dataset)),
         "stop_split": get_stop_split(world.dataset),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
+        "slot_ms": world.scenario.links.slot_ms,
         "planned_pass_counts": {
             str(to_seconds(duration_us)): count
-            for duration_us, count in sorted(world.plan.pass_counts.items())
+            for duration_us, count in sorted(_count_passes(world).items())
         },
         "round_duration_s": to_seconds(world.timing.round_us),
         "buffer_names": list(learner.buffer_names),

@@ -58,6 +58,7 @@ def preview_scenario(
         "sensor_count": world.node_table.sensor_count,
         "horizon_s": to_seconds(horizon_us),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
+        "slot_ms": world.scenario.links.slot_ms,
         "round_s": to_seconds(world.timing.round_us),
         "shortest_round_s": to_seconds(estimate_shortest_round_us(world)),
         "commit_rule": world.scenario.round.commit_rule,

@@ -14,6 +14,8 @@ from orbitsplit.scenario.sections.base import (
 
 MIN_KBIT_S = 1e-6  # Transmission times must fit 64-bit microseconds.
 
+DEFAULT_SLOT_MS = 500
+
 
 class Impairment(Section):
     """Loss, duplication and delay of one tier's links. The last matching entry applies."""
@@ -51,8 +53,11 @@ class Links(Section):
     """Rates and reliability. There is no broadcast: every copy is paid for."""
 
     slot_ms: Annotated[
-        int, Meta(ge=1, le=10000, description="Messages arrive at multiples of this time.")
-    ] = 500
+        Annotated[int, Meta(ge=1, le=10000)] | None,
+        Meta(
+            description="Messages arrive at multiples of this time. Absent: 500, or [less for long routes](architecture.md#time)."
+        ),
+    ] = None
     sensor_kbit_s: Annotated[float, Meta(ge=MIN_KBIT_S, description="Each sensor, each way.")] = (
         100.0
     )
@@ -116,6 +121,10 @@ class Links(Section):
         tuple[Impairment, ...],
         Meta(description="Loss, duplication, lateness and latency by tier and region."),
     ] = ()
+
+    def get_slot_us(self) -> int:
+        """An absent `slot_ms` counts as its longest default. A world's scenario has the chosen one."""
+        return (self.slot_ms or DEFAULT_SLOT_MS) * 1000
 
     def has_contact_faults(self) -> bool:
         """Return whether a planned contact can fail to open or end early."""
