@@ -70,6 +70,7 @@ class RunRecords:
         self.fleet_events = group_by_event(export_history(directory, "--fleet"))
         self.sensor_events = group_by_event(export_history(directory, "--availability"))
         self.info = json.loads((directory / "run.json").read_text())
+        self.scenario["links"].setdefault("slot_ms", min(self.info.get("slot_ms", 500), 500))
         self.window_s = self.summary["pass_window_s"]
         self.satellites = [f"satellite-{index}" for index in range(self.info["satellite_count"])]
         relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])

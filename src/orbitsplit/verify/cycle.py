@@ -57,4 +57,4 @@ def compute_round_trip_us(scenario: Scenario, tier: str) -> int:
     """A message arrives at the first slot boundary after its latency."""
     links = scenario.links
     latency_s = max((item.latency_s for item in links.impairments if item.tier == tier), default=0)
-    return 2 * round_up(to_microseconds(latency_s) + 1, links.slot_ms * 1000)
+    return 2 * round_up(to_microseconds(latency_s) + 1, links.get_slot_us())

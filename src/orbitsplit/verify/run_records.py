@@ -26,6 +26,7 @@ from orbitsplit.records.run import Run
 from orbitsplit.records.scheduled_rounds import DriverRow
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import resolve_files
+from orbitsplit.scenario.sections.network import DEFAULT_SLOT_MS
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.availability import Availability
 from orbitsplit.verify.cycle import compute_round_trip_us
@@ -55,6 +56,7 @@ class RunFacts(msgspec.Struct):
     update_byte_count: int
     version_byte_count: int
     round_duration_s: float | None = None  # None in early formats
+    slot_ms: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_SLOT_MS
     frozen_names: list[str] = []
     wide_buffer_names: list[str] = []
     fine_buffer_names: list[str] = []
@@ -94,10 +96,11 @@ class RunRecords:
         self.facts = _convert_file(run, RUN_FILE, run.info, RunFacts)
         # Not `load_scenario`: the job's input files need not exist where it is verified.
         settings = resolve_files((), run.settings, run.path.absolute())
-        self.scenario = _convert_file(run, SCENARIO_FILE, settings, Scenario)
+        scenario = _convert_file(run, SCENARIO_FILE, settings, Scenario)
+        self.scenario = scenario.resolve_slot(min(self.facts.slot_ms, DEFAULT_SLOT_MS))
         self.format_history = read_format_history(run.info)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)
-        self.slot_us = self.scenario.links.slot_ms * 1000
+        self.slot_us = self.scenario.links.get_slot_us()
 
         # A live job's files grow, so each is read before the files that record its causes.
         self.state = _read_state(run)
