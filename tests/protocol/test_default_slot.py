@@ -7,7 +7,7 @@ from orbitsplit.scenario import apply_overrides
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
-ROUND_S = 2 * WINDOW_S
+ROUND_S = 1.5 * WINDOW_S
 
 
 def create_scenario(directory, satellite_count, slot_ms=None):

@@ -1,0 +1,42 @@
+# A quiet idle fleet
+
+## Problem
+
+With two relays whose sensors slept, an hour carried 610 MB, against 79 MB in training. The target is 5%, in less wall time.
+
+| Traffic in the third hour, MB | Before | After | Change |
+|---|---|---|---|
+| Rate tests | 586 | 0.02 | Empty probes; a rate test only if three are delayed |
+| Records and blobs | 12.9 | 3.4 | No merged sum, no move of replicas, no write for each boot query |
+| Link tests | 7.8 | 0 | The probes replace them |
+| Versions for gateways | 2.6 | 0.01 | Subscriptions, and no supply for idle regions |
+| All | 610 | 3.7 | |
+| Slots | 5,274 | about 1,000 | Relays wait for an event, and polls share the tick's slots |
+
+A training hour has 740 slots. With the first design below, the lab's fleet fell from 803 MB and 32 s of CPU to 7.8 MB and 4 s in one process, against 1,834 MB and 24 to 37 s in training.
+
+## Finding a slowed aggregator
+
+Sensors can return at any time, and the commit is then due within one cycle.
+
+| Option | Result |
+|---|---|
+| Rate tests only after a relay's notice that it trains (548b8097, removed by e3d54907) | 3.2 to 3.7 MB an hour, but three pinned cases missed rule 1, by 1 s, 1.5 s and 60 s. A takeover outlasts a training of 13 s. |
+| An empty probe at each tick | One of them missed, by 1.8 s. |
+| A probe at each poll until 5W or while a region is active, and then at each tick | Chosen. That case then missed by 17 s, because the new term handed off during the upload. Boot queries' writes had delayed that handoff before. A term that begins over no region now waits for a running training. |
+
+The link layer already reported every queued bulk packet on a slowed link. It now also reports a probe that crosses within its slot.
+
+## Handoffs
+
+The remaining 3 MB are six or seven handoffs, each with a version and the strategy's state. That is 4.0 to 4.7% of a training hour with one or two relays, so a larger state, longer rounds or more hops to the successor can exceed 5%.
+An aggregator that stays would save them, but violates F1. Handing off among replicas without a pass would pass the checker, and leave the round far from its relays. Neither was built.
+
+The hour that holds the last commit carries 13 to 14 MB, because a region counts as idle only once its round is overdue.
+
+## Surprises
+
+- After an outage of the lab's relays, satellites repeated interrupted uploads to each new term: 29 MB an hour, which also counted as work.
+- A version query that crossed a handoff started a link test of 1.3 MB, which alone exceeded the margin.
+- A training whose sensors fell asleep was extended until the next day.
+- Seed 11021299 now misses rule 1 by 3.6 s. Its upload resumes at the same time and offset, but loses more frames. Of 16 other draws of the losses, 9 miss, against 2 before; that difference is unexplained. Seed 19009211 no longer misses.
