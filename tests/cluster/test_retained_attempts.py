@@ -78,6 +78,30 @@ class Study:
         self.gate.allow_versions(0)
         return worker
 
+    def abandon_checkpoint(self, is_worker_killed=False):
+        """Return the worker with a checkpoint that the killed launcher has not received."""
+        self.overrides = ["stop.max_versions=60", "runtime.checkpoint_interval_s=0.2"]
+        launcher, worker = self.start_paused_launcher()
+        [directory] = list_job_directories(self.cluster, worker)
+
+        def has_late_checkpoint():
+            paths = [
+                path
+                for path in directory.glob("checkpoints/[0-9]*")
+                if (path / "manifest").exists()
+            ]
+            return any(int(path.name) > THIRD_VERSION_US for path in paths)
+
+        self.gate.advance_until(has_late_checkpoint, range(30, 55), WAIT_TIMEOUT_S)
+        if is_worker_killed:
+            kill_tree(worker.pid)
+        kill_tree(launcher.pid)
+        launcher.wait()
+        if is_worker_killed:
+            self.cluster.restart_worker(worker)
+        wait_until(lambda: is_worker_killed or not directory.exists())
+        return worker
+
     def list_results(self):
         paths = [path for path in self.cluster.list_scratch_paths() if "retained" in path.name]
         return [path for path in paths if (path / "summary.json").exists()]
@@ -90,6 +114,16 @@ class Study:
         assert read_json(self.job_directory / "summary.json")["final_digest"] == expected_digest
         assert read_json(self.job_directory / "verdict.json")["checks"]
         assert not (self.job_directory / "attempt.json").exists()
+
+
+def create_factory_study(cluster, gate, directory, command):
+    header = """
+        GAIN = sum(float(path.read_text()) for path in Path("gains").iterdir())
+        Path("log.txt").write_text(str(GAIN))
+        """
+    files = {"rules.py": format_strategy(header), "gains/first.txt": "0.5", "notes.txt": ""}
+    write_study(directory, 'strategy.factory = "rules.py:Strategy"', files)
+    return Study(cluster, gate, directory / "scenario.toml", directory, command)
 
 
 @pytest.fixture
@@ -137,15 +171,9 @@ def test_result_of_other_settings_is_neither_taken_nor_deleted(study):
 def test_result_of_a_factory_counts_only_if_its_inputs_are_unchanged(
     cluster, version_gate, tmp_path, edited_name
 ):
-    header = """
-        GAIN = sum(float(path.read_text()) for path in Path("gains").iterdir())
-        Path("log.txt").write_text(str(GAIN))
-        """
-    files = {"rules.py": format_strategy(header), "gains/first.txt": "0.5", "notes.txt": ""}
-    directory = write_study(tmp_path / "study", 'strategy.factory = "rules.py:Strategy"', files)
-    study = Study(cluster, version_gate, directory / "scenario.toml", directory, "sweep")
+    study = create_factory_study(cluster, version_gate, tmp_path / "study", "sweep")
     study.abandon_result()
-    (directory / edited_name).write_text("0.25")
+    (study.directory / edited_name).write_text("0.25")
     if edited_name != "notes.txt":
         version_gate.allow_versions()
     study.check_completion(study.start_launcher())
@@ -163,24 +191,7 @@ def test_result_stays_if_the_launcher_cannot_store_it(study, cluster, tmp_path):
 
 @pytest.mark.parametrize("is_worker_killed", [False, True])
 def test_job_continues_from_a_checkpoint_that_only_its_worker_has(study, cluster, is_worker_killed):
-    study.overrides = ["stop.max_versions=60", "runtime.checkpoint_interval_s=0.2"]
-    launcher, worker = study.start_paused_launcher()
-    [directory] = list_job_directories(cluster, worker)
-
-    def has_late_checkpoint():
-        paths = [
-            path for path in directory.glob("checkpoints/[0-9]*") if (path / "manifest").exists()
-        ]
-        return any(int(path.name) > THIRD_VERSION_US for path in paths)
-
-    study.gate.advance_until(has_late_checkpoint, range(30, 55), WAIT_TIMEOUT_S)
-    if is_worker_killed:
-        kill_tree(worker.pid)
-    kill_tree(launcher.pid)
-    launcher.wait()
-    if is_worker_killed:
-        cluster.restart_worker(worker)
-    wait_until(lambda: is_worker_killed or not directory.exists())
+    study.abandon_checkpoint(is_worker_killed)
     study.gate.allow_versions(0)
     (study.job_directory / "status.json").unlink()
     launcher = study.start_launcher()
@@ -188,6 +199,30 @@ def test_job_continues_from_a_checkpoint_that_only_its_worker_has(study, cluster
     study.gate.allow_versions()
     study.check_completion(launcher)
     wait_until(lambda: not cluster.list_scratch_paths())
+
+
+@pytest.mark.parametrize(
+    ("command", "edited_name"),
+    [
+        ("sweep", "notes.txt"),
+        ("sweep", "gains/first.txt"),
+        ("sweep", "gains/second.txt"),
+        ("run", "gains/first.txt"),
+    ],
+)
+def test_checkpoint_of_a_factory_counts_only_if_its_inputs_are_unchanged(
+    cluster, version_gate, tmp_path, command, edited_name
+):
+    study = create_factory_study(cluster, version_gate, tmp_path / "study", command)
+    study.abandon_checkpoint()
+    (study.directory / edited_name).write_text("0.25")
+    version_gate.allow_versions(0)
+    (study.job_directory / "status.json").unlink()
+    launcher = study.start_launcher()
+    if edited_name == "notes.txt":
+        wait_for_version(study.job_directory, 3)
+    version_gate.allow_versions()
+    study.check_completion(launcher)
 
 
 @pytest.mark.parametrize("study", ["sweep", "run"], indirect=True)
