@@ -26,8 +26,9 @@ another worker process.
 
 None of these was built.
 
-The launcher learns which files a factory has read only from the worker's outbox. So such a result is compared with the study after it
-has arrived. If an input differs, a sweep moves it to `superseded/` and runs the job again, and a single job fails and names the file.
+The launcher learns which files a factory has read only from the worker's outbox. So it collects that first, and takes no result or checkpoint
+if a file's content differs. Comparing only at the job's end was wrong: the continued attempt logged the new hash over the old one, and a mixed model
+passed. A new or deleted file is still found at the end. A sweep then moves the result to `superseded/` and runs the job again, and a single job fails.
 
 ## The connection
 

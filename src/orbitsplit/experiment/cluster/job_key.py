@@ -11,9 +11,9 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.inputs import format_conflicts
 from orbitsplit.experiment.output_directory import read_json
-from orbitsplit.records.layout import INPUTS_FILE, REWIND_FILE, RUN_FILE
+from orbitsplit.records.layout import INPUTS_FILE, REWIND_FILE, RUN_FILE, SNAPSHOT_INPUT_LOG
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
-from orbitsplit.user_code.snapshot import read_snapshot
+from orbitsplit.user_code.snapshot import Snapshot, decode_inputs, read_snapshot
 
 
 class JobKey(msgspec.Struct, frozen=True):
@@ -42,6 +42,20 @@ def create_job_key(task: Task) -> JobKey:
         {key: value for key, value in inputs.items() if not key.startswith("runtime.")},
         hashlib.sha256(msgspec.msgpack.encode(parts)).hexdigest(),
         task.expected_platform.instruction_set if task.expected_platform else "",
+    )
+
+
+def has_read_other_content(run_directory: Path, snapshot: Snapshot) -> bool:
+    """Return whether any attempt has read a file whose content differs in `snapshot`.
+
+    The log does not say which attempt that was, so none that a worker has retained may be used.
+    """
+    path = run_directory / SNAPSHOT_INPUT_LOG
+    return any(
+        name in snapshot.files and snapshot.files[name].sha256 != digest
+        for record_id, inputs in decode_inputs(path.read_bytes() if path.exists() else b"")
+        if record_id == snapshot.record_id
+        for name, digest in inputs.items()
     )
 
 

@@ -15,6 +15,7 @@ from orbitsplit.backends.cluster.archive import pack_files
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import WorkerCalls
+from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
@@ -209,10 +210,13 @@ class RemoteJob:
         def should_wait() -> bool:
             return not (attempt.is_ended or self._calls.is_lost(worker, self.task))
 
-        if plan := read_plan(self._directory):  # The outbox names the files that the attempt read.
-            stores = list(map(Path, plan.stores))
-            self._calls.outboxes.add_outbox(worker, self._directory, stores, None)
         parts = self._calls.call_function(worker, should_wait, tasks.collect_result, attempt_id)
+        if plan := read_plan(self._directory):  # The outbox names the files that the attempt read.
+            outboxes = self._calls.outboxes
+            outboxes.add_outbox(worker, self._directory, list(map(Path, plan.stores)), None)
+            outboxes.collect_outbox(worker, self._directory, should_wait)
+            if has_read_other_content(self._directory, plan.snapshot):
+                return False
         if parts:
             self._receive_parts(worker, attempt_id, should_wait, archive_directory, *parts)
         else:
@@ -332,7 +336,7 @@ class RemoteJob:
         )
         update = msgspec.msgpack.decode(encoded, type=CheckpointUpdate | None)
         outboxes = self._calls.outboxes
-        outboxes.collect_outbox(attempt.worker, self._directory, lambda: not attempt.is_ended)
+        outboxes.collect_outbox(worker, self._directory, should_wait)
         with self._lock, _report_storage_error("the job's checkpoint cannot be stored"):
             if update and not (attempt.is_ended or self.result):
                 self._checkpoint.save_update(attempt_id, byte_counts, update)
