@@ -3,9 +3,6 @@
 import sys
 
 from orbitsplit.backends.build_identity import BUILD_DIGEST
-from orbitsplit.backends.instruction_sets import (
-    get_own_instruction_set,
-)
 from orbitsplit.backends.machine_identity import compute_step_digest
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.simulation.control import Frame
@@ -32,7 +29,6 @@ def describe_identity(world: World) -> dict[str, str]:
     step_digest = compute_step_digest(world.learner)  # It may import PyTorch.
     return {
         "CPU": read_cpu_name(),
-        "instruction set": get_own_instruction_set(),
         "build": BUILD_DIGEST[:16],
         **{name: str(getattr(sys.modules.get(name), "__version__", "")) for name in _LIBRARIES},
         "digest of a training step": step_digest,
