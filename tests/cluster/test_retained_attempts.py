@@ -218,11 +218,17 @@ def test_checkpoint_of_a_factory_counts_only_if_its_inputs_are_unchanged(
     (study.directory / edited_name).write_text("0.25")
     version_gate.allow_versions(0)
     (study.job_directory / "status.json").unlink()
-    launcher = study.start_launcher()
+    with (tmp_path / "launcher.log").open("w") as log:
+        launcher = study.start_launcher(stderr=log)
     if edited_name == "notes.txt":
         wait_for_version(study.job_directory, 3)
     version_gate.allow_versions()
-    study.check_completion(launcher)
+    # A single job's launcher may already have learned its inputs, and then refuses the resume.
+    if command == "run" and launcher.wait(WAIT_TIMEOUT_S) == 2:
+        assert f"{edited_name}, which the job has read" in (tmp_path / "launcher.log").read_text()
+        assert not (study.job_directory / "summary.json").exists()
+    else:
+        study.check_completion(launcher)
 
 
 @pytest.mark.parametrize("study", ["sweep", "run"], indirect=True)
