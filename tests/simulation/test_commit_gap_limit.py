@@ -2,6 +2,8 @@
 
 from types import SimpleNamespace
 
+import numpy as np
+
 from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.simulation.liveness import LivenessMonitor
 
@@ -10,6 +12,7 @@ def compute_timeout_us(limit_s):
     world = SimpleNamespace(
         scenario=SimpleNamespace(stop=Stop(max_commit_gap_s=limit_s)),
         timing=SimpleNamespace(round_us=8 * 3600 * 10**6, slot_us=1),
+        sensors=SimpleNamespace(duty_period_us=np.ones(1), awake_us=np.ones(1)),
     )
     return LivenessMonitor(world, SimpleNamespace(version=0), None).compute_timeout_us(0, False)
 
