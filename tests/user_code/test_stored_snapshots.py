@@ -5,6 +5,7 @@ import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 from tests.experiment.studies import (
     MODEL_SETTINGS,
@@ -59,6 +60,24 @@ def test_run_extends_and_verifies_after_its_study_is_deleted(study, tmp_path, ex
     assert get_merge_result(verify_run(run)) == "kept"
 
 
+def test_run_that_was_moved_with_its_data_alone_extends(study, tmp_path):
+    images, labels = np.random.default_rng(0).random((160, 12, 12)), np.arange(160) % 4
+    arrays = {"images": images, "labels": labels}
+    np.savez(
+        study / "calls.npz",
+        **{f"{split}_{name}": arrays[name] for split in ("train", "test") for name in arrays},
+    )
+    write_study(study, f'{STRATEGY_SETTINGS}data.path = "calls.npz"', {})
+    expected = get_digest(run_study(study, "reference", overrides=LONGER))
+    run_study(study)
+    for name in ("run", "calls.npz"):
+        os.renames(study / name, tmp_path / "archive" / name)
+    shutil.rmtree(study)
+    run, options = tmp_path / "archive/run", {"resume": True, "process_limit": 1, "report": False}
+    run = run_job(run / "scenario.toml", run, overrides=LONGER, use_snapshot=True, **options)
+    assert get_digest(run) == expected
+
+
 @pytest.mark.parametrize("name", EDITS)
 def test_edit_in_a_moved_study_is_named(study, name, expected_digest):
     run_study(study)
@@ -76,6 +95,16 @@ def test_own_scenario_of_a_run_names_its_moved_study(study, expected_digest):
     study = study.rename(study.with_name("moved"))
     run = run_job(study / "run/scenario.toml", study / "again", process_limit=1, report=False)
     assert get_digest(run) == expected_digest
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the edited file keeps its former path")
+def test_own_scenario_extends_after_a_move_and_an_edit_of_one_factory(study):
+    source = "class Algorithm:\n    def correct_change(self, change, context): return change"
+    write_files(study, {"algorithm.py": source})
+    run_study(study, overrides={"training.algorithm_factory": f"{study}/algorithm.py:Algorithm"})
+    run = write_files(study.rename(study.with_name("moved")), {"algorithm.py": ""}) / "run"
+    options = {"overrides": LONGER, "resume": True, "process_limit": 1, "report": False}
+    assert get_digest(run_job(run / "scenario.toml", run, use_snapshot=True, **options))
 
 
 @pytest.mark.parametrize("name", EDITS)

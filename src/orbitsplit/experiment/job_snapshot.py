@@ -98,13 +98,13 @@ class SnapshotStore:
         if stored.snapshot is None:
             return snapshot
         files = {}
-        for path, digest in stored.translate_inputs(snapshot).items():
+        for path, digest in stored.inputs.items():
             copy, source = self.path / digest, stored.directory / layout.SNAPSHOT_STORE / digest
             if digest != LISTED and (copy.exists() or restore_file([source], digest, copy)):
-                is_executable = (
-                    path in stored.snapshot.files and stored.snapshot.files[path].is_executable
+                entry = stored.snapshot.files.get(path, FileEntry(digest, 0))
+                files[stored.translate_path(path, snapshot)] = replace(
+                    entry, sha256=digest, byte_count=copy.stat().st_size
                 )
-                files[path] = FileEntry(digest, copy.stat().st_size, is_executable)
         omitted = {path: reason for path, reason in snapshot.omitted.items() if path not in files}
         return replace(snapshot, files=snapshot.files | files, omitted=omitted)
 

@@ -34,15 +34,20 @@ def find_moved_file(path: Path, key: str, run_directory: Path) -> Path:
 
 
 def find_moved_directory(directory: Path, run_directory: Path) -> Path:
-    """Return `directory`, or if it is gone, the one to which a recorded file in it has moved."""
+    """Return `directory`, or if it is gone, the one to which a recorded file in it has moved.
+
+    If it had a factory's file, only those count, because a run may be archived with its data alone.
+    """
     inputs = {} if os.path.exists(directory) else read_input_digests(run_directory)
+    paths = {}
     for key in (key for key in inputs if f"sha256({key})" in inputs):
         value = json.loads(inputs[key])
         path = Path(value.rpartition(":")[0] if key.endswith("factory") else value)
-        moved, suffix = (
-            str(find_moved_file(path, key, run_directory)),
-            str(path)[len(str(directory)) :],
-        )
-        if path.is_relative_to(directory) and moved != str(path) and moved.endswith(suffix):
+        if path.is_relative_to(directory):
+            paths[key] = path
+    for key in [key for key in paths if key.endswith("factory")] or paths:
+        moved = str(find_moved_file(paths[key], key, run_directory))
+        suffix = str(paths[key])[len(str(directory)) :]
+        if moved != str(paths[key]) and moved.endswith(suffix):
             return Path(moved.removesuffix(suffix))
     return directory

@@ -1,5 +1,6 @@
 """Which paths outside a workspace the factories' code may read."""
 
+import contextlib
 import os
 import site
 import sys
@@ -17,6 +18,8 @@ _HOME_ENTRIES = (
     *(".cache", ".config", ".local", ".fonts", ".fontconfig", ".fonts.conf", ".matplotlib"),
     *(".keras", ".torch", ".triton", ".nv", ".gitconfig", ".terminfo"),
 )
+# In a directory of caches: the entries that are often symbolic links to a larger disk
+_CACHE_PATTERNS = ("*", "torch/*", "torch/hub/*", "huggingface/*")
 # Their values are paths of programs, or of libraries' caches and settings.
 _PATH_VARIABLES = (
     *("PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", "SSL_CERT_FILE", "SSL_CERT_DIR", "MPLCONFIGDIR"),
@@ -35,6 +38,10 @@ def list_software_paths() -> list[str]:
     if customization_file := getattr(sys.modules.get("sitecustomize"), "__file__", None):
         paths.append(os.path.dirname(customization_file))
     paths += (str(home / name) for name in _HOME_ENTRIES)
+    for cache in {home / ".cache", Path(os.environ.get("XDG_CACHE_HOME") or home / ".cache")}:
+        with contextlib.suppress(OSError):
+            for pattern in _CACHE_PATTERNS:
+                paths += map(str, filter(Path.is_symlink, cache.glob(pattern)))
     for name in _PATH_VARIABLES:
         for path in map(Path, filter(os.path.isabs, os.environ.get(name, "").split(os.pathsep))):
             siblings = ("lib", "lib64", "libexec", "share") if path.name == "bin" else ()

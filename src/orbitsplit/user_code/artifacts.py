@@ -28,9 +28,8 @@ from orbitsplit.user_code.snapshot import STORE_KIND, copy_content, encode_json
 
 WORKSPACE_KIND = "workspace"
 ROOT_NAME = "root"  # in a workspace's directory: the copy of the launcher's `/`
-# The modification times in a new workspace, which any write changes. ZIP has none before 1980.
-COPY_TIME_NS = 946_684_800 * 10**9
-PLACEHOLDER_TIME_NS = COPY_TIME_NS - 86_400 * 10**9
+# A modification time that no copied file has, and that any write changes
+PLACEHOLDER_TIME_NS = 946_597_162 * 10**9
 OUTSIDE_NAME = "_outside"  # the artifacts from outside `files.directory`, by their absolute paths
 LINK_SUFFIX = ".symlink"  # of an artifact that holds the target of a symbolic link
 _STATE_NAME = "artifacts.json"
@@ -46,6 +45,7 @@ class ArtifactState(msgspec.Struct):
     links: list[str]  # that the workspace has from its start
     # By path: the stamp, unless a later write could leave it equal, and the SHA-256.
     known_files: dict[str, tuple[Stamp | None, str]] = {}
+    placeholder_names: dict[str, list[str]] = {}  # by their directory
 
 
 def get_stamp(status: os.stat_result) -> Stamp:
@@ -90,7 +90,7 @@ def save_artifacts(workspace_directory: Path, destination: Path | None = None) -
         if not state.is_outbox and not os.path.isdir(state.destination):  # The run was deleted.
             return
         root, known_files = str(workspace_directory / ROOT_NAME), dict(state.known_files)
-        for path, status in _iterate_files(root, ""):
+        for path, status in _iterate_files(root, "", state.placeholder_names):
             stamp, digest = known_files.get(path, (None, ""))
             if stamp == get_stamp(status) or (stat.S_ISLNK(status.st_mode) and path in state.links):
                 continue
@@ -184,19 +184,22 @@ def _open_content(path: str, status: os.stat_result) -> tuple[io.BytesIO | io.Bu
     return open(path, "rb"), ""
 
 
-def _iterate_files(root: str, directory: str) -> Iterator[tuple[str, os.stat_result]]:
-    """The code may delete any entry meanwhile."""
-    names = []
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-        names = os.listdir(root + directory)
+def _iterate_files(
+    root: str, directory: str, placeholder_names: dict[str, list[str]]
+) -> Iterator[tuple[str, os.stat_result]]:
+    """The code may delete any entry meanwhile. A listing of a placeholder would fail the job."""
+    names = placeholder_names.get(directory, [])
+    if not is_placeholder(root + directory):
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            names = os.listdir(root + directory)
     for path in (f"{directory}/{name}" for name in names if name != "__pycache__"):
         try:
             status = os.lstat(root + path)
         except (FileNotFoundError, NotADirectoryError):
             continue
-        if status.st_mtime_ns == PLACEHOLDER_TIME_NS:
-            continue
         if stat.S_ISDIR(status.st_mode):
-            yield from _iterate_files(root, path)
+            yield from _iterate_files(root, path, placeholder_names)
+        elif status.st_mtime_ns == PLACEHOLDER_TIME_NS:
+            continue
         elif stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
             yield path, status

@@ -12,9 +12,11 @@ from orbitsplit.errors import InputError
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.scenario.files import list_argument_strings, list_code_files
 from orbitsplit.user_code import imports
+from orbitsplit.user_code.quoted_placeholders import find_quoted_placeholders
 from orbitsplit.user_code.selection import UNREADABLE_REASON, Selection
-from orbitsplit.user_code.snapshot import FileEntry, Snapshot, copy_content
+from orbitsplit.user_code.snapshot import FileEntry, Snapshot, copy_content, restrict_mode
 
+_JOIN_NAMES = ("join", "joinpath", "Path")
 _PATTERN = re.compile(r"[\w.-]*\*[\w.*-]*\w")
 
 
@@ -82,7 +84,7 @@ class _Modules:
         """Return the directories that the module at `path` may add to `sys.path`."""
         candidates = {
             os.path.normpath(os.path.join(parent, os.path.expanduser(literal)))
-            for parent in (self._directory, *path.parents[:3])
+            for parent in (self._directory, *path.parents[:3], Path(os.path.expanduser("~")))
             for literal in ("", *literals)
             if "\0" not in literal
         }
@@ -126,6 +128,8 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
         path for path in named_files.values() if not any(map(path.is_relative_to, linked_paths))
     )
     selection.finish(map(str, code_paths))
+    code_directories = {directory, *(path.parent for path in modules.files)}
+    selection.omitted |= find_quoted_placeholders(selection, modules.literals, code_directories)
     selection.files -= links.keys()
     for path in sorted(selection.files - entries.keys()):
         if entry := _store_file(path, store):
@@ -162,12 +166,14 @@ def _store_file(path: str, store: Path) -> FileEntry | None:
             digest = copy_content(stream, copy := store / "partial")
         except OSError as error:
             raise InputError(f"cannot copy {path} into the job's snapshot: {error}") from error
-        is_executable = bool(os.fstat(stream.fileno()).st_mode & stat.S_IXUSR)
-    return FileEntry(digest, copy.replace(store / digest).stat().st_size, is_executable)
+        status = os.fstat(stream.fileno())
+    restrict_mode(copy, status.st_mode)
+    byte_count = copy.replace(store / digest).stat().st_size
+    return FileEntry(digest, byte_count, bool(status.st_mode & stat.S_IXUSR), status.st_mtime_ns)
 
 
 def _iterate_literals(source_code: bytes) -> Iterator[str]:
-    """Yield the strings, and the relative path of each module that an `import` statement names."""
+    """Yield the strings, the paths that they are joined to, and that of each imported module."""
     for node in ast.walk(ast.parse(source_code)):
         if isinstance(node, ast.Constant) and isinstance(node.value, str):
             yield node.value
@@ -175,3 +181,17 @@ def _iterate_literals(source_code: bytes) -> Iterator[str]:
             package = getattr(node, "module", None) or ""
             for name in (package, *(f"{package}.{alias.name}" for alias in node.names)):
                 yield f"./{name.strip('.').replace('.', '/')}.py"
+        elif components := _list_components(node):
+            yield "/".join(components)
+
+
+def _list_components(node: ast.AST) -> list[str]:
+    """Return the strings of an expression such as `root / "a" / "b"` or `join(root, "a", "b")`."""
+    match node:
+        case ast.Constant(value=str(value)):
+            return [value]
+        case ast.BinOp(op=ast.Div()):
+            return [*_list_components(node.left), *_list_components(node.right)]
+        case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)) if name in _JOIN_NAMES:
+            return [item for argument in node.args for item in _list_components(argument)]
+    return []

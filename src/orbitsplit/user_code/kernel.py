@@ -10,7 +10,7 @@ from collections.abc import Iterable
 _libc = ctypes.CDLL(None, use_errno=True)
 
 _IN_OPEN, _IN_MOVED_TO, _IN_CREATE, _IN_Q_OVERFLOW = 0x20, 0x80, 0x100, 0x4000
-_IN_ONESHOT = 0x80000000
+_IN_MOVED_FROM, _IN_DELETE, _IN_ONESHOT = 0x40, 0x200, 0x80000000
 _EVENT = struct.Struct("iIII")
 
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446  # on every architecture
@@ -23,14 +23,15 @@ _PR_SET_NO_NEW_PRIVS = 38
 class OpenWatcher:
     """Reports the first open of each path, by any process. Forked children share its queue.
 
-    A directory is no longer watched once it has gained an entry.
+    A directory is no longer watched once it has gained or lost an entry.
     """
 
     def __init__(self, paths: Iterable[str]) -> None:
         self.has_lost_events = False
         self._descriptor = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
         self._paths: dict[int, str] = {}
-        mask = ctypes.c_uint32(_IN_OPEN | _IN_CREATE | _IN_MOVED_TO | _IN_ONESHOT)
+        entry_events = _IN_CREATE | _IN_MOVED_TO | _IN_DELETE | _IN_MOVED_FROM
+        mask = ctypes.c_uint32(_IN_OPEN | entry_events | _IN_ONESHOT)
         for path in paths:
             watch = _libc.inotify_add_watch(self._descriptor, os.fsencode(path), mask)
             self._paths[watch] = path

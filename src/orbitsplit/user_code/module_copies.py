@@ -21,7 +21,7 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from orbitsplit.errors import InputError, JobError, RestartError, is_user_file
-from orbitsplit.user_code.artifacts import is_copy
+from orbitsplit.user_code.artifacts import is_copy, is_placeholder
 from orbitsplit.user_code.imports import SHARED_NAMES, Location, find_top_level_module
 from orbitsplit.user_code.sources import MODULE_PREFIX, Sources
 
@@ -250,6 +250,10 @@ class ModuleCopies:
             location = None if is_known else find_top_level_module(top_name, sys.path, None)
             if location and location.is_user_module():
                 raise ModuleNotFoundError(f"No module named {top_name!r}", name=top_name)
+            for entry in () if is_known else self._get_search_path():  # Landlock may hide it.
+                for path in (f"{entry}/{top_name}.py", f"{entry}/{top_name}/__init__.py"):
+                    if os.path.exists(path):
+                        self.sources.workspace.check_open(path, os.O_RDONLY)
 
     def _get_search_path(self) -> list[str]:
         """The snapshot has the modules of a directory that the code adds by its absolute path."""
@@ -259,6 +263,7 @@ class ModuleCopies:
         return [
             entry if entry in self.sources.search_path or not is_copy(copy) else copy
             for entry, copy in zip(entries, copies, strict=True)
+            if not is_placeholder(entry)  # An import lists each entry, which would fail the job.
         ]
 
     def _owns_module(self, name: str) -> bool:

@@ -50,7 +50,7 @@ class Selection:
         self.directories: set[str] = set()  # of which every entry is selected or has a placeholder
         self.omitted: dict[str, str] = {}
         self.quoted_files: set[str] = set()
-        self._directory, self._external, self._data_path = directory, external, data_path
+        self._directory, self.external, self._data_path = directory, external, data_path
         self._patterns = [os.path.normpath(pattern.removesuffix("/**")) for pattern in exclude]
         self._roots: list[str] = []
         self._byte_counts: dict[str, int] = {}  # of the candidates
@@ -74,7 +74,7 @@ class Selection:
 
     def add_quoted_entries(self, literals: Collection[str], directories: Iterable[str]) -> None:
         """Add what `literals` name under a root, relative to `directories` or to each other."""
-        names = {name for literal in literals if (name := _convert_literal(literal))}
+        names = {name for literal in literals if (name := convert_literal(literal))}
         pending = sorted({*self._roots, *directories})
         visited, entry_count = set(map(os.path.realpath, pending)), MAX_QUOTED_ENTRY_COUNT
         groups: list[tuple[int, str, list[str]]] = []  # A directory is quoted only as a whole.
@@ -126,7 +126,7 @@ class Selection:
                 self.omitted[path] = "is the data set, which a snapshot omits"
             elif (total_byte_count := total_byte_count + byte_count) <= MAX_BYTE_COUNT:
                 self.files.add(path)
-        leaves = {*self.files, *self._external, *self.directories, f"{self._directory}/{WILDCARD}"}
+        leaves = {*self.files, *self.external, *self.directories, f"{self._directory}/{WILDCARD}"}
         parents = {
             str(ancestor)
             for parent in map(Path, set(map(os.path.dirname, leaves)))
@@ -190,7 +190,7 @@ class Selection:
             paths = (
                 entry.path
                 for entry in entries
-                if entry.name != "__pycache__" and entry.path not in self._external
+                if entry.name != "__pycache__" and entry.path not in self.external
             )
             return sorted(itertools.islice(paths, max_entry_count))
 
@@ -199,7 +199,7 @@ class Selection:
         if not any(path.startswith(os.path.join(root, "")) for root in self._roots):
             return False
         while path not in self._roots:
-            if path in self._external or self._find_reason(path):
+            if path in self.external or self._find_reason(path):
                 return False
             path = os.path.dirname(path)
         return True
@@ -237,7 +237,7 @@ class Selection:
         return ""
 
 
-def _convert_literal(literal: str) -> str:
+def convert_literal(literal: str) -> str:
     """Return the relative path that a string may name, without a part that has a wildcard."""
     parts = itertools.takewhile(lambda part: set(part).isdisjoint("*?{%\0\n"), literal.split("/"))
     path = "/".join(parts).strip("/")

@@ -7,6 +7,7 @@ import contextlib
 import hashlib
 import json
 import os
+import stat
 import uuid
 import zipfile
 from collections.abc import Iterable, Iterator, Mapping
@@ -37,6 +38,7 @@ class FileEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     sha256: str
     byte_count: int
     is_executable: bool = False
+    modification_time_ns: int = 0  # Code may choose the newest file, or test a cache's age.
 
 
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,6 +69,12 @@ def copy_content(source: IO[bytes], target: Path, sync: bool = False) -> str:
     return digest.hexdigest()
 
 
+def restrict_mode(copy: Path, source_mode: int) -> None:
+    """Remove the permissions of group and others that its source lacks."""
+    with contextlib.suppress(OSError):  # The file system has no modes.
+        copy.chmod(stat.S_IMODE(copy.stat().st_mode) & (source_mode | stat.S_IRWXU))
+
+
 def restore_file(sources: Iterable[Source], digest: str, target: Path, sync: bool = False) -> bool:
     """Copy the first of `sources` that has the SHA-256 `digest`. Return whether there is one."""
     for source in sources:
@@ -76,6 +84,8 @@ def restore_file(sources: Iterable[Source], digest: str, target: Path, sync: boo
             continue
         with stream:
             if copy_content(stream, target, sync) == digest:
+                if isinstance(source, Path):
+                    restrict_mode(target, os.fstat(stream.fileno()).st_mode)
                 return True
     target.unlink(missing_ok=True)
     return False

@@ -77,10 +77,11 @@ class Workspace:
         # A continuation can add external paths, and stored inputs under an omitted directory.
         parents = map(Path, set(map(os.path.dirname, snapshot.files)))
         ancestors = {str(path) for parent in parents for path in (parent, *parent.parents)}
+        external_prefixes = tuple(f"{path}/" for path in snapshot.external if path not in ancestors)
         self._omitted = {
             path + WILDCARD * (path.rstrip("/") in ancestors): reason
             for path, reason in snapshot.omitted.items()
-            if path.rstrip("/") not in snapshot.external
+            if not f"{path}/".startswith(external_prefixes)
         }
         self._stamps: dict[str, tuple[artifacts.Stamp | None, str]] = {}
         self._denial = mmap.mmap(-1, _MAX_DENIAL_BYTE_COUNT)  # Forked children share it.
@@ -132,6 +133,8 @@ class Workspace:
         state = artifacts.ArtifactState(
             destination, self._plan.is_outbox, name, study, links, known_files
         )
+        for parent, entry_name in (os.path.split(path.rstrip("/")) for path in self._omitted):
+            state.placeholder_names.setdefault(parent, []).append(entry_name)
         artifacts.write_state(self.directory, state)
         self.destination = destination
 
@@ -166,7 +169,8 @@ class Workspace:
             names, self._watcher.has_lost_events = [*names, *self._stamps], False
         if names:
             for name in names:
-                if reason := self._omitted.get(name) or self._omitted.get(f"{name}/"):
+                reason = self._omitted.get(name) or self._omitted.get(f"{name}/")
+                if reason and not self._is_replaced_output(name):
                     self._store_denial(name, reason)
             self._record_inputs(
                 {name: self._stamps[name][1] for name in self._stamps.keys() & names}
@@ -194,11 +198,11 @@ class Workspace:
             ):
                 if entry.is_executable:
                     copy.chmod(0o755)
-                os.utime(copy, ns=(time.time_ns(), artifacts.COPY_TIME_NS))
+                os.utime(copy, ns=(time.time_ns(), entry.modification_time_ns))
                 self._stamps[path] = artifacts.get_stamp(copy.stat()), entry.sha256
             else:
                 self._omitted[path] = _CHANGE_REASON
-        for path in self._omitted:
+        for path in sorted(self._omitted, reverse=True):  # A directory follows its entries.
             Path(self.locate_path(path)).touch()
             os.utime(self.locate_path(path), ns=(time.time_ns(), artifacts.PLACEHOLDER_TIME_NS))
         for path, target in snapshot.links.items():  # The code may look beside the target.
@@ -211,6 +215,11 @@ class Workspace:
                 link.parent.mkdir(parents=True, exist_ok=True)
                 link.symlink_to(path)
                 links.append(link)
+
+    def _is_replaced_output(self, name: str) -> bool:
+        """Native code, such as `torch.save`, may write to a placeholder in an omitted directory."""
+        path, is_nested = self.locate_path(name), os.path.dirname(name) in self._listing_reasons
+        return is_nested and os.path.isfile(path) and not artifacts.is_placeholder(path)
 
     def _find_name(self, path: str) -> str | None:
         """Return the launcher's path, if `path` is in the workspace."""
@@ -232,7 +241,7 @@ class Workspace:
         if reason == _CHANGE_REASON:
             remedy = "restore it" + ", or resume again with its present content" * self.owns_process
         if reason == OUTSIDE_REASON:
-            remedy += f", or keep it in {self.snapshot.directory} and use a relative path"
+            remedy += f", or keep it in files.directory ({self.snapshot.directory}) and use a relative path"
         message = f"a factory's code reads {name}, which {reason}; {remedy}"
         if not self._denial[0]:
             content = os.fsencode(message)[:_MAX_DENIAL_BYTE_COUNT]

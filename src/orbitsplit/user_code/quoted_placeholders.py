@@ -1,0 +1,64 @@
+"""Finds the entries that string literals name in directories of which a snapshot has no listing.
+
+No event reports a call such as `os.path.exists`. Without a placeholder, the code would take such an
+entry as absent, and continue without it.
+"""
+
+import contextlib
+import itertools
+import os
+from collections.abc import Collection, Iterable, Iterator
+from pathlib import Path
+
+from orbitsplit.user_code.selection import MAX_ENTRY_COUNT, Selection, convert_literal
+from orbitsplit.user_code.snapshot import WILDCARD
+
+_MAX_SCANNED_ENTRY_COUNT = 200  # of one directory
+
+
+def find_quoted_placeholders(
+    selection: Selection, literals: Collection[str], directories: Iterable[Path]
+) -> dict[str, str]:
+    """Return items for `selection.omitted`. Literals may start at any ancestor of `directories`."""
+    names = {name for literal in literals if (name := convert_literal(literal))}
+    names |= {str(parent) for name in names for parent in Path(name).parents}  # of a new file
+    suffixes = {os.path.splitext(f"_{os.path.basename(literal)}")[1] for literal in literals}
+    parents = {parent for directory in directories for parent in (directory, *directory.parents)}
+    pending = sorted(map(str, parents - {*Path(os.path.expanduser("~")).parents}), reverse=True)
+    visited = set(map(os.path.realpath, pending))
+    placeholders: dict[str, str] = {}
+    for directory in pending:
+        is_scanned = Path(directory) not in parents and len(placeholders) < MAX_ENTRY_COUNT
+        scanned_names = _scan_directory(directory, suffixes - {"", ".py"}) if is_scanned else ()
+        for name in sorted({*names, *scanned_names}):
+            path = os.path.normpath(os.path.join(directory, name))
+            if not os.path.exists(path) or any(map(Path(path).is_relative_to, selection.external)):
+                continue
+            placeholders.update(_iterate_placeholders(selection, path))
+            is_new = os.path.isdir(path) and os.path.realpath(path) not in visited
+            if is_new and len(placeholders) < MAX_ENTRY_COUNT:
+                visited.add(os.path.realpath(path))
+                pending.append(path)
+    return placeholders
+
+
+def _scan_directory(directory: str, suffixes: Collection[str]) -> list[str]:
+    """Return the names that an expression such as `f"{name}.pt"` may give, unless there are many."""
+    with contextlib.suppress(OSError), os.scandir(directory) as entries:
+        names = [entry.name for entry in itertools.islice(entries, _MAX_SCANNED_ENTRY_COUNT + 1)]
+        if len(names) <= _MAX_SCANNED_ENTRY_COUNT:
+            return [name for name in names if os.path.splitext(name)[1] in suffixes]
+    return []
+
+
+def _iterate_placeholders(selection: Selection, path: str) -> Iterator[tuple[str, str]]:
+    """Yield `path` and its omitted ancestors, with the reason of the outermost."""
+    keys = []
+    while path not in selection.directories and path not in selection.files:
+        keys.append(f"{path}/" if os.path.isdir(path) else path)
+        path = os.path.dirname(path)
+    if keys:
+        wildcard = os.path.join(path, WILDCARD)
+        candidates = (keys[-1], wildcard, wildcard + os.path.splitext(keys[-1])[1])
+        if reason := next(filter(None, map(selection.omitted.get, candidates)), None):
+            yield from ((key, reason) for key in keys)

@@ -1,0 +1,155 @@
+"""Common code gives the result that it has in the study itself, or the job fails and names a file."""
+
+import os
+import stat
+
+import pytest
+from tests.experiment.studies import (
+    STRATEGY_SETTINGS,
+    extend_study,
+    format_strategy,
+    get_digest,
+    get_merge_result,
+    list_input_names,
+    read_artifact_words,
+    run_study,
+    write_files,
+    write_study,
+)
+
+from orbitsplit import InputError, verify_run
+from orbitsplit.records.files import hash_file
+from orbitsplit.user_code.selection import MAX_ENTRY_COUNT
+
+OPTIONAL_FILE = """
+ROOT, NAME = Path(__file__).resolve().parents[1], "gain"
+PATH = {expression}
+Path("used.txt").write_text(PATH.read_text() if PATH.exists() else "default")
+"""
+# By the path of an existing file, relative to the study's parent
+OPTIONAL_PATHS = {
+    "weights/gain.txt": "ROOT / 'weights' / 'gain.txt'",
+    "models/old/gain.txt": "Path(f'../models/old/{NAME}.txt')",
+    "study/runs/first/versions/gain.txt": "Path('runs/first/versions/gain.txt')",
+    "study/.cache/gain.txt": "Path('.cache', NAME).with_suffix('.txt')",
+}
+
+
+def write_header(directory, header, settings=""):
+    files = {"strategy.py": format_strategy(header, "1"), "runs/first/.orbitsplit-lock": ""}
+    return write_study(directory / "study", STRATEGY_SETTINGS + settings, files)
+
+
+@pytest.mark.parametrize("name", OPTIONAL_PATHS)
+def test_omitted_file_does_not_seem_absent(tmp_path, name):
+    header = OPTIONAL_FILE.format(expression=OPTIONAL_PATHS[name])
+    study = write_header(write_files(tmp_path, {name: "pretrained"}), header)
+    with pytest.raises(InputError, match=rf"reads {tmp_path / name}, .*files\.external"):
+        run_study(study)
+    run = run_study(study, overrides={"files.external": [(tmp_path / name).parent]})
+    assert read_artifact_words(run, "used.txt") == ["pretrained"]
+    (tmp_path / name).unlink()
+    assert read_artifact_words(run_study(study, "other"), "used.txt") == ["default"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no string literal names it")
+def test_omitted_file_that_a_configuration_names_does_not_seem_absent(tmp_path):
+    files = {"weights/gain.txt": "pretrained", "study/settings.ini": "../weights/gain.txt"}
+    header = OPTIONAL_FILE.format(expression="Path(Path('settings.ini').read_text())")
+    with pytest.raises(InputError):
+        run_study(write_header(write_files(tmp_path, files), header))
+
+
+def test_files_that_replace_omitted_ones_are_artifacts(tmp_path):
+    header = """
+        import os, sys
+        sys.path.append("../results")
+        import msgspec
+
+        if not os.path.exists("../results/c/new.txt"):
+            Path("../results/a/python.txt").write_text("1")
+            os.system("echo 2 > " + "../results/b/shell.txt")
+            os.remove("../results/d/stale.txt")
+            Path("../results/c/new.txt").write_text("3")
+        """
+    names = ("a/python.txt", "b/shell.txt", "c/other.bin", "d/stale.txt")
+    write_files(tmp_path / "results", dict.fromkeys(names, "0"))
+    assert get_digest(run := run_study(write_header(tmp_path, header)))
+    assert read_artifact_words(run, f"_outside{tmp_path}/results/*/*") == ["1", "2", "3"]
+
+
+def test_project_root_is_found_by_its_marker(tmp_path):
+    header = """
+        ROOT = next(path for path in Path(__file__).parents if (path / ".git").is_dir())
+        assert (ROOT / "study/strategy.py").samefile(__file__)
+        """
+    assert get_digest(run_study(write_header(write_files(tmp_path, {".git/HEAD": ""}), header)))
+
+
+def test_newest_file_is_that_of_the_study_in_every_use(tmp_path):
+    header = """
+        paths = sorted(Path("saved").iterdir(), key=lambda path: (path.stat().st_mtime, path))
+        assert [path.read_text() for path in paths] == ["b", "c", "a"]
+        """
+    study = write_header(tmp_path, header)
+    for time_s, name in enumerate("bca", 10**9):
+        os.utime(write_files(study / "saved", {name: name}) / name, (time_s, time_s))
+    run_study(study)
+    study = study.rename(tmp_path / "moved")
+    write_files(study / "saved", {"b": "b"})
+    assert get_digest(run := extend_study(study))
+    assert get_merge_result(verify_run(run)) == "kept"
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "str(Path(__file__).parents[1] / 'home' / 'lab')",
+        "os.path.join(os.path.dirname(__file__), '..', 'home', 'lab')",
+        "str(Path.home() / 'lab')",
+        "os.environ['LAB_DIRECTORY']",
+    ],
+)
+def test_optional_module_does_not_seem_absent(tmp_path, monkeypatch, expression):
+    header = f"""
+        import contextlib, os, sys
+        sys.path.insert(0, {expression})
+        with contextlib.suppress(ImportError):
+            import gains
+        """
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.setenv("LAB_DIRECTORY", str(write_files(tmp_path / "home/lab", {"gains.py": ""})))
+    study = write_header(tmp_path, header)
+    if "environ" in expression:
+        with pytest.raises(InputError, match=r"lab/gains\.py, .*files\.external"):
+            run_study(study)
+    else:
+        assert "gains.py" in list_input_names(run_study(study))
+
+
+@pytest.mark.parametrize("name", ["torch", "torch/hub/checkpoints", "huggingface/hub", "clip"])
+def test_cache_of_a_library_may_be_a_link_to_another_disk(tmp_path, monkeypatch, name):
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    (link := tmp_path / "home/.cache" / name).parent.mkdir(parents=True)
+    link.symlink_to(write_files(tmp_path / "scratch", {"weights.pt": ""}))
+    assert get_digest(run_study(write_header(tmp_path, f"open('{link}/weights.pt').close()")))
+
+
+def test_stored_input_has_no_more_readers_than_its_source(tmp_path):
+    study = write_files(write_header(tmp_path, "Path('key.txt').read_text()"), {"key.txt": "key"})
+    (study / "key.txt").chmod(0o600)
+    store = run_study(study).path / "snapshot/files"
+    for path in (study / "key.txt", study / "strategy.py"):
+        modes = [stat.S_IMODE(item.stat().st_mode) for item in (path, store / hash_file(path))]
+        assert modes[0] == modes[1]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="zipfile opens it for reading too")
+def test_archive_is_written_to_an_absolute_path(tmp_path):
+    run_study(write_header(tmp_path, f"import numpy\nnumpy.savez('{tmp_path}/out.npz', [1])"))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the logs share one placeholder")
+def test_glob_works_beside_very_many_logs(tmp_path):
+    study = write_header(tmp_path, "assert list(Path().glob('*.py'))")
+    run_study(write_files(study, {f"slurm-{index}.out": "" for index in range(MAX_ENTRY_COUNT)}))
