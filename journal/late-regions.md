@@ -1,5 +1,7 @@
 # Late regions and masked weights
 
+The restart of this entry damaged converged models. [converged-models.md](converged-models.md) has its replacement.
+
 ## Problem
 
 When 3 of 15 relays first connected after 90 versions, their four species had recall 0.00 ten versions later, against
