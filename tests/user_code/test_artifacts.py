@@ -106,3 +106,19 @@ def test_files_of_an_evaluation_are_kept(tmp_path):
     command = ["env", "LOG_NAME=scores.log", sys.executable, "-m", "orbitsplit", "evaluate", "run"]
     subprocess.run(command, cwd=tmp_path, check=True)
     assert list(tmp_path.rglob("scores.log")) == list_artifacts(run, "scores.log") != []
+
+
+KILLED_COPY = """
+import os, pathlib, sys, types
+from orbitsplit.user_code.artifacts import install_file
+
+install_file(types.SimpleNamespace(read=lambda _: os._exit(0)), pathlib.Path(sys.argv[1]))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no command searches artifacts/")
+def test_resume_removes_the_temporary_file_of_a_killed_copy(tmp_path):
+    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": LOGGING_STRATEGY}))
+    (path,) = list_artifacts(run.path, "versions.log")
+    subprocess.run([sys.executable, "-c", KILLED_COPY, path], check=True)
+    assert not list_artifacts(extend_study(tmp_path).path, ".*.tmp")
