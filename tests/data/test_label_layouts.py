@@ -67,6 +67,8 @@ def import_labels(source, **options):
         {"train": "train", "test": "test"},
         {"Training set": "train", "VAL": "validation", "test_audio": "test"},
         {"train": "train", "valid": "test"},
+        {"train": "train", "hold-out": "test"},
+        {"train": "train", "dev": "validation", "eval": "test"},
     ],
 )
 def test_split_directories_give_splits(tmp_path, template, splits):

@@ -10,8 +10,9 @@ from orbitsplit.data.recording_finder import AUDIO_SUFFIXES
 from orbitsplit.errors import InputError
 from orbitsplit.tables.names import normalize_column
 
+_SPLIT_NAMES = SPLIT_NAMES | dict.fromkeys(("eval", "evaluation", "holdout", "heldout"), "test")
 _SPLIT_AFFIX = "(?:audio|clips|data|dataset|files|recordings|set|soundscapes|split|wavs?)?"
-_SPLIT = re.compile(f"{_SPLIT_AFFIX}({'|'.join(SPLIT_NAMES)}){_SPLIT_AFFIX}")
+_SPLIT = re.compile(f"{_SPLIT_AFFIX}({'|'.join(_SPLIT_NAMES)}){_SPLIT_AFFIX}")
 _GROUP = re.compile(
     r"(batch|day|fold|location|part|plot|recorder|sensor|site|station)(\d+|[\W_].+)"
     r"|(19|20)\d\d([-_.]?[01]\d([-_.]?[0-3]\d)?)?",
@@ -73,7 +74,7 @@ def _assign_split(recording: Recording, depth: int, has_test_split: bool) -> Rec
 
 def _get_split(parts: _Parts, depth: int) -> str | None:
     match = _SPLIT.fullmatch(normalize_column(parts[depth])) if depth < len(parts) else None
-    return SPLIT_NAMES[match[1]] if match else None
+    return _SPLIT_NAMES[match[1]] if match else None
 
 
 def _find_species_depth(directories: list[_Parts]) -> int:
