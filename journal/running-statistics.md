@@ -102,3 +102,39 @@ Three strided blocks with global average pooling, MNIST, 12 relays:
 | | Roles (kept) | 0.566 (0.568) | 0.661 (0.667) | 0.779 (0.788) |
 
 `fedavg` is the baseline that must equal plain PyTorch's, and its lag ends by itself. Roles cost `fedmuon` 0.02 here, but raise the CRNN from 0.345 to 0.383 at version 5, and from 0.459 to 0.484 at version 10.
+
+## Results
+
+Complete jobs with 200 relays. The first design's ResNet jobs had the same seeds, and their oscillation prompted the second design.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| CRNN: versions to the target | 8 | 8 | 8 | 8 | 7 |
+| ResNet: recall at version 20 | 0.482 (0.498) | 0.507 (0.516) | 0.526 (0.534) | 0.499 (0.516) | 0.503 (0.505) |
+
+**The ResNet misses its goal.** The replay promised 0.03 over the first design, and complete jobs show less. In one replay the model had 0.91 on training clips and 0.48
+on test clips, and refitting its output layer on pooled clips gained nothing. So it is limited by generalisation too.
+
+Tasks and seeds that no choice was based on, with ideal links:
+
+| Task | Versions | Before | After |
+|---|---|---|---|
+| CRNN, MNIST, 12 relays | 4, 8, 12 | 0.741 (0.852), 0.880 (0.937), 0.968 (0.973) | 0.815 (0.851), 0.957 (0.954), 0.973 (0.976) |
+| MobileNetV3, synthetic calls, 16 relays | 5, 10, 14 | 0.232 (0.260), 0.496 (0.503), 0.531 (0.538) | 0.293 (0.320), 0.476 (0.489), 0.559 (0.564) |
+| `Conv1d` blocks, momentum 0.01, wildlife30, 16 relays, `stale` | 5, 10, 20 | 0.400 (0.444), 0.485 (0.493), 0.492 (0.494) | 0.437 (0.443), 0.459 (0.471), 0.466 (0.462) |
+| The same, another seed | 5, 10, 20 | 0.410 (0.408), 0.472 (0.476), 0.489 (0.492) | 0.375 (0.388), 0.439 (0.449), 0.444 (0.453) |
+
+**The `Conv1d` model, which had little lag, ends 0.03 to 0.045 lower.** No single rule causes that. On the second seed, version 20 has 0.455 without the output gain, 0.456 without the weights' gain,
+0.426 without the vectors' gain, and 0.446 with one schedule. Central training of the CRNN also fell, from 0.645 and 0.614 to 0.598 and 0.594 at versions 1 and 2 (30 relays).
+
+The small tasks that informed the design, at their last version:
+
+| Task | Version | Before | After |
+|---|---|---|---|
+| Average pooling, synthetic calls, 20 relays | 30 | 0.618 (0.627) | 0.705 (0.706) |
+| Average pooling, MNIST, 3 relays | 40 | 0.788 (0.838) | 0.917 (0.917) |
+| Average pooling, MNIST, 40 relays, `burst` | 40 | 0.875 (0.883) | 0.944 (0.948) |
+| BatchNorm after pooling and a hidden linear layer, synthetic calls | 30 | 0.785 (0.785) | 0.754 (0.755) |
+
+Over 600 versions of the first of these with 10 relays, the largest decrease was 0.027. On wildlife30 that model learns a late region's species slowly: 0.32 after 20 versions, and 0.00 in release 15c6c52e.
+A wider one with small initial weights still has 0.24 for 0.34 in versions 2 to 5.
