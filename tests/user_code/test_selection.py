@@ -18,7 +18,7 @@ from tests.experiment.studies import (
 
 from orbitsplit import load_scenario, run_job
 from orbitsplit.experiment import job_snapshot
-from orbitsplit.user_code import selection
+from orbitsplit.user_code import imports, selection
 from orbitsplit.user_code.capture import capture_snapshot
 
 
@@ -140,3 +140,18 @@ def test_job_without_a_factory_takes_no_snapshot(tmp_path, monkeypatch):
     monkeypatch.delattr(job_snapshot, "PrivateDirectory")
     run = run_job(TINY_SCENARIO, tmp_path / "run", process_limit=1, verify=False, report=False)
     assert get_digest(run) and not (run.path / "snapshot").exists()
+
+
+def test_root_and_home_are_not_taken_as_added_to_the_path(study, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(home := write_files(tmp_path / "a/home", {"gains.py": ""})))
+    header = "import gains, sys\nsys.path.append('/'.join(['a', 'b']))"
+    write_files(study, {"strategy.py": format_strategy(header)})
+    directories, find_module = set(), imports.find_module
+
+    def record_search(name, search_path):
+        directories.update(search_path)
+        return find_module(name, search_path)
+
+    monkeypatch.setattr(imports, "find_module", record_search)
+    capture_names(study)
+    assert str(study) in directories and directories.isdisjoint({"/", str(home)})

@@ -50,7 +50,9 @@ class _Modules:
                     names.update(imports.parse_imported_names(content))
                     is_dynamic |= b"import_module" in content or b"__import__" in content
                     if b"sys.path" in content or b"addsitedir" in content:
-                        added_directories += self._guess_directories(path, literals)
+                        added_directories += self._guess_directories(
+                            path, literals, b"home()" in content
+                        )
             if is_dynamic:
                 names.update(literal.partition(".")[0] for literal in self.literals)
             pending = []
@@ -80,15 +82,16 @@ class _Modules:
                     self.import_directories.append(str(location.get_parent()))
         return paths
 
-    def _guess_directories(self, path: Path, literals: set[str]) -> list[str]:
+    def _guess_directories(self, path: Path, literals: set[str], names_home: bool) -> list[str]:
         """Return the directories that the module at `path` may add to `sys.path`."""
+        homes = [Path(os.path.expanduser("~"))] if names_home else []
         candidates = {
             os.path.normpath(os.path.join(parent, os.path.expanduser(literal)))
-            for parent in (self._directory, *path.parents[:3], Path(os.path.expanduser("~")))
+            for parent in (self._directory, *path.parents[:3], *homes)
             for literal in ("", *literals)
             if "\0" not in literal
         }
-        return sorted(filter(os.path.isdir, candidates))
+        return sorted(filter(os.path.isdir, candidates - {"/", "//"}))  # Those are separators.
 
 
 def find_study_directory(scenario: Scenario) -> Path:
