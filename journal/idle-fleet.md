@@ -13,7 +13,8 @@ With two relays whose sensors slept, an hour carried 610 MB, against 79 MB in tr
 | All | 610 | 3.7 | |
 | Slots | 5,274 | about 1,000 | Relays wait for an event, and polls share the tick's slots |
 
-A training hour has 740 slots. With the first design below, the lab's fleet fell from 803 MB and 32 s of CPU to 7.8 MB and 4 s in one process, against 1,834 MB and 24 to 37 s in training.
+A training hour has 740 slots. With one process for each node on three cores, a further idle hour takes 1.9 to 2.4 s, and a training hour 2.8 to 3.0 s.
+In one process, the lab's fleet fell from 803 MB and 32 s of CPU to 7.7 to 8.6 MB and 2.5 to 5 s, against 1,834 MB and 20 to 25 s in training. Its idle hour still has up to 6,000 slots, against 3,050.
 
 ## Finding a slowed aggregator
 
