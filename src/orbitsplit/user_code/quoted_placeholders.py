@@ -23,14 +23,22 @@ def find_quoted_placeholders(
     names = {name for literal in literals if (name := convert_literal(literal))}
     names |= {str(parent) for name in names for parent in Path(name).parents}  # of a new file
     suffixes = {os.path.splitext(f"_{os.path.basename(literal)}")[1] for literal in literals}
+    suffixes -= {"", ".py"}
+    names_by_component: dict[str, list[str]] = {}  # by their first one
+    for name in map(os.path.normpath, names):
+        names_by_component.setdefault(name.partition("/")[0], []).append(name)
     parents = {parent for directory in directories for parent in (directory, *directory.parents)}
     pending = sorted(map(str, parents - {*Path(os.path.expanduser("~")).parents}), reverse=True)
     visited = set(map(os.path.realpath, pending))
     placeholders: dict[str, str] = {}
     for directory in pending:
-        is_scanned = Path(directory) not in parents and len(placeholders) < MAX_ENTRY_COUNT
-        scanned_names = _scan_directory(directory, suffixes - {"", ".py"}) if is_scanned else ()
-        for name in sorted({*names, *scanned_names}):
+        entry_names = _list_names(directory)
+        components = names_by_component if entry_names is None else [*entry_names, ".."]
+        candidates = {name for item in components for name in names_by_component.get(item, ())}
+        if Path(directory) not in parents and len(placeholders) < MAX_ENTRY_COUNT:
+            # An expression such as `f"{name}.pt"` may give these.
+            candidates.update(name for name in entry_names or () if Path(name).suffix in suffixes)
+        for name in sorted(candidates):
             path = os.path.normpath(os.path.join(directory, name))
             if not os.path.exists(path) or any(map(Path(path).is_relative_to, selection.external)):
                 continue
@@ -42,13 +50,13 @@ def find_quoted_placeholders(
     return placeholders
 
 
-def _scan_directory(directory: str, suffixes: Collection[str]) -> list[str]:
-    """Return the names that an expression such as `f"{name}.pt"` may give, unless there are many."""
+def _list_names(directory: str) -> list[str] | None:
+    """Return None if it has too many entries, or cannot be listed."""
     with contextlib.suppress(OSError), os.scandir(directory) as entries:
         names = [entry.name for entry in itertools.islice(entries, _MAX_SCANNED_ENTRY_COUNT + 1)]
         if len(names) <= _MAX_SCANNED_ENTRY_COUNT:
-            return [name for name in names if os.path.splitext(name)[1] in suffixes]
-    return []
+            return names
+    return None
 
 
 def _iterate_placeholders(selection: Selection, path: str) -> Iterator[tuple[str, str]]:
