@@ -518,7 +518,7 @@ class Cell:
         mean_us = int(compute_mean_loss_us(lossless_us, quality.loss_fraction, timeout_us))
         end_us = transfer.busy_until_us + late_us
         self.meter.add_busy_time(self._time_us, end_us)
-        self.meter.add_message(sensor, end_us, transfer.lost_us - mean_us + late_us)
+        self.meter.add_message(sensor, end_us, transfer.lost_us - mean_us + late_us, mean_us)
 
     def _add_event(self, arrival_us: int, message: ToSensor | FromSensor) -> None:
         self._counter += 1

@@ -1,6 +1,14 @@
 """Measures what a cell's links did during one round, for `verify`. No node reads it."""
 
+from typing import NamedTuple
+
 from orbitsplit.records.events import Row, StepDelayed
+
+
+class _Exchange(NamedTuple):
+    end_us: int
+    delay_us: int
+    mean_loss_us: int
 
 
 class LinkMeter:
@@ -9,25 +17,34 @@ class LinkMeter:
         self._base_version = base_version
         self.busy_us = 0  # during which any link carried a message, or any sensor computed
         self._busy_until_us = 0
-        # By sensor, in the open step: when its exchange ends, and how much of that is a delay.
-        self._exchanges: dict[int, tuple[int, int]] = {}
+        self._exchanges: dict[int, _Exchange] = {}  # by sensor, in the open step
 
     def add_busy_time(self, now_us: int, until_us: int) -> None:
         self.busy_us += max(until_us - max(now_us, self._busy_until_us), 0)
         self._busy_until_us = max(until_us, self._busy_until_us)
 
-    def add_message(self, sensor: int, end_us: int, delay_us: int) -> None:
+    def add_message(self, sensor: int, end_us: int, delay_us: int, mean_loss_us: int) -> None:
         """`end_us` is a reply's arrival, or the end of the computation that a request starts.
 
-        `delay_us` is by how much lost frames and lateness exceeded the link's mean loss.
+        `delay_us` is by how much lost frames and lateness exceeded the link's `mean_loss_us`.
         """
-        self._exchanges[sensor] = end_us, self._exchanges.get(sensor, (0, 0))[1] + delay_us
+        _, earlier_delay_us, earlier_loss_us = self._exchanges.get(sensor, (0, 0, 0))
+        self._exchanges[sensor] = _Exchange(
+            end_us, earlier_delay_us + delay_us, earlier_loss_us + mean_loss_us
+        )
 
     def finish_step(self, now_us: int) -> list[Row]:
-        """Return a row if the step's first exchange would have ended earlier without the delays."""
+        """Return a row if the step's first exchange would have ended earlier without the delays.
+
+        If none has ended, the mean loss is a delay too: the availability log ignores it for a timeout.
+        """
         exchanges, self._exchanges = self._exchanges.values(), {}
-        due_us = min((end_us - delay_us for end_us, delay_us in exchanges), default=now_us)
-        first_us = min([now_us, *(end_us for end_us, _ in exchanges)])
+        has_timed_out = all(item.end_us > now_us for item in exchanges)
+        due_times_us = [
+            item.end_us - item.delay_us - has_timed_out * item.mean_loss_us for item in exchanges
+        ]
+        due_us = min(due_times_us, default=now_us)
+        first_us = min([now_us, *(item.end_us for item in exchanges)])
         if first_us <= due_us:
             return []
         return [StepDelayed(due_us, self._relay, self._base_version, first_us)]
