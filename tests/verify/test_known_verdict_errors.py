@@ -1,0 +1,88 @@
+"""Known limits of the verdict on F2, in both directions."""
+
+import contextlib
+import shutil
+
+import pytest
+from tests.protocol.harness import create_ring_scenario, create_trial, run_job
+from tests.seeded.promises import ViolationError
+
+from orbitsplit.protocol.training import trainer
+from orbitsplit.records.layout import AVAILABILITY_LOG
+from orbitsplit.records.run import Run
+from orbitsplit.verify import verify_run
+from orbitsplit.verify.run_records import RunRecords
+
+# A step takes 5 s. It completes across a sleep of 0.5 s, because the computation continues.
+BRIEF_SLEEPS = {"sensors.awake_fraction": 0.9, "sensors.duty_period_s": 5}
+
+
+def run_trial(directory, overrides):
+    directory.mkdir(exist_ok=True)
+    scenario = create_ring_scenario(directory, satellite_count=6, overrides=overrides)
+    with contextlib.suppress(ViolationError):
+        create_trial(scenario, 1500).run(directory / "run")
+    return directory / "run"
+
+
+def set_relay_0_selection(monkeypatch, sensors):
+    select_sensors = trainer.select_sensors
+
+    def select_fixed_sensors(environment, relay, *arguments):
+        return select_sensors(environment, relay, *arguments) if relay else sensors
+
+    monkeypatch.setattr(trainer, "select_sensors", select_fixed_sensors)
+
+
+def get_f2_result(run_directory):
+    return verify_run(run_directory).get_check("F2").result
+
+
+def test_relay_contributes_although_no_step_fits_in_a_wake(tmp_path):
+    _, *manifests = RunRecords(Run(run_trial(tmp_path, BRIEF_SLEEPS))).manifests.values()
+    assert sum(entry.parse_relay() == 0 for item in manifests for entry in item.contributions) > 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log needs a step in one wake")
+def test_idle_relay_violates_f2_although_no_step_fits_in_a_wake(tmp_path, monkeypatch):
+    set_relay_0_selection(monkeypatch, [])
+    assert get_f2_result(run_trial(tmp_path, BRIEF_SLEEPS)) == "violated"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any busy sensor extends an attempt")
+def test_relay_that_invites_only_its_slowest_sensor_violates_f2(tmp_path, monkeypatch):
+    (tmp_path / "sensors.csv").write_text("sensor,sensor_step_s\n0,400\n")
+    set_relay_0_selection(monkeypatch, [0])
+    run_directory = run_trial(tmp_path, {"sensors.path": str(tmp_path / "sensors.csv")})
+    assert get_f2_result(run_directory) == "violated"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no digest ties the log to its job")
+def test_availability_log_of_another_job_excuses_no_wait(tmp_path, monkeypatch):
+    """A trial has no `final-watermark.json`, so the logs' lengths are not compared."""
+    pause = {"kind": "pause", "targets": ["sensor-0", "sensor-1", "sensor-2"]}
+    other_directory = run_trial(tmp_path / "other", {"faults": [pause]})
+    set_relay_0_selection(monkeypatch, [])
+    run_directory = run_trial(tmp_path, {})
+    shutil.copy(other_directory / AVAILABILITY_LOG, run_directory / AVAILABILITY_LOG)
+    assert get_f2_result(run_directory) != "kept"
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the relay awaits other sensors")
+def test_relay_uses_a_wake_that_barely_fits_a_step(tmp_path):
+    """Once in 20 s, an invitation of relay 2 in one particular slot would complete a step."""
+    overrides = {
+        "seed": 44,
+        "fleet.sensors_per_relay": 8,
+        "training.sensors_per_round": 7,
+        "training.steps_per_round": 1,
+        "training.sensor_step_s": 1,
+        "sensors.awake_fraction": 0.1,
+        "sensors.duty_period_s": 20,
+        "sensors.step_time_sigma": 0.3,
+        "sensors.rate_sigma": 1,
+        "mobility.mobile_fraction": 1,
+        "mobility.mean_dwell_s": 400,
+        "mobility.unannounced_fraction": 1,
+    }
+    run_job(create_ring_scenario(tmp_path, satellite_count=6, overrides=overrides), 3000)
