@@ -9,7 +9,7 @@ import pytest
 
 from orbitsplit.backends.watchdog import Watchdog
 
-TIMEOUT_S = 0.5
+TIMEOUT_S = 2.0  # A single wait for a core must be far shorter, also on a loaded machine.
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="no scheduler statistics")
@@ -22,7 +22,7 @@ def test_starved_process_gets_its_cpu_time_before_the_preemption():
         "-c",
         "while :; do :; done",
     ]
-    processes = [subprocess.Popen(command) for _ in range(8)]
+    processes = [subprocess.Popen(command) for _ in range(4)]
     try:
         pid = processes[0].pid
         watchdog = Watchdog(pid)

@@ -51,7 +51,8 @@ class Watchdog:
             return {}
         family, stopped = self._list_processes()
         delay_s = self._measure_run_delay_s(family)
-        self._unstarved_clock_s += max(clock_s - self._scanned_s - delay_s, 0)
+        # The kernel counts a wait at its end, so `delay_s` can include time before the last scan.
+        self._unstarved_clock_s += clock_s - self._scanned_s - delay_s
         self._scanned_s = clock_s
         self._stopped_since_s = {pid: self._stopped_since_s.get(pid, clock_s) for pid in stopped}
         reasons = {
