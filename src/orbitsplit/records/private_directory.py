@@ -9,7 +9,7 @@ import os
 import shutil
 import socket
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 NAME_PREFIX = "orbitsplit-"
@@ -43,8 +43,14 @@ def list_private_directories(kind: str) -> list[Path]:
 
 
 def remove_orphans(kind: str, save_content: Callable[[Path], None] | None = None) -> None:
+    remove_unlocked_directories(list_private_directories(kind), save_content)
+
+
+def remove_unlocked_directories(
+    paths: Iterable[Path], save_content: Callable[[Path], None] | None = None
+) -> None:
     """Delete the directories whose processes have all exited, unless `save_content` raises OSError."""
-    for path in list_private_directories(kind):
+    for path in paths:
         with contextlib.suppress(OSError):  # It is locked or already deleted.
             descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
             try:

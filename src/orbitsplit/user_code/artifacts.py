@@ -142,12 +142,16 @@ def install_file(stream: IO[bytes], path: Path) -> str:
 def open_batch(outbox: Path) -> Iterator[Path]:
     """Yield a directory for files by their paths in the run directory. Batches sort by their age."""
     staging = outbox / f".{uuid.uuid4().hex}"
+    _create_directory(staging)
+    descriptor = os.open(staging, os.O_RDONLY)
     try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)  # Without this lock, it counts as abandoned.
         yield staging
         staging.rename(outbox / f"{time.time_ns():020d}{staging.name}")
         sync_directory(outbox)
     finally:
         shutil.rmtree(staging, ignore_errors=True)
+        os.close(descriptor)
 
 
 @contextlib.contextmanager

@@ -21,6 +21,7 @@ from orbitsplit.experiment.cluster.inputs import get_outbox_name
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.records.layout import ARTIFACT_DIRECTORY, SNAPSHOT_INPUT_LOG
 from orbitsplit.records.ownership import remove_empty_directories
+from orbitsplit.records.private_directory import remove_unlocked_directories
 from orbitsplit.user_code import artifacts
 from orbitsplit.user_code.snapshot import decode_inputs, record_inputs
 
@@ -70,7 +71,9 @@ def delete_batches(outbox_name: str, batch_names: list[str], is_last: bool) -> N
     outbox = tasks.get_outbox(outbox_name)
     for name in batch_names:
         shutil.rmtree(outbox / name, ignore_errors=True)
-    remove_empty_directories([outbox] if is_last else [])
+    if is_last:  # A killed task's artifacts have been saved again from its workspace.
+        remove_unlocked_directories(outbox.glob(".*"))
+        remove_empty_directories([outbox])
 
 
 class OutboxCollector:
