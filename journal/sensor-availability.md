@@ -68,3 +68,10 @@ Their test also shows that each has no other violation.
 `tests/simulation/test_availability.py` compares the log with a slot-by-slot evaluation under 40
 random faults. `tests/verify/test_planted_stalls.py` plants two bugs, each as a stall and as a
 starved relay, under 26 conditions, with a control for each. Both checkers must report the same waits.
+
+## Campaign
+
+`python -m tests.seeded --checker --first-seed 44010000 --seeds 10000` listed no disagreement of the
+two checkers on P4 or F2, and five violations: rule 4 in 44013077 and 44014917, rule 2 in 44017034,
+and F1 in 44012691 and 44018478. `checker/` does not judge F1's times. These trials have no duty
+cycles, batteries or step timeouts.
