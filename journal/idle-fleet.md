@@ -28,6 +28,11 @@ Sensors can return at any time, and the commit is then due within one cycle.
 
 The link layer already reported every queued bulk packet on a slowed link. It now also reports a probe that crosses within its slot.
 
+## Outages of relays
+
+548b8097 slowed a relay's repeats to one a tick after a long outage. Two jobs then missed rules 1 and 2, by 20 s and 11 s, because the commit is due one cycle after the links return.
+That backoff was removed. The figures above for outages were measured with it, and such hours now take more slots.
+
 ## Handoffs
 
 The remaining 3 MB are six or seven handoffs, each with a version and the strategy's state. That is 4.0 to 4.7% of a training hour with one or two relays, so a larger state, longer rounds or more hops to the successor can exceed 5%.
@@ -40,4 +45,4 @@ The hour that holds the last commit carries 13 to 14 MB, because a region counts
 - After an outage of the lab's relays, satellites repeated interrupted uploads to each new term: 29 MB an hour, which also counted as work.
 - A version query that crossed a handoff started a link test of 1.3 MB, which alone exceeded the margin.
 - A training whose sensors fell asleep was extended until the next day.
-- Seed 11021299 now misses rule 1 by 3.6 s. Its upload resumes at the same time and offset, but loses more frames. Of 16 other draws of the losses, 9 miss, against 2 before; that difference is unexplained. Seed 19009211 no longer misses.
+- Seed 11021299 now misses rule 1 by 3.6 s. Its upload resumes at the same time and offset, but loses more frames. Of 16 other draws of the losses, 9 miss, against 2 before; that difference is unexplained.

@@ -49,7 +49,6 @@ SEEDS = {
     "pause_drops_a_prefetch_during_an_upload": 2008002219,
     "undeliverable_grant_keeps_its_booking": 2017000124,
     "aggregator_is_slow_from_the_start_of_its_term": 10026548,
-    "two_replicas_are_cut_off_and_a_third_restarts": 19009211,
     "aggregator_is_slowed_before_the_first_upload": 16000038,
     "pause_drops_a_download_late_in_the_pass": 23000998,
     "pause_drops_a_short_download": 19003802,
@@ -106,6 +105,7 @@ def test_upload_after_a_fetch_through_a_returning_gateway_commits_in_time():
     "seed",
     [
         pytest.param(19007830, id="gateway_returns_late_after_a_takeover"),
+        pytest.param(19009211, id="two_replicas_are_cut_off_and_a_third_restarts"),
         pytest.param(19009637, id="replica_restarts_after_an_outage_of_four"),
     ],
 )

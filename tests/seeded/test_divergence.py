@@ -16,11 +16,11 @@ def start_trial(monkeypatch, is_defective):
     """Return a trial without faults, whose relays with `is_defective(index)` diverge."""
     finish_training = Relay.finish_training
 
-    def inject_defect(relay, result):
+    def inject_defect(relay, result, lacks_sensors):
         if result and is_defective(relay._relay):
             update = replace(result.update, defect="non_finite")
             result = result._replace(update=update, is_stored=False)
-        finish_training(relay, result)
+        finish_training(relay, result, lacks_sensors)
 
     monkeypatch.setattr(Relay, "finish_training", inject_defect)
     trial = Trial(SEED)

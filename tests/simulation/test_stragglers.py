@@ -85,6 +85,7 @@ def test_job_that_ends_during_a_round_records_the_same_history_with_any_runtime_
         "sensors.path": str(tmp_path / "slow.csv"),
         "training.sensors_per_round": 8,
         "training.steps_per_round": 40,
+        "round.step_timeout_s": 1125,  # Each step waits for the slow sensor.
         "mobility.mobile_fraction": 0,
         "stop.max_versions": 2,
     }

@@ -80,7 +80,7 @@ class Relay:
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
         context, upload = self._context, self.upload
-        self._selector.record_reply(sender)
+        self._selector.backoff.record_reply(sender)
         # Before the first request, a reply is a late copy for an earlier, identical payload.
         upload = upload if upload and upload.is_announced else None
         match message:
@@ -120,15 +120,17 @@ class Relay:
     def handle_undelivered(self, destination: int, message: m.LinkMessage) -> None:
         if isinstance(message, m.CancelRequest):
             return
-        self._selector.record_timeout(destination)
+        context = self._context
+        if self._plan.get_contact(context.node, destination, context.now_us):
+            self._selector.backoff.record_timeout(destination)
         if isinstance(message, m.DownloadRequest) and message.is_prefetch:
-            self._schedule_prefetch(self._selector.find_repeat_us())
+            self._schedule_prefetch()
         elif isinstance(message, m.UploadPart):
             if self.upload and message.header == self.upload.header:
                 self.upload.handle_undelivered(destination, message)
                 self._schedule_request(0)
         elif destination in self._gateways:
-            self._schedule_request(self._selector.find_repeat_us())
+            self._schedule_request(0)
 
     def handle_association(self, restarted_sensors: list[int]) -> None:
         """Train again at once if the last attempt failed, and other sensors may answer now."""
@@ -261,7 +263,6 @@ class Relay:
             else:
                 self._schedule_request(retry_us)
             return
-        self._selector.record_request()
         previous, self._gateways = self._gateways, [contact.destination for contact in contacts]
         for satellite in previous:
             if satellite not in self._gateways and self._plan.get_contact(
@@ -408,8 +409,6 @@ class Relay:
             if not ((is_uploading or is_sent) and contact.get_pass_key() in requested_keys):
                 context.send(contact.destination, request)
         self._prefetch_contacts = contacts
-        if contacts:
-            self._selector.record_request()
         if retry_us != NEVER_US:  # one slot later, so that an upload's request goes first
             context.set_timer(self._send_prefetch, retry_us + context.timing.slot_us)
 

@@ -15,10 +15,7 @@ from orbitsplit.protocol.access.budget import Budget, Request
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import DownloadRequest, UploadRequest
-from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
-
-# In an outage of over W, the delay between requests is this share of the rest, until the next tick.
-OUTAGE_DELAY_DIVISOR = 64
+from orbitsplit.units import NEVER_US, compute_transmission_us
 
 
 class Selection(NamedTuple):
@@ -36,35 +33,6 @@ class GatewaySelector:
         self._downlink: Budget[DownloadRequest] = Budget(context, is_upload=False)
         self.backoff: Backoff[int] = Backoff(context, context.timing.slot_us)
         self.slow_until_us: dict[int, int] = {}  # by satellite
-        self._outage_us = 0  # the time in contact since a request last had no timeout
-        self._request_us = 0
-        self._has_timed_out = False  # since `_request_us`
-
-    def record_request(self) -> None:
-        now_us, timing = self._context.now_us, self._context.timing
-        if self._has_timed_out:
-            self._outage_us += min(now_us - self._request_us, timing.tick_us)
-        elif now_us > self._request_us + timing.link_timeout_us:
-            self._outage_us = 0
-        self._request_us, self._has_timed_out = now_us, False
-
-    def record_reply(self, satellite: int) -> None:
-        self.backoff.record_reply(satellite)
-        self._outage_us = 0
-
-    def record_timeout(self, satellite: int) -> None:
-        self._has_timed_out = True
-        if self._plan.get_contact(self._context.node, satellite, self._context.now_us):
-            self.backoff.record_timeout(satellite)
-
-    def find_repeat_us(self) -> int:
-        """Return when to repeat a request that has just timed out."""
-        now_us, timing = self._context.now_us, self._context.timing
-        delay_us = (self._outage_us - timing.pass_window_us) // OUTAGE_DELAY_DIVISOR
-        if delay_us < timing.link_timeout_us:
-            return now_us
-        rise_us = self._plan.find_next_rise_us(self._relay, now_us)
-        return min(now_us + delay_us, round_up(now_us, timing.tick_us), rise_us)
 
     def choose_gateways(self, is_download: bool) -> Selection:
         context, backoff = self._context, self.backoff
