@@ -15,6 +15,8 @@ Single measurements on 32 vCPUs, mostly beside other work. The changes were not 
 | Groups of 8 cores, one BLAS thread in a test's process and two in its children | Each job had forked 32 workers, and BLAS threads spun: `test_large_matrices.py` was the costliest file, at 898 s. The whole of `.ci/run` then took 160 CPU-minutes. |
 | The lint and the other environments run beside the tests | They end first. |
 
+With all of them, on an idle machine, 5,670 tests take 365 s.
+
 Groups of 2 or 4 cores would be cheaper, but no test would reach the workers' `SCHED_IDLE` path. One thread in the children would hide faults of forking with threads.
 
 ## The quick tier

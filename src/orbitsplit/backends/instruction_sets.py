@@ -1,5 +1,6 @@
 """Limits a new interpreter, and every numerical library in it, to an instruction set."""
 
+import contextlib
 import functools
 import importlib.metadata
 from collections.abc import Mapping
@@ -64,7 +65,10 @@ def describe_platform(requested: str = "") -> Platform:
 def _describe_libraries() -> str:
     from orbitsplit.backends.build_identity import NATIVE_DIGEST
 
-    versions = [f"{name} {importlib.metadata.version(name)}" for name in ("numpy", "torch")]
+    versions = []
+    for name in ("numpy", "torch"):  # The built-in model trains without PyTorch.
+        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+            versions.append(f"{name} {importlib.metadata.version(name)}")
     return ", ".join([*versions, f"kernels {NATIVE_DIGEST[:8]}"])
 
 
