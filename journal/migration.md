@@ -42,7 +42,7 @@ Runs that the four releases really wrote found each of these. A current run with
 ## Limit
 
 Formats 1 to 3 have no flags for sentinels. A converted contribution counts as set where its base is, and the open round's where the latest version is.
-So a contribution that was the first to set such an element loses that value, and a stale one in the open round can distort it.
+One that was the first to set such an element [cannot be converted](bugs/migrated-sentinel.md).
 
 ## Measurements
 

@@ -5,6 +5,7 @@ Release 5a3c2b2 wrote those in `format-1/`, cdc722c those in `format-2/`, 837460
 with a checkpoint), `central` (finished) and `sweep` (finished, with the job `seed-1`). `buffers`, `tied` and
 `plugins` are the jobs of `migration_study/`, killed while their open round held a contribution and
 relays held payloads with and without an outcome. `plan` is a finished job of that directory.
+`sentinel-unsent` and `sentinel-acknowledged` were killed at version 0, before and after the first merge.
 """
 
 import json

@@ -34,12 +34,15 @@ from orbitsplit.experiment.central_reference import CentralReference
 from orbitsplit.experiment.migration.disks import convert_disks
 from orbitsplit.experiment.migration.settings import apply_kept_defaults, read_kept_defaults
 from orbitsplit.experiment.report.sweep_jobs import group_jobs, load_jobs
+from orbitsplit.learning.merge.sentinels import LargeBuffer
 from orbitsplit.protocol.access.contribution import read_contribution
 from orbitsplit.protocol.consensus.record import decode_manifest, decode_outcomes
 from orbitsplit.records.disk_reader import open_disk
+from orbitsplit.records.events import ContributionLost
 from orbitsplit.records.watermark import read_boot_id
 from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.simulation.world import build_world
+from orbitsplit.verify.earlier_merge import is_first_change
 
 STUDY_DIRECTORY = Path(__file__).parent / "migration_study"
 KILLED_JOBS = [
@@ -257,3 +260,43 @@ def test_sweeps_job_without_disks_is_refused_and_unchanged(tmp_path):
     with pytest.raises(InputError, match="no disk in nodes/"):
         resume_sweep(directory)
     assert read_file_states(directory, "**/[!.]*") == files
+
+
+def test_payload_that_first_sets_a_sentinel_is_trained_again(tmp_path):
+    directory = unpack_killed_job(3, "sentinel-unsent", tmp_path).rename(tmp_path / "sentinel")
+    stored = [read_contribution(values.get)[0] for values in read_disks(directory).values()]
+    relays = {item.header.relay for item in stored if item}
+    run = resume_study(directory)
+    for number in range(1, 9):
+        assert run.load_version(number)["2.minimum"] == 0.375
+    lost = [row for row in run.read_relay_history() if isinstance(row, ContributionLost)]
+    assert relays and relays <= {row.relay for row in lost if row.base_version == 0}
+
+
+def test_job_whose_open_round_first_sets_a_sentinel_is_refused_and_unchanged(tmp_path):
+    directory = unpack_killed_job(3, "sentinel-acknowledged", tmp_path)
+    directory = directory.rename(tmp_path / "sentinel")
+    files = read_file_states(directory, "**/[!.]*")
+    with pytest.raises(InputError, match=r"the buffer 2\.minimum"):
+        resume_study(directory)
+    assert read_file_states(directory, "**/[!.]*") == files
+
+
+@pytest.mark.parametrize(
+    ("initial", "base", "parent", "change", "is_inexact"),
+    [
+        (1e10, 1e10, 1e10, 0, False),
+        (1e10, 1e10, 1e10, -1e10, True),
+        (1e10, 1e10, 3, 0, True),  # The flags of the open round would count a stale base as set.
+        (1e10, 3, 3, -1, False),
+        (np.inf, np.inf, np.inf, 0, False),
+        (np.nan, np.nan, 3, 0, True),
+        (1e9, 1e9, 1e9, -1e9, True),
+        (1e9, 1e9, 1e9, 64, False),
+        (1e9, 1e8, 1e8, -1e4, False),
+    ],
+)
+def test_first_change_of_a_large_element_is_inexact(initial, base, parent, change, is_inexact):
+    buffer = LargeBuffer(np.float32([initial, 1]))
+    arguments = np.float32([base, 1]), np.float32([parent, 2]), np.float64([change, 5000])
+    assert is_first_change(buffer, *arguments) == is_inexact

@@ -49,6 +49,7 @@ class Inspection(msgspec.Struct, frozen=True):
 
     model_difference: str = ""  # from version 0, in its tensors or in the function that it computes
     has_saved_state: bool = True  # a checkpoint of this build, or disks for a cold start
+    migration_obstacle: str = ""  # a sentence without its subject, which is the job
 
 
 class Task(msgspec.Struct, frozen=True, kw_only=True):

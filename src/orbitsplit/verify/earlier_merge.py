@@ -9,7 +9,7 @@ from orbitsplit.learning.codecs import Int8PayloadCodec, MixedPayloadCodec
 from orbitsplit.learning.layout import Array, Buffer, Tensors, format_tensors, parse_tensors
 from orbitsplit.learning.merge.buffers import BufferHistory
 from orbitsplit.learning.merge.merger import MergedEntry, Merger
-from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
+from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, MIN_LARGE_MAGNITUDE, LargeBuffer
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.plugins.codecs import PluginPayloadCodec
 from orbitsplit.learning.strategies import MergeStrategy
@@ -19,6 +19,16 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.learning import Strategy
 from orbitsplit.verify.earlier_steps import build_earlier_strategy, estimate_convergence_state
 from orbitsplit.verify.large_matrices import build_audit_strategy
+
+
+def is_first_change(buffer: LargeBuffer, base: Array, parent: Array, change: Array) -> bool:
+    """Return whether `change` from `base`, or `parent`, replaces a sentinel or a large initial value.
+
+    Before format 4, a change was a float32 difference, which lacks the digits of such a new value.
+    """
+    is_set = buffer.find_unset(base) & ((change != 0) | ~buffer.find_unset(parent))
+    is_replaced = buffer.find_initial_large(base) & (np.abs(change) >= MIN_LARGE_MAGNITUDE)
+    return bool((is_set | is_replaced).any())
 
 
 class EarlierMerger(Merger):
@@ -34,6 +44,20 @@ class EarlierMerger(Merger):
             self.codec = Int8PayloadCodec(self._format.segment_sizes)
         elif isinstance(self.codec, PluginPayloadCodec):
             self.codec.compute_decoder_seed = lambda body: 0
+
+    def find_inexact_buffer(
+        self, words: Array, target: Merger, bases: Sequence[Tensors], parent: Tensors
+    ) -> str | None:
+        """Return the name of a buffer whose new value `convert_words` would lose or distort.
+
+        `words` are a payload, or a round's sum over its least weight, of changes from `bases`.
+        """
+        changes = self.layout.view_tensors(self._format.restore_change(words.astype(np.float64)))
+        for name in sorted(target.large_buffers.keys() - self.large_buffers.keys()):
+            buffer = target.large_buffers[name]
+            if any(is_first_change(buffer, b[name], parent[name], changes[name]) for b in bases):
+                return name
+        return None
 
     def convert_words(self, words: Array, target: Merger, base: Tensors, weight: int) -> Array:
         """Return the `words` of a payload, or of a sum of total `weight`, in the order of `target`.

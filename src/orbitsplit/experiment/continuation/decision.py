@@ -142,6 +142,8 @@ def _check_inspection(
             f"was started with another model: {inspection.model_difference}",
             "Restore the code and the files that the model is built from",
         )
+    if inspection.migration_obstacle:
+        return Refusal(inspection.migration_obstacle, "Finish it with its own release")
     if is_replaceable and not stored.needs_migration:
         return None  # It replays from the start. If that fails, the sweep's other jobs continue.
     is_fork = stored.rewind is not None and stored.rewind.fork_source is not None

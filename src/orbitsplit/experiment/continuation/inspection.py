@@ -9,6 +9,7 @@ from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_vers
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
+from orbitsplit.experiment.migration.disks import find_migration_obstacle
 from orbitsplit.records.layout import (
     NODE_DIRECTORY,
     READER_LOG,
@@ -25,6 +26,7 @@ from orbitsplit.simulation.world import World
 def inspect_job(world: World, run_directory: Path) -> Inspection:
     return Inspection(
         model_difference=find_model_difference(world, run_directory),
+        migration_obstacle=find_migration_obstacle(world, Run(run_directory)),
         has_saved_state=world.scenario.training.scheme == "central"  # its versions are its state
         or _has_record(run_directory)
         or _has_checkpoint(run_directory)

@@ -17,7 +17,6 @@ from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import Tensors, parse_tensors
 from orbitsplit.learning.merge.checksums import compute_checksums
-from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.plugins.instances import PluginError
 from orbitsplit.protocol.access.contribution import (
     RELAY_STATE_KEY,
@@ -45,7 +44,7 @@ from orbitsplit.records.format_history import EarlierRelease
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.simulation.world import World
-from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger
+from orbitsplit.verify.earlier_merge import build_earlier_merger
 
 Stores = dict[str, bytes | None]  # None deletes the key.
 
@@ -58,10 +57,9 @@ def convert_disks(world: World, run: Run, release: EarlierRelease) -> int:
             f"no disk in {layout.NODE_DIRECTORY}/ holds a record, and a job of format "
             f"{run.initial_format_version} continues only from its disks"
         )
-    earlier = build_earlier_merger(
-        release, world.scenario, learner.initial_version, world.relays.count, learner.version_format
-    )
-    converter = _Converter(earlier, learner.merger, write, disks, run)
+    converter = _Converter(world, release, write, disks, run)
+    if obstacle := converter.describe_inexact_round():
+        raise JobError(f"the job {obstacle}")
     open_sum = np.frombuffer(write.blobs.get(write.record.round.open_sum_digest, b""), np.int64)
     if len(open_sum) not in (0, learner.merger.word_count):  # `verify` audits the original.
         content = safetensors.numpy.save({"sum": open_sum})
@@ -81,21 +79,54 @@ def convert_disks(world: World, run: Run, release: EarlierRelease) -> int:
     return write.record.round.versions[-1].number + 1
 
 
+def find_migration_obstacle(world: World, run: Run) -> str:
+    """Return why the job's disks cannot be converted, as a sentence without its subject, or no text."""
+    if not (run.format_history.needs_migration() and world.learner.merger.large_buffers):
+        return ""
+    disks = list_satellite_disks(layout.find_record_root(run.path, layout.NODE_DIRECTORY))
+    if not (run.earlier_release and (write := find_highest_record(disks))):
+        return ""
+    return _Converter(world, run.earlier_release, write, disks, run).describe_inexact_round()
+
+
 class _Converter:
     def __init__(
-        self,
-        earlier: EarlierMerger,
-        current: Merger,
-        highest: Write,
-        disks: list[Reader],
-        run: Run,
+        self, world: World, release: EarlierRelease, highest: Write, disks: list[Reader], run: Run
     ) -> None:
-        self._earlier, self._current, self._disks = earlier, current, disks
+        learner = world.learner
+        self._earlier = build_earlier_merger(
+            release,
+            world.scenario,
+            learner.initial_version,
+            world.relays.count,
+            learner.version_format,
+        )
+        self._current, self._disks = learner.merger, disks
         self._highest, self._run = highest, run
         self._payload_directory = run.path / layout.PAYLOAD_DIGEST_DIRECTORY
         outcomes = decode_outcomes(highest.record.round.outcomes)
         self._decided_bases = {outcome.relay: outcome.base_version for outcome in outcomes}
         self._converted_blobs: dict[tuple[bytes, int], bytes] = {}  # by digest and version
+
+    def describe_inexact_round(self) -> str:
+        """An acknowledged contribution can be neither refused nor trained again."""
+        state = self._highest.record.round
+        words = np.frombuffer(self._highest.blobs.get(state.open_sum_digest, b""), np.int64)
+        if len(words) in (0, self._current.word_count):
+            return ""
+        entries = decode_manifest(state.open_manifest)
+        name = self._earlier.find_inexact_buffer(
+            words / min(entry.weight for entry in entries),
+            self._current,
+            [self._load_version(number) for number in {entry.base_version for entry in entries}],
+            self._load_version(state.versions[-1].number),
+        )
+        if name is None:
+            return ""
+        return (
+            f"has an acknowledged contribution that first sets the buffer {name}, as a float32 "
+            "difference from a huge initial value, from which the new value cannot be recovered"
+        )
 
     def convert_values(self, read: Reader) -> Stores:
         """Return the changes of one disk."""
@@ -104,7 +135,10 @@ class _Converter:
         if (converted_state := self._convert_relay_state(state)) != state:
             stores[RELAY_STATE_KEY] = prefix_digest(converted_state)
         contribution, payload = read_contribution(read)
-        if contribution:
+        if contribution and self._is_inexact(contribution, payload):
+            # As after a crash before its store, the relay logs it as lost, and trains again.
+            stores |= dict.fromkeys(encode_contribution(contribution, payload))
+        elif contribution:
             converted, payload = self._convert_payload(contribution, payload)
             converted = replace(
                 converted, relay_state=self._convert_relay_state(converted.relay_state)
@@ -181,7 +215,7 @@ class _Converter:
         if self._payload_directory.exists():  # The job could not decode it for `record.payloads`.
             path = self._payload_directory / f"{header.payload_digest.hex()}.safetensors"
             write_atomically(path, self._earlier.format_payload(payload), sync=True)
-        if header.base_version <= self._decided_bases.get(header.relay, -1):
+        if self._has_outcome(contribution):
             return contribution, payload
         words, base = (
             self._earlier.codec.decode_values(payload),
@@ -195,6 +229,17 @@ class _Converter:
             checksums=compute_checksums(current.codec.decode_values(payload)),
         )
         return contribution, payload
+
+    def _has_outcome(self, contribution: Contribution) -> bool:
+        header = contribution.header
+        return header.base_version <= self._decided_bases.get(header.relay, -1)
+
+    def _is_inexact(self, contribution: Contribution, payload: bytes) -> bool:
+        if self._has_outcome(contribution) or self._has_current_encoding(contribution, payload):
+            return False
+        words = self._earlier.codec.decode_values(payload)
+        base = self._load_version(contribution.header.base_version)
+        return bool(self._earlier.find_inexact_buffer(words, self._current, [base], base))
 
     def _has_current_encoding(self, contribution: Contribution, payload: bytes) -> bool:
         with contextlib.suppress(PluginError, ValueError):

@@ -42,6 +42,11 @@ class LargeBuffer:
         is_initial = (values == initial) | (np.isnan(values) & np.isnan(initial))
         return np.asarray(self.has_sentinel & is_initial)
 
+    def find_initial_large(self, values: Array) -> Array:
+        """Return the mask of the elements that hold their initial value, if that is large."""
+        is_large = np.abs(self._session_value) >= MIN_LARGE_MAGNITUDE
+        return np.asarray(is_large & (values.astype(np.float32) == self._session_value))
+
     def clear_sentinels(self, values: Array) -> Array:
         """Return `values` in float64, with 0 for each sentinel."""
         return np.where(self.find_unset(values), 0, values.astype(np.float64))
