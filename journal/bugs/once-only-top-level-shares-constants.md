@@ -14,8 +14,16 @@ With `torch.set_num_interop_threads` and a seeded constant in a global dictionar
 
 ## Fix
 
-Open; no fix was tried.
+No two calls with different seeds or arguments share modules any more. The repeated top level runs with each of its plain calls guarded (`user_code/repeated_statements.py`).
+One that fails is skipped, and its variable, such as a `torch.library.Library`, gets the first copy's value. If the call names a function, class or container of the user, the load is refused,
+because the library would keep the first copy's object and so its global variables.
+
+| Rejected, without a trial | Why |
+|---|---|
+| Share the modules unless the factory has changed their state | It refuses a cached backbone, which loads correctly today. |
+| Compare the logits with a new interpreter, bit for bit | It takes seconds, and misses a second factory that overwrites what the first model reads. |
+| Remove the failed statement and execute the file again | The failed attempt has already drawn from the seeded generators. |
 
 ## Test
 
-`tests/inference/test_shared_top_level.py`, as an expected failure.
+`tests/inference/test_shared_top_level.py`.

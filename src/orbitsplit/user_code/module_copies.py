@@ -20,9 +20,10 @@ from pathlib import Path
 from types import FrameType, ModuleType
 from typing import Any
 
-from orbitsplit.errors import InputError, JobError, RestartError, is_user_file
+from orbitsplit.errors import is_user_file
 from orbitsplit.user_code.artifacts import is_copy, is_placeholder
 from orbitsplit.user_code.imports import SHARED_NAMES, Location, find_top_level_module
+from orbitsplit.user_code.repeated_statements import execute_again
 from orbitsplit.user_code.sources import MODULE_PREFIX, Sources
 
 _OWNER_NAME = "__module_copies__"  # in the copies' builtins
@@ -94,7 +95,9 @@ class _ModuleTable(collections.UserDict[str, Any]):
 class ModuleCopies:
     sources: Sources
 
-    def __init__(self) -> None:
+    def __init__(self, earlier_copies: "ModuleCopies | None" = None) -> None:
+        """`earlier_copies` are those of the same sources for another call of the factory."""
+        self._earlier_copies = earlier_copies
         self.modules: dict[str, ModuleType] = {}  # by their prefixed names
         self.registered_modules: dict[str, ModuleType] = {}  # by the code, in its `sys.modules`
         # It encloses the top level of a module that a method imports, after the factory's call.
@@ -339,13 +342,20 @@ class ModuleCopies:
             try:
                 with enclose(), self.activate(is_constructing=True):
                     if location.file:
-                        exec(self.sources.compile_file(location.file), vars(module))
+                        self._execute_file(name, location.file, module)
             except BaseException:
                 del self.modules[private_name]
                 sys.modules.pop(private_name, None)
                 raise
             self._bind_module(name, module)
             return module
+
+    def _execute_file(self, name: str, path: Path, module: ModuleType) -> None:
+        copies = self._earlier_copies
+        if copies and (earlier := copies.modules.get(copies._prefix + name)):
+            execute_again(self.sources.contents[path], path, module, earlier)
+        else:
+            exec(self.sources.compile_file(path), vars(module))
 
     def _bind_module(self, name: str, module: ModuleType) -> None:
         parent_name, _, attribute = name.rpartition(".")
@@ -384,21 +394,15 @@ class _AliasLoader:
 def load_shared_copies(sources: Sources, call_key: str) -> ModuleCopies:
     """Return the copies that this process keeps of `sources`, with the top level executed.
 
-    What the factory leaves in them may depend on its seed and arguments, the `call_key`. All keys
-    share a top level that fails when it is repeated, as with `torch.set_num_interop_threads`.
+    What the factory leaves in them may depend on its seed and arguments, the `call_key`.
     """
     candidates = _shared_copies.setdefault(sources, [])
     copies = next((each for each in candidates if each.call_key in (None, call_key)), None)
     if copies is None:
-        copies = ModuleCopies()
+        copies = ModuleCopies(candidates[0] if candidates else None)
         copies.attach_sources(sources, f"{next(_shared_indices)}_")
-    try:
-        with copies.activate(is_constructing=True):
-            copies.load_main()
-    except Exception as error:
-        if not candidates or isinstance(error, InputError | JobError | RestartError):
-            raise
-        return candidates[0]
+    with copies.activate(is_constructing=True):
+        copies.load_main()
     if copies not in candidates:
         candidates.append(copies)
     return copies
