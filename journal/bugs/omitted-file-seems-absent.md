@@ -14,7 +14,11 @@ Neither an audit hook nor inotify reports `stat`, and the workspace had no entry
 Each existing entry that string literals name, from any ancestor of the code, gets a placeholder. The test then succeeds, and the read fails the job. A write over such a placeholder is an artifact.
 The search for added `sys.path` entries joins the strings of a path expression, and an import of a module that only Landlock hides fails the job.
 
-A wrapper of `os.stat` would also cover names that come from data, but the design has no wrappers. That case is a known issue.
+A path from a configuration file, an environment variable or a template such as `f"seed_{seed}.pt"` still seemed absent. The words of small text files and of the environment now count as literals, and a template matches a directory's entries.
+Absolute words are left out: they need no placeholder, and one under the shell's directory made imports list it.
+
+A wrapper of `os.stat` would also cover a name that no text spells, such as a hash in an outside directory that nothing names. The design has no wrappers, so that stays a stated limit.
+A symbolic link's access time shows a lookup through it, but not its name, and not on a `noatime` mount.
 
 ## Test
 

@@ -30,6 +30,8 @@ Path("used.txt").write_text(PATH.read_text() if PATH.exists() else "default")
 OPTIONAL_PATHS = {
     "weights/gain.txt": "ROOT / 'weights' / 'gain.txt'",
     "models/old/gain.txt": "Path(f'../models/old/{NAME}.txt')",
+    "gain_7/last": "ROOT / f'gain_{len(NAME) + 3}' / 'last'",
+    "round_007.pt": "Path('../round_%03d.pt' % 7)",
     "study/runs/first/versions/gain.txt": "Path('runs/first/versions/gain.txt')",
     "study/.cache/gain.txt": "Path('.cache', NAME).with_suffix('.txt')",
 }
@@ -46,17 +48,31 @@ def test_omitted_file_does_not_seem_absent(tmp_path, name):
     study = write_header(write_files(tmp_path, {name: "pretrained"}), header)
     with pytest.raises(InputError, match=rf"reads {tmp_path / name}, .*files\.external"):
         run_study(study)
-    run = run_study(study, overrides={"files.external": [(tmp_path / name).parent]})
+    external_path = (tmp_path / name).parent if "/" in name else tmp_path / name
+    run = run_study(study, overrides={"files.external": [external_path]})
     assert read_artifact_words(run, "used.txt") == ["pretrained"]
     (tmp_path / name).unlink()
     assert read_artifact_words(run_study(study, "other"), "used.txt") == ["default"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no string literal names it")
-def test_omitted_file_that_a_configuration_names_does_not_seem_absent(tmp_path):
-    files = {"weights/gain.txt": "pretrained", "study/settings.ini": "../weights/gain.txt"}
-    header = OPTIONAL_FILE.format(expression="Path(Path('settings.ini').read_text())")
-    with pytest.raises(InputError):
+@pytest.mark.parametrize(
+    ("text", "expression"),
+    [
+        ("../my weights/gain.txt", "TEXT"),
+        ("[model]\npath = ../my weights/gain.txt\n", "TEXT.split('= ')[1].strip()"),
+        ('{"directory": "../my weights", "name": "gain.txt"}', "*json.loads(TEXT).values()"),
+        ("", "os.environ['GAIN_PATH']"),
+    ],
+)
+def test_omitted_file_that_a_setting_names_does_not_seem_absent(
+    tmp_path, monkeypatch, text, expression
+):
+    if not text:
+        monkeypatch.setenv("GAIN_PATH", "../my weights/gain.txt")
+    files = {"my weights/gain.txt": "pretrained", "study/settings.ini": text}
+    header = "import json, os\nTEXT = Path('settings.ini').read_text()"
+    header += OPTIONAL_FILE.format(expression=f"Path({expression})")
+    with pytest.raises(InputError, match=rf"reads {tmp_path}/my weights/gain\.txt"):
         run_study(write_header(write_files(tmp_path, files), header))
 
 

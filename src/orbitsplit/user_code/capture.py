@@ -12,7 +12,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.scenario.files import list_argument_strings, list_code_files
 from orbitsplit.user_code import imports
-from orbitsplit.user_code.quoted_placeholders import find_quoted_placeholders
+from orbitsplit.user_code.quoted_placeholders import find_quoted_placeholders, list_setting_strings
 from orbitsplit.user_code.selection import UNREADABLE_REASON, Selection
 from orbitsplit.user_code.snapshot import FileEntry, Snapshot, copy_content, restrict_mode
 
@@ -131,14 +131,19 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
         path for path in named_files.values() if not any(map(path.is_relative_to, linked_paths))
     )
     selection.finish(map(str, code_paths))
-    code_directories = {directory, *(path.parent for path in modules.files)}
-    selection.omitted |= find_quoted_placeholders(selection, modules.literals, code_directories)
     selection.files -= links.keys()
     for path in sorted(selection.files - entries.keys()):
         if entry := _store_file(path, store):
             entries[path] = entry
         else:
             selection.omitted[path] = UNREADABLE_REASON
+    # The copies cannot change meanwhile.
+    paths = sorted(selection.files & entries.keys())
+    copies = (str(store / entries[path].sha256) for path in paths if not path.endswith(".py"))
+    strings = {*modules.literals, *list_setting_strings(copies)}
+    code_directories = {directory, *(path.parent for path in modules.files)}
+    selection.files |= links.keys()
+    selection.omitted |= find_quoted_placeholders(selection, strings, code_directories)
     return Snapshot(
         directory=str(directory),
         named_files={key: str(path) for key, path in named_files.items()},
@@ -147,7 +152,7 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
             *dict.fromkeys([*search_path, *modules.import_directories]),
             working_directory,
         ],
-        files={path: entries[path] for path in sorted(selection.files & entries.keys())},
+        files={path: entries[path] for path in paths},
         directories=sorted(selection.directories),
         omitted=dict(sorted(selection.omitted.items())),
         quoted_files=sorted(selection.quoted_files),
@@ -180,6 +185,8 @@ def _iterate_literals(source_code: bytes) -> Iterator[str]:
     for node in ast.walk(ast.parse(source_code)):
         if isinstance(node, ast.Constant) and isinstance(node.value, str):
             yield node.value
+        elif isinstance(node, ast.JoinedStr):
+            yield "".join("".join(_list_components(part)) or "{}" for part in node.values)
         elif isinstance(node, ast.Import | ast.ImportFrom):
             package = getattr(node, "module", None) or ""
             for name in (package, *(f"{package}.{alias.name}" for alias in node.names)):

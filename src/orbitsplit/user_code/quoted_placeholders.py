@@ -1,12 +1,14 @@
-"""Finds the entries that string literals name in directories of which a snapshot has no listing.
+"""Finds the entries that strings name in directories of which a snapshot has no listing.
 
 No event reports a call such as `os.path.exists`. Without a placeholder, the code would take such an
 entry as absent, and continue without it.
 """
 
 import contextlib
+import fnmatch
 import itertools
 import os
+import re
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
@@ -14,6 +16,24 @@ from orbitsplit.user_code.selection import MAX_ENTRY_COUNT, Selection, convert_l
 from orbitsplit.user_code.snapshot import WILDCARD
 
 _MAX_SCANNED_ENTRY_COUNT = 200  # of one directory
+_MAX_TEXT_BYTE_COUNT = 1 << 16  # of one file that may hold settings
+_MAX_WORD_COUNT = 5000
+# A path in any syntax for settings: unquoted, or with its spaces between two delimiters
+_WORDS = (re.compile(r"[\w./~+@{}%*-]+"), re.compile(r"""[^\s"'=:,;<>\[\]][^\n"'=:,;<>\[\]]*"""))
+_RELATIVE_PATH = re.compile(r"(?!/).*(\.[^\W\d]|/\w)")
+_FIELD = re.compile(r"\{[^{}]*\}|%[\d.]*[a-z]")
+
+
+def list_setting_strings(paths: Iterable[str]) -> list[str]:
+    """Return the possible relative paths in the environment, and in the small text files among `paths`."""
+    texts = list(os.environ.values())
+    for path in sorted(paths, key=os.path.getsize):
+        if os.path.getsize(path) <= _MAX_TEXT_BYTE_COUNT:
+            with contextlib.suppress(UnicodeDecodeError):
+                texts.append(Path(path).read_text("utf-8"))
+    words = (word.strip() for text in texts for item in _WORDS for word in item.findall(text))
+    strings = dict.fromkeys(word for word in words if _RELATIVE_PATH.match(word))
+    return list(strings)[:_MAX_WORD_COUNT]
 
 
 def find_quoted_placeholders(
@@ -24,6 +44,9 @@ def find_quoted_placeholders(
     names |= {str(parent) for name in names for parent in Path(name).parents}  # of a new file
     suffixes = {os.path.splitext(f"_{os.path.basename(literal)}")[1] for literal in literals}
     suffixes -= {"", ".py"}
+    templates = {_FIELD.sub("*", part) for literal in literals for part in literal.split("/")}
+    patterns = {item for item in templates if "*" in item and len(item.replace("*", "")) > 2}
+    matcher = re.compile("|".join(map(fnmatch.translate, sorted(patterns))) or "$^")
     names_by_component: dict[str, list[str]] = {}  # by their first one
     for name in map(os.path.normpath, names):
         names_by_component.setdefault(name.partition("/")[0], []).append(name)
@@ -35,8 +58,10 @@ def find_quoted_placeholders(
         entry_names = _list_names(directory)
         components = names_by_component if entry_names is None else [*entry_names, ".."]
         candidates = {name for item in components for name in names_by_component.get(item, ())}
+        if len(placeholders) < MAX_ENTRY_COUNT:
+            candidates.update(filter(matcher.match, entry_names or ()))
         if Path(directory) not in parents and len(placeholders) < MAX_ENTRY_COUNT:
-            # An expression such as `f"{name}.pt"` may give these.
+            # An expression such as `name + ".pt"` may give these.
             candidates.update(name for name in entry_names or () if Path(name).suffix in suffixes)
         for name in sorted(candidates):
             path = os.path.normpath(os.path.join(directory, name))
