@@ -274,7 +274,7 @@ def test_split_column_is_followed(tmp_path):
         ("recorder", "3", {}, "did you mean sensor"),
         ("start_s,end_s", "2,1", {}, "line 2: end_s = 1.0 must be after start_s"),
         ("start_s,end_s", ",1", {}, "line 2: start_s is blank"),
-        ("split", "holdout", {}, "line 2: split = 'holdout' must be train, validation or test"),
+        ("split", "spare", {}, "line 2: split = 'spare' must be train, validation or test"),
         ("split", "train", {"test_fraction": 0.5}, "no effect with a split column"),
     ],
 )

@@ -98,6 +98,26 @@ def test_other_directories_leave_the_split_automatic(tmp_path, names, expected):
     assert list_usable(tmp_path, "species", "split") == [(name, None) for name in expected]
 
 
+@pytest.mark.parametrize(
+    ("directories", "message"),
+    [
+        (["train/owl", "train/wren", "unseen/owl", "unseen/wren"], "'train' and 'unseen' may be"),
+        (["fit/owl", "fit/wren", "test/owl", "test/wren"], "'test' and 'fit' may be"),
+        (["200105", "2019", "2019/night"], "'200105' may be a date or a species"),
+    ],
+)
+def test_ambiguous_directories_are_refused(tmp_path, directories, message):
+    create_files(tmp_path, [f"{directory}/0.wav" for directory in directories])
+    with pytest.raises(InputError, match=message):
+        find_recordings(tmp_path)
+
+
+def test_split_column_takes_the_names_of_split_directories(tmp_path):
+    create_files(tmp_path, ["a.wav", "b.wav"])
+    index = write_index(tmp_path, "file,species,split", "a.wav,owl,train", "b.wav,owl,Hold-out")
+    assert list_usable(index, "split") == [("train",), ("test",)]
+
+
 def test_split_directory_can_hold_a_class_named_train(tmp_path):
     create_files(tmp_path, ["test/train/0.wav", "train/train/0.wav", "unused/dog/0.wav"])
     assert list_usable(tmp_path, "species", "split") == [("train", "test"), ("train", "train")]

@@ -1,5 +1,6 @@
 """Takes each file's species and split from the names of its directories."""
 
+import itertools
 import os
 import re
 from dataclasses import replace
@@ -10,9 +11,8 @@ from orbitsplit.data.recording_finder import AUDIO_SUFFIXES
 from orbitsplit.errors import InputError
 from orbitsplit.tables.names import normalize_column
 
-_SPLIT_NAMES = SPLIT_NAMES | dict.fromkeys(("eval", "evaluation", "holdout", "heldout"), "test")
 _SPLIT_AFFIX = "(?:audio|clips|data|dataset|files|recordings|set|soundscapes|split|wavs?)?"
-_SPLIT = re.compile(f"{_SPLIT_AFFIX}({'|'.join(_SPLIT_NAMES)}){_SPLIT_AFFIX}")
+_SPLIT = re.compile(f"{_SPLIT_AFFIX}({'|'.join(SPLIT_NAMES)}){_SPLIT_AFFIX}")
 _GROUP = re.compile(
     r"(batch|day|fold|location|part|plot|recorder|sensor|site|station)(\d+|[\W_].+)"
     r"|(19|20)\d\d([-_.]?[01]\d([-_.]?[0-3]\d)?)?",
@@ -74,7 +74,7 @@ def _assign_split(recording: Recording, depth: int, has_test_split: bool) -> Rec
 
 def _get_split(parts: _Parts, depth: int) -> str | None:
     match = _SPLIT.fullmatch(normalize_column(parts[depth])) if depth < len(parts) else None
-    return _SPLIT_NAMES[match[1]] if match else None
+    return SPLIT_NAMES[match[1]] if match else None
 
 
 def _find_species_depth(directories: list[_Parts]) -> int:
@@ -85,10 +85,37 @@ def _find_species_depth(directories: list[_Parts]) -> int:
         splits = {_get_split((name,), 0) for name in names}
         is_grouping = all(splits) or all(map(_GROUP.fullmatch, names))
         if len(splits - {None}) > 1 or (is_grouping and depth + 1 < level_count):
+            if all(map(str.isdecimal, names)):
+                _check_numeric_groups(directories, depth)
             species_depth = depth + 1
         elif len(names) > 1:
+            _check_unknown_splits(directories, depth)
             break
     return species_depth
+
+
+def _check_numeric_groups(directories: list[_Parts], depth: int) -> None:
+    """A number is a date only if its recordings are in subdirectories. It may be a taxon's id."""
+    if parts := next((parts for parts in directories if len(parts) == depth + 1), None):
+        raise InputError(
+            f"the directory {'/'.join(parts)!r} may be a date or a species, because it holds "
+            "recordings and others like it hold directories; move them, or import an index"
+        )
+
+
+def _check_unknown_splits(directories: list[_Parts], depth: int) -> None:
+    """Refuse a sibling of a split's directory that has the same species in it."""
+    children: dict[str, set[str]] = {}
+    for parts in (parts for parts in directories if len(parts) > depth + 1):
+        if not (_GROUP.fullmatch(parts[depth + 1]) or _get_split(parts, depth + 1)):
+            children.setdefault(parts[depth], set()).add(parts[depth + 1])
+    for name, sibling in itertools.permutations(children, 2) if len(children) <= 5 else ():
+        if _get_split((name,), 0) and len(children[name] & children[sibling]) > 1:
+            raise InputError(
+                f"the directories {name!r} and {sibling!r} may be splits or species, because they "
+                "have the same subdirectories; name the splits train, validation and test, or "
+                "import an index"
+            )
 
 
 def _is_audio(name: str) -> bool:
