@@ -8,7 +8,12 @@ import safetensors.numpy
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import write_version
 from orbitsplit.experiment.job.summary import describe_run
+from orbitsplit.records.availability_digest import (
+    AVAILABILITY_DIGEST_KEY,
+    compute_availability_digest,
+)
 from orbitsplit.records.files import format_version_stem
+from orbitsplit.records.layout import AVAILABILITY_LOG
 from orbitsplit.records.log import encode_frame
 from orbitsplit.scenario import format_scenario
 from orbitsplit.units import to_seconds
@@ -22,6 +27,7 @@ def write_run_directory(directory, world, files, logs, versions, end_us, status)
     (directory / "run.json").write_text(json.dumps(describe_run(world)))
     summary = {"status": status, "simulated_time_s": to_seconds(end_us)}
     summary["pass_window_s"] = to_seconds(world.timing.pass_window_us)
+    summary[AVAILABILITY_DIGEST_KEY] = compute_availability_digest(logs.get(AVAILABILITY_LOG, ()))
     (directory / "summary.json").write_text(json.dumps(summary))
     world.plan.write_contacts_csv(directory / "contacts.csv", end_us + world.timing.slot_us)
     for name, rows in logs.items():

@@ -1,14 +1,12 @@
 """Known limits of the verdict on F2, in both directions."""
 
 import contextlib
-import shutil
 
 import pytest
 from tests.protocol.harness import create_ring_scenario, create_trial, run_job
 from tests.seeded.promises import ViolationError
 
 from orbitsplit.protocol.training import trainer
-from orbitsplit.records.layout import AVAILABILITY_LOG
 from orbitsplit.records.run import Run
 from orbitsplit.verify import verify_run
 from orbitsplit.verify.run_records import RunRecords
@@ -55,17 +53,6 @@ def test_relay_that_invites_only_its_slowest_sensor_violates_f2(tmp_path, monkey
     set_relay_0_selection(monkeypatch, [0])
     run_directory = run_trial(tmp_path, {"sensors.path": str(tmp_path / "sensors.csv")})
     assert get_f2_result(run_directory) == "violated"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no digest ties the log to its job")
-def test_availability_log_of_another_job_excuses_no_wait(tmp_path, monkeypatch):
-    """A trial has no `final-watermark.json`, so the logs' lengths are not compared."""
-    pause = {"kind": "pause", "targets": ["sensor-0", "sensor-1", "sensor-2"]}
-    other_directory = run_trial(tmp_path / "other", {"faults": [pause]})
-    set_relay_0_selection(monkeypatch, [])
-    run_directory = run_trial(tmp_path, {})
-    shutil.copy(other_directory / AVAILABILITY_LOG, run_directory / AVAILABILITY_LOG)
-    assert get_f2_result(run_directory) != "kept"
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the relay awaits other sensors")

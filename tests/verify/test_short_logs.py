@@ -24,4 +24,4 @@ def test_availability_log_that_is_longer_than_the_jobs_own_is_an_omission(tmp_pa
     path.write_bytes(2 * path.read_bytes())
     verdict = verify_run(directory)
     assert [check.promise for check in verdict.checks if check.result != "kept"] == ["P4", "F2"]
-    assert f"{AVAILABILITY_LOG} is longer" in verdict.format_text()
+    assert f"{AVAILABILITY_LOG} is not the one that the job wrote" in verdict.format_text()

@@ -78,15 +78,6 @@ def find_short_logs(run_directory: Path) -> list[str]:
     return watermark.list_short_logs(measure_recorded_logs(run_directory, watermark))
 
 
-def exceeds_final_length(run_directory: Path, name: str) -> bool:
-    """Return whether the log `name` is longer than it was when the job ended."""
-    watermark = read_final_watermark(run_directory)
-    if watermark is None:
-        return False
-    path = find_record_root(run_directory, name) / name
-    return path.exists() and path.stat().st_size > watermark.byte_counts.get(name, 0)
-
-
 def fit_watermark(run_directory: Path, watermark: Watermark) -> Watermark:
     """Return `watermark`, or a lower one if a log is short, as in a copy of a live run.
 

@@ -22,7 +22,7 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
 from orbitsplit.records.snapshot import apply_to_snapshot
-from orbitsplit.records.watermark import exceeds_final_length, find_short_logs
+from orbitsplit.records.watermark import find_short_logs
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
@@ -125,11 +125,10 @@ def _judge_run(run: Run, path: str, exact: bool, runs_code: bool) -> Verdict:
         others = f" and {len(names) - 1:,} other logs" if names[1:] else ""
         for check in filter(attrgetter("applies"), checks.values()):
             check.omissions.append(f"the rows that {names[0]}{others} lost after the job's end")
-    # No other record confirms this log, so that of another job could excuse any delay.
-    if records.is_finished and exceeds_final_length(run.path, AVAILABILITY_LOG):
+    if records.has_foreign_availability:
         for promise in ("P4", "F2"):
             checks[promise].omissions.append(
-                f"when relays could train, because {AVAILABILITY_LOG} is longer than the job left it"
+                f"when relays could train, because {AVAILABILITY_LOG} is not the one that the job wrote"
             )
     return Verdict(path, records.state, list(checks.values()), quantities)
 

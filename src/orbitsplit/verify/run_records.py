@@ -1,7 +1,7 @@
 """Everything that the checks read from a run directory, loaded once.
 
-Of `summary.json`, only `status` and `transmission_count` are used: to decide whether work may
-still be open, and whether the link logs are whole.
+Of `summary.json`, only `status`, `transmission_count` and `availability_sha256` are used: to decide
+whether work may still be open, and whether the link logs are whole and the job's own.
 """
 
 import bisect
@@ -18,6 +18,10 @@ import numpy as np
 from orbitsplit.errors import InputError
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.records import events, partial_versions
+from orbitsplit.records.availability_digest import (
+    AVAILABILITY_DIGEST_KEY,
+    compute_availability_digest,
+)
 from orbitsplit.records.format_history import read_format_history
 from orbitsplit.records.layout import CONTACTS_FILE, RUN_FILE, SCENARIO_FILE, VERSION_DIRECTORY
 from orbitsplit.records.names import format_contribution_id
@@ -175,12 +179,18 @@ class RunRecords:
         )
 
     @cached_property
+    def has_foreign_availability(self) -> bool:
+        """Whether the log differs from the one with which the job ended."""
+        digest = (self.run.summary or {}).get(AVAILABILITY_DIGEST_KEY)
+        return bool(digest) and digest != compute_availability_digest(self.run.read_availability())
+
+    @cached_property
     def availability(self) -> Availability:
         """A real training counts, as the log's do, from one round trip after its sensors were there."""
         round_trip_us = compute_round_trip_us(self.scenario, "sensor")
         delays = (row for row in self._driver_rows if isinstance(row, events.StepDelayed))
         return Availability(
-            self.run.read_availability(),
+            () if self.has_foreign_availability else self.run.read_availability(),
             (
                 (row.relay, (start_us, row.time_us + round_trip_us))
                 for start_us, row in self.iterate_trainings()

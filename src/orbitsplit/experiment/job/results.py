@@ -12,7 +12,7 @@ import safetensors.numpy
 
 from orbitsplit.backends.recovery import format_manifest, install_frozen_part, write_version
 from orbitsplit.data.targets import find_exempt_labels
-from orbitsplit.errors import JobError
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.job.metrics_file import MetricsFile
 from orbitsplit.experiment.job.stop_rule import StopRule
@@ -23,6 +23,7 @@ from orbitsplit.learning.training.central import count_version_clips
 from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.records.availability_digest import compute_availability_digest
 from orbitsplit.records.events import BATTERIES_DEPLETED, ReaderAdopted, Row, TrainingStopped
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.layout import (
@@ -167,6 +168,13 @@ class Results:
     def count_transmissions(self) -> int:
         """Return the number of transmissions in the link logs. No node is running."""
         return sum(1 for _ in Run(self._directory).read_transmissions())
+
+    def compute_availability_digest(self) -> str | None:
+        """Return None if the log is damaged, which a failed job must still be able to report."""
+        try:
+            return compute_availability_digest(Run(self._directory).read_availability())
+        except (InputError, OSError):
+            return None
 
     def finish_evaluations(self) -> None:
         self.evaluator.wait_for_version(len(self.versions), self._handle_idle)

@@ -27,6 +27,7 @@ from orbitsplit.protocol.timing import compute_step_durations, describe_round_li
 from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
 from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.records import events
+from orbitsplit.records.availability_digest import AVAILABILITY_DIGEST_KEY
 from orbitsplit.records.events import Row
 from orbitsplit.records.file_digests import hash_input
 from orbitsplit.records.files import FORMAT_VERSION
@@ -235,6 +236,7 @@ def summarize_job(
         # Counted here, in parallel with other jobs, so that a sweep's report reads no history.
         "uploaded_byte_counts": [] if failure else results.count_uploaded_bytes(),
         "transmission_count": None if failure else results.count_transmissions(),
+        AVAILABILITY_DIGEST_KEY: results.compute_availability_digest(),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "max_commit_gap_s": compute_max_commit_gap_s(
             [version["time_s"] for version in versions], stop_time_s
