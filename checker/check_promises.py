@@ -17,7 +17,7 @@ from pathlib import Path
 
 from inclusion import check_inclusion_waits
 from promise_checks import CHECKS, compute_digest
-from sensors import fill_unlogged_periods
+from sensors import fill_unlogged_periods, is_own_log
 from timeliness import check_commit_gaps, get_stop_s, list_passes_s
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
@@ -69,6 +69,8 @@ class RunRecords:
         self.events = group_by_event(self.history)
         self.fleet_events = group_by_event(export_history(directory, "--fleet"))
         self.sensor_events = group_by_event(export_history(directory, "--availability"))
+        if not is_own_log(self):  # Any delay that it could have explained is then `partial`.
+            self.sensor_events["sensors_available"] = []
         self.info = json.loads((directory / "run.json").read_text())
         self.scenario["links"].setdefault("slot_ms", min(self.info.get("slot_ms", 500), 500))
         self.window_s = self.summary["pass_window_s"]

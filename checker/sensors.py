@@ -1,7 +1,9 @@
 """What each relay's sensors permitted, from `history --availability`."""
 
 import copy
+import hashlib
 import math
+import struct
 from collections import defaultdict
 from operator import itemgetter
 
@@ -28,6 +30,18 @@ def check_depletions(run):
             run.counts["depletions"] += 1
             if times_s.get(sensor, math.inf) > row["time_s"]:
                 yield f"{sensor} counts as depleted from {row['time_s']} s without its own row"
+
+
+def is_own_log(run):
+    """Return whether the rows of `sensors_available` have the digest in the job's summary, if any."""
+    digest = hashlib.sha256()
+    for row in run.sensor_events["sensors_available"]:
+        numbers = [round(row[key] * 1e6) for key in ("time_s", "end_s")] + [len(row["periods"])]
+        for period in row["periods"]:
+            numbers.append(int(period["relay"].removeprefix("relay-")))
+            numbers += [round(period[key] * 1e6) for key in ("start_s", "end_s", "training_s")]
+        digest.update(struct.pack(f"<{len(numbers)}q", *numbers))
+    return run.summary.get("availability_sha256") in (None, digest.hexdigest())
 
 
 def fill_unlogged_periods(run, stop_s):

@@ -31,3 +31,14 @@ def test_verify_ignores_the_log_of_another_job(starved_directory):
     assert check.result == "partial"
     assert "relay-0 had contact, but was in no version" in check.detail
     assert f"{AVAILABILITY_LOG} is not the one that the job wrote" in check.detail
+
+
+def test_independent_checker_ignores_the_log_of_another_job(starved_directory):
+    def judge_waits():
+        with mock.patch.object(check_promises, "export_history", export_in_process):
+            run = check_promises.RunRecords(starved_directory)
+        return check_promises.run_check(inclusion.check_inclusion_waits, run)[0]
+
+    assert judge_waits() == "FAIL"
+    replace_log(starved_directory)
+    assert judge_waits() == "partial"
