@@ -17,9 +17,9 @@ Names are read in the user's code, and one level into installed packages.
 
 That has three costs.
 
-- Two calls in a row are both before a deadline or both after it, so a deadline is no longer found. The README lists it.
+- Two calls in a row are both before a deadline or both after it, so a deadline was no longer found, until [the trial round was repeated](bugs/deadlines-and-deep-generators.md).
 - A layer that only logs the time runs twice: 64 passes for 32 steps, where fewer than 40 were needed.
-- A generator two calls deep in a library is found only by the sample of one step in 16.
+- A generator two calls deep in a library was found only by the sample of one step in 16, until that change too.
 
 ## Stored logits
 

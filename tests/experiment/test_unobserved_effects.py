@@ -44,6 +44,12 @@ LIBRARY = """
         gains = numpy.random.default_rng().random(inputs.shape, "f")
         return torch.tensor(gains) if os.getenv("NOISY") else 1
 
+    def call_draw_gains(inputs):
+        return draw_gains(inputs)
+
+    def call_draw_gains_late(inputs):
+        return draw_gains(inputs) if os.getenv("NOISY") else 1
+
     class Noise(torch.nn.Module):
         def forward(self, inputs):
             gains = numpy.random.default_rng().random(inputs.shape, "f")
@@ -76,12 +82,8 @@ def build_learner(tmp_path, monkeypatch):
         ("self.gain(inputs)", "noisy.Noise()"),
         ("draw_gains(inputs)", "1", "from noisy import draw_gains"),
         ("noisy.draw_gains(inputs)",),
-        pytest.param(
-            ("getattr(noisy, 'draw_gains')(inputs)",),
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="one step in 16 is repeated"
-            ),
-        ),
+        ("getattr(noisy, 'draw_gains')(inputs)",),
+        ("noisy.call_draw_gains(inputs)",),
     ],
 )
 def test_generator_of_a_library_in_one_step_ends_the_job(build_learner, monkeypatch, arguments):
@@ -94,7 +96,7 @@ def test_generator_of_a_library_in_one_step_ends_the_job(build_learner, monkeypa
 
 
 def test_unnamed_generator_of_a_library_is_found_by_the_sample(build_learner, monkeypatch):
-    learner = build_learner("getattr(noisy, 'draw_gains')(inputs)")
+    learner = build_learner("noisy.call_draw_gains_late(inputs)")
     invitation = learner.start_back(learner.initial_version, 0).invitation
     monkeypatch.setenv("NOISY", "1")
     with pytest.raises(JobError, match="gave two results"):

@@ -1,9 +1,11 @@
 """A clock, an unseeded generator or a counter that changes only a few results, or late ones."""
 
+import textwrap
+
 import pytest
 from msgspec.structs import replace
 from tests.experiment.studies import MODEL_SETTINGS, format_model, write_study
-from tests.plugins.test_late_effects import define_change
+from tests.plugins.test_late_effects import define_change, define_strategy
 from tests.plugins.test_rounds import FLOAT_CODEC, PLAN, define_class
 
 from orbitsplit import load_scenario
@@ -83,13 +85,64 @@ def test_policys_clock_ends_the_job(load_tiny, write_plugin, monkeypatch):
         policy.get_priority(None)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both passes are late")
 def test_layers_deadline_ends_the_job(tmp_path, monkeypatch):
     factor = "(2 if time.time() > float(os.getenv('DEADLINE', 'inf')) else 1)"
     learner = build_model_learner(tmp_path, CLOCK_HEADER, factor)
     monkeypatch.setenv("DEADLINE", "0")
     with pytest.raises(JobError, match="gave two results"):
         compute_update(learner)
+
+
+IS_LATE = "(time.time() > float(os.getenv('DEADLINE', 'inf')))"
+LATE_CODEC = FLOAT_CODEC.replace("tensor.tobytes()", f"(tensor * (1 + {IS_LATE})).tobytes()")
+
+
+@pytest.mark.parametrize(
+    ("key", "source"),
+    [
+        ("training.algorithm_factory", define_change(f"1 + {IS_LATE}")),
+        ("training.update_codec_factory", textwrap.dedent(LATE_CODEC)),
+        ("training.activation_codec_factory", textwrap.dedent(LATE_CODEC)),
+        ("strategy.factory", textwrap.dedent(define_strategy(f"1 + {IS_LATE}"))),
+    ],
+    ids=["algorithm", "update_codec", "activation_codec", "strategy"],
+)
+def test_plugins_deadline_ends_the_job(load_tiny, write_plugin, monkeypatch, key, source):
+    learner = build_world(load_tiny({key: write_plugin(CLOCK_HEADER + source)})).learner
+    learner.trial.repeat_round()
+    monkeypatch.setenv("DEADLINE", "0")
+    with pytest.raises(JobError, match=f"{key}: the trial round gave two results"):
+        learner.trial.repeat_round()
+
+
+def test_policys_deadline_ends_the_job(load_tiny, write_plugin, monkeypatch):
+    source = CLOCK_HEADER + define_class(f"get_priority(self, option): return option + {IS_LATE}")
+    policy = build_world(load_tiny({"admission.factory": write_plugin(source)})).policies.admission
+    assert policy.get_priority(1) == 1
+    monkeypatch.setenv("DEADLINE", "0")
+    with pytest.raises(JobError, match=r"get_priority\(1\) returned 1.0 and then 2.0"):
+        policy.get_priority(5)
+
+
+@pytest.mark.parametrize("mode", ["self.training", "not self.training"])
+@pytest.mark.parametrize("scheme", ["merged", "central"])
+def test_deadline_after_the_last_round_ends_the_job(run_tiny, tmp_path, mode, scheme):
+    """A file that the job writes after its last round stands in for the clock."""
+    header = f"""
+import os
+def is_late():
+    path = "{tmp_path}/run/" + {"contacts.csv" if scheme == "merged" else "versions/000002.json"!r}
+    return os.path.exists(path)
+"""
+    (tmp_path / "model.py").write_text(format_model(header, "1", f"(1 + ({mode} and is_late()))"))
+    overrides = {
+        "model.factory": f"{tmp_path}/model.py:create",
+        "model.cut": 1,
+        "training.scheme": scheme,
+        "stop.max_versions": 2,
+    }
+    summary = run_tiny("run", overrides).summary
+    assert summary["status"] == "failed" and "gave two results" in str(summary)
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,7 @@ from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 from orbitsplit.learning.plugins.algorithm import add_prefix, load_algorithm
 from orbitsplit.learning.plugins.instances import HiddenStateError, PluginError
 from orbitsplit.learning.remainders import add_remainders
+from orbitsplit.learning.repeatability import RepeatedTrial
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
 from orbitsplit.learning.training.losses import encode_labels
@@ -63,6 +64,8 @@ BATCH_NORM_POLICY = (
 
 class Learner:
     """Starts sessions and evaluates versions. Many sessions may be open at once, on one thread."""
+
+    trial: RepeatedTrial | None = None  # if this process runs the user's code
 
     def __init__(
         self,
@@ -161,7 +164,7 @@ class Learner:
         """
         omitted_names = ("dataset", "partition", "_model", "merger", "train_clips", "setup")
         state = {name: value for name, value in vars(self).items() if name not in omitted_names}
-        for name in ("_unbound_model", "initial_version"):
+        for name in ("_unbound_model", "initial_version", "trial"):
             state.pop(name, None)
         return state
 
@@ -391,7 +394,7 @@ class Learner:
         if has_commit and (self.merger.algorithm or self._scenario.strategy.factory):
             del front, back  # The relay's witness now serves the commit, or else a sensor.
             try:
-                self.merger.compute_trial_commit(self.initial_version, update)
+                digest.update(self.merger.compute_trial_commit(self.initial_version, update))
             except JobError as error:  # The job's first commit reports any other.
                 if isinstance(error, HiddenStateError):
                     raise InputError(str(error)) from error
@@ -432,9 +435,12 @@ def build_learner(
         relay_count = build_relays(scenario).count
     learner = Learner(scenario, dataset, partition, relay_count, initial_tensors)
     # In the later rounds, each witness has what another round or node left in it.
-    has_plugins = any(key in _ROUND_FACTORY_KEYS for key in list_factories(scenario))
-    for _ in range(TRIAL_ROUND_COUNT if has_plugins else 1):
+    keys = [key for key in list_factories(scenario) if key in _ROUND_FACTORY_KEYS]
+    for _ in range(TRIAL_ROUND_COUNT - 1 if keys else 0):
         learner.check_training(has_commit=True)
+    keys += ["model.factory"] if scenario.model.factory else []
+    trial = RepeatedTrial(functools.partial(learner.check_training, has_commit=True), keys)
+    learner.trial = trial if keys else None
     return learner
 
 

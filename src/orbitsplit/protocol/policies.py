@@ -78,33 +78,43 @@ class CheckedPolicy:
     """A user's policy. It is asked twice, so that state or randomness ends the job.
 
     A running maximum gives the same value twice, so a new object checks a sample of the values.
+    Each call also repeats the first, whose value a deadline in wall time would change.
     """
 
     def __init__(self, factory: Factory) -> None:
         self._factory, self._call_count, self._next_sample_count = factory, 0, 2.0
         self._policy = self._create_policy()
+        self._first_call: tuple[Any, float] | None = None  # its option and value
 
     def get_priority(self, option: Any) -> float:
-        call = f"{type(self._policy).__name__}.get_priority({option})"
         self._call_count += 1
         is_sampled = self._call_count >= self._next_sample_count
         if is_sampled:
             self._next_sample_count = self._call_count * SAMPLE_GROWTH
+        value = self._call_policy(option)
+        self._call_policy(option, value, uses_new_object=is_sampled)
+        self._first_call = self._first_call or (option, value)
+        self._call_policy(*self._first_call)
+        return value
+
+    def _call_policy(
+        self, option: Any, expected: float | None = None, uses_new_object: bool = False
+    ) -> float:
         try:
+            policy = self._create_policy() if uses_new_object else self._policy
             with watch_call():
-                first = float(self._policy.get_priority(option))
-            policy = self._create_policy() if is_sampled else self._policy
-            with watch_call():
-                second = float(policy.get_priority(option))
+                value = float(policy.get_priority(option))
         except (Exception, SystemExit) as error:
-            raise JobError(f"{call} raised {format_user_error(error)}") from error
-        if math.isnan(first):
-            raise JobError(f"{call} returned NaN")
-        if first != second:
-            raise JobError(
-                f"{call} returned {first} and then {second}; it must depend on the option alone"
-            )
-        return first
+            raise self._describe_failure(option, f"raised {format_user_error(error)}") from error
+        if expected not in (None, value):
+            outcome = f"returned {expected} and then {value}; it must depend on the option alone"
+            raise self._describe_failure(option, outcome)
+        if math.isnan(value):
+            raise self._describe_failure(option, "returned NaN")
+        return value
+
+    def _describe_failure(self, option: Any, outcome: str) -> JobError:
+        return JobError(f"{type(self._policy).__name__}.get_priority({option}) {outcome}")
 
     def _create_policy(self) -> Any:
         restore_generators = save_generators()

@@ -46,6 +46,7 @@ from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore, format_checkpoint_name
 from orbitsplit.experiment.job.checkpointer import Checkpointer
 from orbitsplit.experiment.job.durability import LogSyncer
+from orbitsplit.experiment.job.final_check import repeat_first_computations
 from orbitsplit.experiment.job.prefetcher import PlanPrefetcher
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
@@ -258,6 +259,8 @@ class JobCoordinator:
             )
         try:
             self._results.finish_evaluations()
+            if not failure:
+                repeat_first_computations(world, self._results)
         except (JobError, OSError) as error:
             failure = failure or str(error)
         supervisor = self._simulation.supervisor if self._simulation else None

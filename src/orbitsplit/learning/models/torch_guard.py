@@ -25,18 +25,12 @@ from orbitsplit.learning.models.torch_snapshot import (
 )
 from orbitsplit.learning.models.torch_stage import TorchStage, is_custom
 from orbitsplit.learning.models.torch_state import is_library, is_user_namespace, list_names
+from orbitsplit.learning.repeatability import NameTracer
 from orbitsplit.learning.seeding import save_generators
 from orbitsplit.user_code.workspace import watch_call
 
 STATE_TOLERANCE = 1e-4  # of a tensor's norm. A cached value may be rounded unlike a computed one.
 REPETITION_PERIOD = 16  # A half's seed advances by an odd number, so one step in 16 is repeated.
-# Each pass is repeated if the layers' code uses one of these names.
-_UNREPEATABLE_NAMES = {
-    *("time", "monotonic", "perf_counter", "process_time", "localtime", "gmtime", "strftime"),
-    *("time_ns", "monotonic_ns", "perf_counter_ns", "process_time_ns", "now", "utcnow", "today"),
-    *("default_rng", "RandomState", "SeedSequence", "PCG64", "MT19937", "Philox", "SFC64"),
-    *("Random", "SystemRandom", "seed", "urandom", "secrets", "uuid1", "uuid4", "getpid"),
-}
 
 _Result = TypeVar("_Result")
 
@@ -103,8 +97,15 @@ class GuardedStage(TorchStage):
         tensors = self._model.state_dict(keep_vars=True).values()
         self._snapshot = StateSnapshot(modules, tensors)
         self._evaluation_count = 0
-        is_suspect = _list_pass_names(modules, tensors) & _UNREPEATABLE_NAMES
-        self._repetition_period = 1 if is_suspect else REPETITION_PERIOD
+        self._tracer = NameTracer(_list_pass_names(modules, tensors))
+
+    @property
+    def _repetition_period(self) -> int:
+        return 1 if self._tracer.has_unrepeatable_name else REPETITION_PERIOD
+
+    def _call_layers(self, values: Any) -> Any:
+        with self._tracer.trace_call("forward" if self._model.training else "evaluate"):
+            return super()._call_layers(values)
 
     def record_streams(self) -> None:
         self._snapshot.record_streams()

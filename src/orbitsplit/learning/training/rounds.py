@@ -191,4 +191,8 @@ def compute_round(
             relay_round.step_back(sensors)
         if plan.has_fronts:
             next(fronts)
-        return relay_round.finish_round(plan.clip_counts, plan.has_fronts)
+        update = relay_round.finish_round(plan.clip_counts, plan.has_fronts)
+    if learner.trial:
+        del relay_round  # Its witnesses now serve the trial.
+        learner.trial.repeat_if_due()
+    return update
