@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from tests.protocol.harness import create_ring_scenario, create_trial, run_job
+from tests.protocol.harness import create_ring_scenario, create_trial
 from tests.seeded.promises import ViolationError
 
 from orbitsplit.protocol.training import trainer
@@ -53,23 +53,3 @@ def test_relay_that_invites_only_its_slowest_sensor_violates_f2(tmp_path, monkey
     set_relay_0_selection(monkeypatch, [0])
     run_directory = run_trial(tmp_path, {"sensors.path": str(tmp_path / "sensors.csv")})
     assert get_f2_result(run_directory) == "violated"
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the relay awaits other sensors")
-def test_relay_uses_a_wake_that_barely_fits_a_step(tmp_path):
-    """Once in 20 s, an invitation of relay 2 in one particular slot would complete a step."""
-    overrides = {
-        "seed": 44,
-        "fleet.sensors_per_relay": 8,
-        "training.sensors_per_round": 7,
-        "training.steps_per_round": 1,
-        "training.sensor_step_s": 1,
-        "sensors.awake_fraction": 0.1,
-        "sensors.duty_period_s": 20,
-        "sensors.step_time_sigma": 0.3,
-        "sensors.rate_sigma": 1,
-        "mobility.mobile_fraction": 1,
-        "mobility.mean_dwell_s": 400,
-        "mobility.unannounced_fraction": 1,
-    }
-    run_job(create_ring_scenario(tmp_path, satellite_count=6, overrides=overrides), 3000)

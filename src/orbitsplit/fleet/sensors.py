@@ -59,6 +59,13 @@ class Sensors:
             return NEVER_US
         return time_us + period_us - (time_us - self.wake_time_us.item(sensor)) % period_us
 
+    def find_next_sleep_us(self, sensor: int, time_us: int) -> int:
+        """Return the first time from `time_us` on at which the sensor sleeps, or NEVER_US."""
+        period_us, awake_us = self.duty_period_us.item(sensor), self.awake_us.item(sensor)
+        if not self.has_duty_cycle or awake_us >= period_us:
+            return NEVER_US
+        return time_us + max(awake_us - (time_us - self.wake_time_us.item(sensor)) % period_us, 0)
+
 
 def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.0) -> Sensors:
     """Draw each sensor's traits, then apply `sensors.path`.

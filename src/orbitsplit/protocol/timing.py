@@ -91,10 +91,16 @@ class StepDurations:
 
 
 def compute_step_durations(
-    scenario: Scenario, learner: Learner, kbit_s: float, sensor_step_us: int
+    scenario: Scenario,
+    learner: Learner,
+    kbit_s: float,
+    sensor_step_us: int,
+    latency_us: int | None = None,
 ) -> StepDurations:
+    """`latency_us` defaults to the longest of any region's sensor links."""
     slot_us = scenario.links.get_slot_us()
-    latency_us = get_max_latency_us(scenario, "sensor")
+    if latency_us is None:
+        latency_us = get_max_latency_us(scenario, "sensor")
     relay_step_us = to_microseconds(learner.relay_step_s)
     label_bytes = learner.link_label_byte_count
 

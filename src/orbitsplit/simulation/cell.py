@@ -64,7 +64,7 @@ class Cell:
         self._slot_us = world.timing.slot_us
         self._generator = create_generator(world.scenario.seed, "cell", relay, boot_us)
         self._quality = get_sensor_link_quality(world, relay)
-        self.trainer = Trainer(world, relay)
+        self.trainer = Trainer(world, relay, self._quality.latency_us)
         self.meter = LinkMeter(relay, 0)  # of the last round that began
         self._events: list[tuple[int, int, ToSensor | FromSensor]] = []
         self._departures: list[tuple[int, int]] = []  # when the link layer reports which sensor

@@ -16,14 +16,23 @@ MAX_MOBILE_WEIGHT = 4.0  # a sensor that hardly ever completes a step would disp
 RATE_ROUND_COUNT = 16  # A trace's move rate is measured over this many training durations.
 
 
+def list_charged_sensors(
+    environment: Environment, relay: int, now_us: int, battery_levels: Mapping[int, float]
+) -> list[int]:
+    """Return the sensors that `relay` believes attached and charged, and that hold a clip."""
+    attached = environment.mobility.list_attached(relay, now_us)
+    sensors = list(filter(environment.partition.clip_counts.item, attached))
+    if battery_levels:
+        sensors = [sensor for sensor in sensors if battery_levels.get(sensor, 1.0)]
+    return sensors
+
+
 def list_eligible_sensors(
     environment: Environment, relay: int, now_us: int, battery_levels: Mapping[int, float]
 ) -> list[int]:
-    """Return the sensors that `relay` believes attached, charged and awake, and that hold a clip."""
-    traits, attached = environment.sensors, environment.mobility.list_attached(relay, now_us)
-    eligible = list(filter(environment.partition.clip_counts.item, attached))
-    if battery_levels:
-        eligible = [sensor for sensor in eligible if battery_levels.get(sensor, 1.0)]
+    """Return those of `list_charged_sensors` that are awake."""
+    traits = environment.sensors
+    eligible = list_charged_sensors(environment, relay, now_us, battery_levels)
     if traits.has_duty_cycle:
         eligible = [sensor for sensor in eligible if traits.is_awake(sensor, now_us)]
     return eligible

@@ -17,7 +17,11 @@ from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
 from orbitsplit.protocol.training import stragglers
 from orbitsplit.protocol.training.effects import TrainingEffects
-from orbitsplit.protocol.training.selection import list_eligible_sensors, select_sensors
+from orbitsplit.protocol.training.selection import (
+    list_charged_sensors,
+    list_eligible_sensors,
+    select_sensors,
+)
 from orbitsplit.protocol.training.steps import (
     UNKNOWN_ATTACHMENT,
     Activations,
@@ -31,6 +35,7 @@ from orbitsplit.protocol.training.steps import (
     measure_round_messages,
     measure_step_message,
 )
+from orbitsplit.protocol.training.wakes import find_invitation_times
 from orbitsplit.records.events import (
     BatteriesReported,
     GradientsSent,
@@ -71,8 +76,10 @@ class TrainingRound:
 
 
 class Trainer:
-    def __init__(self, environment: Environment, relay: int) -> None:
+    def __init__(self, environment: Environment, relay: int, latency_us: int = 0) -> None:
+        """`latency_us` is that of the links to the relay's sensors."""
         self._environment = environment
+        self._latency_us = latency_us
         self._base_version = 0  # of the last round that began
         self._relay = relay
         self._round: TrainingRound | None = None
@@ -80,6 +87,7 @@ class Trainer:
         # They did not acknowledge an invitation, and have not associated since.
         self.silent_sensors: set[int] = set()
         self._slow_sensors: set[int] = set()  # passed over until a round completes a step
+        self._tried_sensors: set[int] = set()  # invited in a usable wake since such a round
         self.timeout_us = NEVER_US
         self.earliest_end_us = 0  # of the round, as long as one sensor's link stays open
         self.fastest_end_us = 0  # as long as one sensor takes every step
@@ -104,6 +112,9 @@ class Trainer:
         self.clip_count = 0
         if not sensors:
             return sensors
+        if environment.sensors.has_duty_cycle:
+            times_us = find_invitation_times(environment, sensors, now_us, self._latency_us)
+            self._tried_sensors.update(item for item in times_us if times_us[item] == now_us)
         tag = StepTag(self._relay, info.number, now_us, 0)
         attachments = dict.fromkeys(sensors, UNKNOWN_ATTACHMENT)
         slowest, fastest = self._find_extremes(sensors)
@@ -138,6 +149,8 @@ class Trainer:
         phase, levels = self._get_phase(), self.battery_levels
         avoided = self.silent_sensors | self._slow_sensors
         sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
+        if sensors and phase.sensors.has_duty_cycle:
+            sensors, avoided = self._prefer_usable_wakes(now_us, generator, sensors, avoided)
         if not stragglers.may_exceed_limit(phase, sensors):
             return sensors, {}
         candidates = sorted(set(self.list_eligible_sensors(now_us)) - avoided) or sensors
@@ -150,6 +163,33 @@ class Trainer:
             sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
         invited = stragglers.list_planned_durations(phase, sensors)
         return sensors, stragglers.plan_step_limits(invited, limit_us)
+
+    def _prefer_usable_wakes(
+        self, now_us: int, generator: random.Random, sensors: list[int], avoided: set[int]
+    ) -> tuple[list[int], set[int]]:
+        """Return `sensors` and `avoided`, or their replacements if no step would fit in a wake.
+
+        After a round without a step, each other sensor with a usable wake precedes its sensors.
+        """
+        phase, levels, tried = self._get_phase(), self.battery_levels, self._tried_sensors
+        untried = [sensor for sensor in sensors if sensor not in tried]
+        if now_us in find_invitation_times(phase, untried, now_us, self._latency_us).values():
+            return sensors, avoided
+        charged = list_charged_sensors(phase, self._relay, now_us, levels)
+        times_us = find_invitation_times(phase, charged, now_us, self._latency_us)
+        if tried.issuperset(times_us):
+            tried.clear()
+        times_us = {sensor: time_us for sensor, time_us in times_us.items() if sensor not in tried}
+        first_us = min(times_us.values(), default=NEVER_US)
+        if first_us == now_us:
+            avoided = {sensor for sensor in charged if times_us.get(sensor) != now_us}
+            return select_sensors(phase, self._relay, now_us, generator, levels, avoided), avoided
+        end_us = now_us + self._compute_max_wait_us(self._list_timeouts(sensors), 0, 0)
+        overlapped = {sensor for sensor, time_us in times_us.items() if time_us <= end_us}
+        invited_us, step_counts = self._previous
+        if step_counts or invited_us < 0:  # An invited sensor may complete a step across its sleep.
+            overlapped -= set(sensors)
+        return ([] if overlapped else sensors), avoided
 
     def handle_message(self, now_us: int, message: FromSensor) -> None:
         current, tag, attachments = self._round, message.tag, message.attachments
@@ -331,11 +371,14 @@ class Trainer:
 
     def _get_step_limit_us(self, current: TrainingRound) -> int:
         """Return the latest end of a transfer for which the other sensors are kept waiting."""
-        timeout_us, start_us = current.timeouts_us[current.tag.step], current.step_started_us
+        start_us, step = current.step_started_us, current.tag.step
         first_reply_us = current.first_reply_us - start_us if current.received else 0
-        return start_us + max(
-            MAX_STRAGGLER_FACTOR * max(timeout_us, first_reply_us),
-            timeout_us + self._environment.timing.pass_window_us // len(current.timeouts_us),
+        return start_us + self._compute_max_wait_us(current.timeouts_us, step, first_reply_us)
+
+    def _compute_max_wait_us(self, timeouts_us: list[int], step: int, first_reply_us: int) -> int:
+        return max(
+            MAX_STRAGGLER_FACTOR * max(timeouts_us[step], first_reply_us),
+            timeouts_us[step] + self._environment.timing.pass_window_us // len(timeouts_us),
         )
 
     def _prefers_other_sensors(self, now_us: int, current: TrainingRound, end_us: int) -> bool:
@@ -359,6 +402,7 @@ class Trainer:
         clip_counts = {sensor: step_counts[sensor] * batch_size for sensor in fronts or step_counts}
         if clip_counts:
             self._slow_sensors.clear()
+            self._tried_sensors.clear()
             seed, invited_us = self._environment.scenario.seed, current.tag.invited_us
             self.plan = RoundPlan(
                 self._relay,
