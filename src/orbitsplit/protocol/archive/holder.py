@@ -4,7 +4,8 @@ import itertools
 from collections.abc import Callable
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.archive.layout import get_shard_index, iterate_shard_versions
+from orbitsplit.protocol.archive.inventory import DigestSet, Inventory
+from orbitsplit.protocol.archive.layout import compute_scrub_period_us, get_shard_index
 from orbitsplit.protocol.archive.repair import Repair
 from orbitsplit.protocol.consensus.record import (
     compute_digest,
@@ -36,16 +37,13 @@ class ArchiveHolder:
         self._network = network
         self._get_recorded_version = get_recorded_version
         self._repair = Repair(context, network)
-        # When this incarnation last stored or checked each version that it holds.
-        self._checked_us: dict[int, int] = {}
+        self._inventory = Inventory()
         self._corrupt: set[int] = set()  # the versions that failed a check, until their repair
         self._shard_indices: list[int] = []
         # The blobs that the disk's archive names. Versions with equal bytes share one.
-        self.archived_digests = {
-            digest
-            for info in list_archived_infos(context.read, context.device.list_keys())
-            for digest in (info.digest, info.manifest_digest)
-        }
+        self.archived_digests = DigestSet()
+        for info in list_archived_infos(context.read, context.device.list_keys()):
+            self.archived_digests.add_digests(info.digest, info.manifest_digest)
 
     def confirm_copies(self) -> bool:
         """Read every version from the disk. Return whether none is corrupt or awaits its repair."""
@@ -76,8 +74,9 @@ class ArchiveHolder:
             for index, shard in enumerate(archive.shards)
             if any(holder.satellite == node for holder in shard.holders)
         ]
-        # Polls are at most W/2 apart, so half of the 3W of a corrupt copy remains for its repair.
-        self._scrub_versions(self._context.now_us - self._context.timing.pass_window_us)
+        # Polls are at most W/2 apart, so a period of W leaves 1.5W for a corrupt copy's repair.
+        period_us = compute_scrub_period_us(self._context.environment, poll.version_count)
+        self._scrub_versions(self._context.now_us - period_us)
         if poll.latest:
             check_invariant(
                 get_shard_index(archive, poll.latest.info.number) in self._shard_indices,
@@ -88,24 +87,21 @@ class ArchiveHolder:
             number
             for index in self._shard_indices
             for number in itertools.takewhile(
-                lambda number: number < poll.version_count, iterate_shard_versions(archive, index)
+                lambda number: number < poll.version_count,
+                self._inventory.iterate_absent(archive, index),
             )
-            if number not in self._checked_us and self._read_version(number) is None
+            if self._read_version(number) is None
         ]
         self._corrupt.intersection_update(missing)
         self._report_status(aggregator, poll)
         self._repair.set_missing(aggregator, poll, missing)
 
     def _report_status(self, aggregator: int, poll: m.ArchivePoll) -> None:
-        intact = self._checked_us
         version_counts = tuple(
-            (index, next(itertools.filterfalse(intact.__contains__, numbers)))
+            (index, next(self._inventory.iterate_absent(poll.archive, index)))
             for index in self._shard_indices
-            for numbers in [iterate_shard_versions(poll.archive, index)]
         )
-        recorded = tuple(
-            sorted(number for number in intact if number >= poll.first_recorded_version)
-        )
+        recorded = tuple(self._inventory.list_versions(poll.first_recorded_version))
         self._network.send(
             aggregator, m.ArchiveStatus(self._context.incarnation, version_counts, recorded)
         )
@@ -115,21 +111,21 @@ class ArchiveHolder:
 
         This incarnation has compared its digests once, so the disk's checksums suffice.
         """
-        read = self._context.read
-        for number, checked_us in list(self._checked_us.items()):
-            if checked_us <= checked_until_us:
-                info = read_archived_info(read, number)
-                is_intact = info is not None and all(
-                    self._context.has_value(format_blob_key(digest))
-                    for digest in (info.digest, info.manifest_digest)
-                )
-                self._record_check(number, is_intact)
+        context = self._context
+        for number in self._inventory.take_due_versions(checked_until_us, context.now_us):
+            info = read_archived_info(context.read, number)
+            is_intact = info is not None and all(
+                context.has_value(format_blob_key(digest))
+                for digest in (info.digest, info.manifest_digest)
+            )
+            self._record_check(number, is_intact)
 
     def _record_check(self, number: int, is_intact: bool) -> None:
         if is_intact:
-            self._checked_us[number] = self._context.now_us
+            self._inventory.add_version(number, self._context.now_us)
             self._corrupt.discard(number)
-        elif self._checked_us.pop(number, None) is not None:
+        elif number in self._inventory:
+            self._inventory.remove_version(number)
             self._corrupt.add(number)
 
     def _read_version(self, number: int) -> StoredVersion | None:
@@ -144,7 +140,7 @@ class ArchiveHolder:
             read_archived_info(context.read, info.number) in (None, info),
             "two different versions were committed under one number",
         )
-        if info.number not in self._checked_us:
+        if info.number not in self._inventory:
             check_invariant(
                 (compute_digest(version.file), compute_digest(version.manifest))
                 == (info.digest, info.manifest_digest),
@@ -152,7 +148,7 @@ class ArchiveHolder:
             )
             for key, value in encode_archived_version(version).items():
                 context.store_value(key, value)
-            self.archived_digests.update((info.digest, info.manifest_digest))
+            self.archived_digests.add_digests(info.digest, info.manifest_digest)
             self._record_check(info.number, is_intact=True)
 
     def _send_versions(self, destination: int, numbers: tuple[int, ...]) -> None:

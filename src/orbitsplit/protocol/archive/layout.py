@@ -9,6 +9,9 @@ from orbitsplit.units import compute_transmission_us
 MAX_SHARD_COUNT = 32  # bounds the record's size
 MAX_STRIPE_LENGTH = 32  # a job with fewer versions involves only three holders
 MIN_BACKLOG_LIMIT, MAX_BACKLOG_LIMIT = 2, 8
+# In each W, the holders together read this much of each of the archive's three copies.
+SCRUB_BYTE_COUNT = 8 << 20
+MIN_SCRUB_VERSION_COUNT, MAX_SCRUB_VERSION_COUNT = 32, 128
 
 
 def compute_hop_us(environment: Environment) -> int:
@@ -26,6 +29,13 @@ def compute_backlog_limit(environment: Environment) -> int:
     return min(max(count, MIN_BACKLOG_LIMIT), MAX_BACKLOG_LIMIT)
 
 
+def compute_scrub_period_us(environment: Environment, version_count: int) -> int:
+    """Return the time after which a holder reads a version again: W, unless the archive is large."""
+    budget = SCRUB_BYTE_COUNT // environment.learner.version_byte_count
+    budget = min(max(budget, MIN_SCRUB_VERSION_COUNT), MAX_SCRUB_VERSION_COUNT)
+    return environment.timing.pass_window_us * max(version_count, budget) // budget
+
+
 def create_archive(environment: Environment) -> Archive:
     """Return an archive without shards, whose stripes cross a crosslink within half a window."""
     length = environment.timing.pass_window_us // (2 * compute_hop_us(environment))
@@ -37,12 +47,13 @@ def get_shard_index(archive: Archive, number: int) -> int:
     return number // archive.stripe_length % archive.max_shard_count
 
 
-def iterate_shard_versions(archive: Archive, shard_index: int) -> Iterator[int]:
-    """Yield the version numbers of a shard in ascending order, without end."""
-    first = shard_index * archive.stripe_length
+def iterate_shard_versions(archive: Archive, shard_index: int, start: int = 0) -> Iterator[int]:
+    """Yield the version numbers of a shard from `start` on, in ascending order, without end."""
+    cycle_length = archive.max_shard_count * archive.stripe_length
+    first = start // cycle_length * cycle_length + shard_index * archive.stripe_length
     while True:
-        yield from range(first, first + archive.stripe_length)
-        first += archive.max_shard_count * archive.stripe_length
+        yield from range(max(first, start), first + archive.stripe_length)
+        first += cycle_length
 
 
 def list_sources(archive: Archive, number: int) -> list[int]:
