@@ -4,6 +4,7 @@ Factors are multiples of 2^-24, and the product of their spectral norms is below
 and partial sum is then exact in float64, so the order of summation cannot matter.
 """
 
+import itertools
 from functools import partial
 
 import numpy as np
@@ -21,6 +22,9 @@ MAX_ROOT_SIZE = 256
 ROOT_TOLERANCE = 0.05
 MAX_ROOT_ITERATION_COUNT = 30
 BLOCK_VALUE_COUNT = 1 << 18  # of the columns that one thread multiplies at a time
+MIN_BLOCK_COLUMN_COUNT = 256  # With fewer, a product spends its time reading the other factor.
+GRAM_TILE_SIZE = 512
+MAX_GRAM_PART_COUNT = 16  # of a matrix with one tile, each of which has a product of its own
 
 
 def normalize_to_grid(tensor: Array) -> Array:
@@ -37,23 +41,41 @@ def orthogonalize_matrix(matrix: Array, refinement_count: int = 0) -> Array:
         return orthogonalize_matrix(matrix.T, refinement_count).T
     linear, cubic, quintic = NEWTON_SCHULZ_COEFFICIENTS
     result = normalize_to_grid(matrix)
-    column_count = -(-BLOCK_VALUE_COUNT // len(result))
+    column_count = max(-(-BLOCK_VALUE_COUNT // len(result)), MIN_BLOCK_COLUMN_COUNT)
     blocks = [result[:, columns] for columns in list_slices(result.shape[1], column_count)]
     for _ in range(NEWTON_SCHULZ_ITERATION_COUNT):
-        gram = _compute_gram(blocks)
-        polynomial = _round_to_grid(cubic * gram + quintic * (gram @ gram))
+        gram = _round_to_grid(_compute_gram(result))
+        polynomial = _compute_gram(gram)  # `gram` is symmetric, so this is its square.
+        polynomial *= quintic
+        polynomial += cubic * gram
+        _round_to_grid(polynomial)
         map_in_threads(partial(_update_block, linear, 1.0, polynomial), blocks)
     for _ in range(refinement_count):
-        map_in_threads(partial(_update_block, 1.5, -0.5, _compute_gram(blocks)), blocks)
+        gram = _round_to_grid(_compute_gram(result))
+        map_in_threads(partial(_update_block, 1.5, -0.5, gram), blocks)
     return result
 
 
-def _compute_gram(blocks: list[Array]) -> Array:
-    """Return X @ X.T on the grid, for the matrix X of the column `blocks`."""
-    gram, *others = map_in_threads(lambda block: block @ block.T, blocks)
-    for other in others:
-        gram += other
-    return _round_to_grid(gram)
+def _compute_gram(matrix: Array) -> Array:
+    """Return `matrix` @ `matrix`.T. Threads take its tiles or, if it has one, parts of the sum."""
+    row_count, column_count = matrix.shape
+    if row_count <= GRAM_TILE_SIZE:
+        width = max(BLOCK_VALUE_COUNT // row_count, -(-column_count // MAX_GRAM_PART_COUNT))
+        parts = [matrix[:, columns] for columns in list_slices(column_count, width)]
+        gram, *others = map_in_threads(lambda part: part @ part.T, parts)
+        for other in others:
+            gram += other
+        return gram
+    gram = np.empty((row_count, row_count))
+
+    def compute_tile(tile: tuple[slice, slice]) -> None:
+        rows, columns = tile
+        gram[rows, columns] = product = matrix[rows] @ matrix[columns].T
+        gram[columns, rows] = product.T
+
+    slices = list_slices(row_count, GRAM_TILE_SIZE)
+    map_in_threads(compute_tile, list(itertools.combinations_with_replacement(slices, 2)))
+    return gram
 
 
 def _update_block(scale: float, product_scale: float, factor: Array, block: Array) -> None:
