@@ -36,7 +36,7 @@ from harness import (
 from orbitsplit.records.run import Run
 
 CHECKER_COMMANDS = {
-    "verify": (*PROGRAM, "verify", "--exact"),
+    "verify": (*PROGRAM, "verify"),
     "checker": (sys.executable, REPOSITORY_DIRECTORY / "checker" / "check_promises.py", "--run"),
 }
 STOP_DURATION_S = 3

@@ -32,7 +32,7 @@ def run_job(campaign: Campaign, key: tuple[str, int]) -> None:
         exit_status, summary = job.wait_for_exit(), job.read_summary()
         if not campaign.expect(exit_status in (0, 1) and bool(summary), job.read_log_tail(), job):
             return
-        verdict = orbitsplit.verify_run(job.directory, exact=True)
+        verdict = orbitsplit.verify_run(job.directory)
         violated = [check.promise for check in verdict.checks if not check.passed]
         # Unless the satellites return with their disks, a version may lose its last copy.
         allowed = [] if name.endswith("_intact") else [DURABILITY_PROMISE]

@@ -309,7 +309,7 @@ class Campaign:
 
     def expect_no_violation(self, job: Job) -> None:
         """Verify the record of a job that was interrupted or has failed."""
-        verdict = orbitsplit.verify_run(job.directory, exact=True)
+        verdict = orbitsplit.verify_run(job.directory)
         # A kill loses no row, so a finding that a power loss could explain is a violation too.
         is_confirmed = not any(check.unconfirmed_count for check in verdict.checks)
         self.expect(verdict.passed and is_confirmed, verdict.format_text(), job)

@@ -7,7 +7,7 @@
 | `full` | The file system fills during a run or a sweep, which is then resumed | the same |
 | `crashes` | Those of kills.py; then SIGKILL of the launcher, two lost disks and a cold start | keep every version |
 
-`verify --exact` and the independent checker judge every job, and no process or temporary file may
+`verify` and the independent checker judge every job, and no process or temporary file may
 remain. The jobs run in a user namespace, because root is exempt from the limit on descriptors in transit.
 """
 

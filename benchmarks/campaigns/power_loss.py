@@ -84,7 +84,7 @@ def run_job(
                 return
             seen_digests.append(job.read_digests())
             damage_unsynced_files(job, generator)
-            verdict = orbitsplit.verify_run(job.directory, exact=True)
+            verdict = orbitsplit.verify_run(job.directory)
             campaign.expect(verdict.passed, verdict.format_text(), first_job)
             orbitsplit.read_status(job.directory)
             job = campaign.resume_job(job, settings, is_cold=not is_replayed)

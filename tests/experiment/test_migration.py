@@ -39,6 +39,7 @@ from orbitsplit.protocol.access.contribution import read_contribution
 from orbitsplit.protocol.consensus.record import decode_manifest, decode_outcomes
 from orbitsplit.records.disk_reader import open_disk
 from orbitsplit.records.events import ContributionLost
+from orbitsplit.records.round_sums import decode_round_sum, encode_round_sum
 from orbitsplit.records.watermark import read_boot_id
 from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.simulation.world import build_world
@@ -157,7 +158,7 @@ def test_conversion_is_repeated_after_a_kill_at_any_disk(tmp_path, monkeypatch):
 def test_wrong_sum_at_the_boundary_is_a_violation(name, tmp_path):
     run = resume_study(unpack_killed_job(3, "buffers", tmp_path))
     path = run.path / name.format(run.summary["first_migrated_version"])
-    safetensors.numpy.save_file({"sum": safetensors.numpy.load_file(path)["sum"] + 1}, path)
+    path.write_bytes(encode_round_sum(decode_round_sum(path.read_bytes()) + 1))
     assert "the checksums differ" in verify_run(run.path).format_text()
 
 

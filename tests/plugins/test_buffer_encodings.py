@@ -5,8 +5,6 @@ import pytest
 from tests.plugins.test_jobs import run_checker
 
 import orbitsplit
-from orbitsplit.learning.layout import format_tensors
-from orbitsplit.verify.large_matrices import MAX_RECOMPUTED_RANK, has_matching_step
 
 SOURCE = """
 import torch
@@ -61,16 +59,3 @@ def test_checkers_recompute_extreme_values(run_model, repository_directory):
     assert 0 < tensors["0.1.powers"].min() < 1e-7
     process = run_checker(repository_directory, run.path)
     assert process.returncode == 0, process.stdout + process.stderr
-
-
-def test_audit_of_a_large_matrix_keeps_its_mask():
-    parent = np.zeros((MAX_RECOMPUTED_RANK + 1,) * 2, np.float32)
-    parent[0, 0] = -np.inf
-    files = [format_tensors({"weight": value}) for value in (parent, parent + 1)]
-    for actual, expected in (
-        (parent + 1.001, True),
-        (parent + 1.1, False),
-        (np.ones_like(parent), False),
-    ):
-        version_file = format_tensors({"weight": actual})
-        assert has_matching_step(*files, format_tensors({}), version_file) == expected

@@ -18,6 +18,7 @@ from tests.experiment.interruptions import (
 import orbitsplit
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
+from orbitsplit.records.round_sums import decode_round_sum, encode_round_sum
 from orbitsplit.verify import verify_run
 
 RELAY_FAULTS = [
@@ -80,12 +81,14 @@ def test_audits_cover_the_broadcast_and_the_codec(faulty_run, repository_directo
     for name, key in (
         (f"payloads/{entry['id']}", "extras/count"),
         ("versions/000003", "broadcast/total"),
-        ("audit/000002", "sum"),
     ):
         tensors = safetensors.numpy.load_file(directory / f"{name}.safetensors")
         tensors[key] = np.array(tensors[key])
         tensors[key].reshape(-1)[-1] += 1
         safetensors.numpy.save_file(tensors, directory / f"{name}.safetensors")
+    merged_sum = decode_round_sum((path := directory / "audit/000002.safetensors").read_bytes())
+    merged_sum[-1] += 1
+    path.write_bytes(encode_round_sum(merged_sum))
     output = run_checker(repository_directory, directory).stdout
     assert f"{entry['id']}: the saved payload does not match" in output
     assert "version 3: broadcast/total differs" in output

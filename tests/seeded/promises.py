@@ -29,7 +29,7 @@ def select_rows(rows, row_type):
 
 
 def find_promise_violations(run_directory, has_time_bounds):
-    for check in verify_run(run_directory, exact=True).checks:
+    for check in verify_run(run_directory).checks:
         if has_time_bounds or check.promise not in TIMED_PROMISES:
             yield from (f"{check.promise}: {text}" for text in check.violations + check.unconfirmed)
 

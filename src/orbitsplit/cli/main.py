@@ -258,7 +258,7 @@ def print_verdict(
     path: RunOrSweepPath,
     as_json: JsonFlag = False,
     exact: Annotated[
-        bool, typer.Option("--exact", help="Also recompute large matrices, in cubic time.")
+        bool, typer.Option("--exact", hidden=True, help="No effect: the audit is always exact.")
     ] = False,
 ) -> None:
     """Check every promise; exit with 1 on a violation."""
@@ -266,7 +266,7 @@ def print_verdict(
     from orbitsplit.verify import verify_path
 
     with divert_standard_output(as_json):
-        verdict = verify_path(path, exact, open_records)
+        verdict = verify_path(path, open_records)
     print(_format_json(verdict.to_dict()) if as_json else verdict.format_text())
     raise typer.Exit(get_exit_status([], not verdict.passed))
 

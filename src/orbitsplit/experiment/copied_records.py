@@ -45,12 +45,12 @@ def verify_run(
 ) -> "Verdict":
     """Judge one job. Raise InputError if `path` is not a readable run directory.
 
-    With `exact`, large matrices are recomputed too, which takes as long as it did in the job.
+    `exact` has no effect: every version is recomputed exactly.
     Without `runs_code`, no file that the run names is executed, and P2 omits what needs one.
     """
     from orbitsplit import verify  # It imports NumPy.
 
-    return verify.verify_run(path, exact, runs_code=runs_code, open_records=open_records)
+    return verify.verify_run(path, runs_code=runs_code, open_records=open_records)
 
 
 def _copy_metrics(source: Path, target: Path) -> None:

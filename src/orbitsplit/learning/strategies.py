@@ -141,7 +141,6 @@ class FedMuon:
     momentum: float
     decay_versions: float
     roles: ParameterRoles = NO_ROLES
-    orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
         return _create_zeros(parameters, "first") | {
@@ -163,7 +162,7 @@ class FedMuon:
             mask = self._find_changed(change)
             direction = _compute_direction(
                 (first + blend * (change - first)) * mask,
-                self.orthogonalize or orthogonalize_matrix,
+                orthogonalize_matrix,
                 compute_step_gain(name, parameters[name], self.roles),
             )
             parameters[name] += step_size * direction * mask
@@ -191,7 +190,6 @@ class AdaptiveMuon:
     momentum: float
     decay_versions: float | None
     roles: ParameterRoles = NO_ROLES
-    orthogonalize: Callable[..., Array] | None = None  # None: `orthogonalize_matrix`
 
     def create_state(self, parameters: Tensors) -> Tensors:
         shapes = infer_channel_shapes(parameters)
@@ -228,7 +226,7 @@ class AdaptiveMuon:
             masks[name] = np.asarray(change != 0)  # An element with a masked gradient stays.
             first = state[f"first.{name}"].astype(np.float64)
             orthogonalize = functools.partial(
-                self.orthogonalize or orthogonalize_matrix, refinement_count=REFINEMENT_COUNT
+                orthogonalize_matrix, refinement_count=REFINEMENT_COUNT
             )
             if name in shapes:
                 preconditioner = update_preconditioner(

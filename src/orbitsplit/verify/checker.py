@@ -58,47 +58,45 @@ RecordOpener = Callable[[Path], AbstractContextManager[Path]]
 
 
 def verify_path(
-    path: str | os.PathLike[str], exact: bool = False, open_records: RecordOpener = nullcontext
+    path: str | os.PathLike[str], open_records: RecordOpener = nullcontext
 ) -> Verdict | SweepVerdict:
     if is_sweep_directory(Path(path)):
-        return verify_sweep(path, exact=exact, open_records=open_records)
-    return verify_run(path, exact, open_records=open_records)
+        return verify_sweep(path, open_records=open_records)
+    return verify_run(path, open_records=open_records)
 
 
 def verify_run(
     path: str | os.PathLike[str],
-    exact: bool = False,
     *,
     runs_code: bool = True,
     open_records: RecordOpener = nullcontext,
 ) -> Verdict:
     """Judge one job. Raise InputError if `path` is not a readable run directory.
 
-    With `exact`, large matrices are recomputed too, which takes as long as it did in the job.
     Without `runs_code`, no file that the run names is executed, and P2 omits what needs one.
     """
     with open_records(Path(path)) as directory:
         return replace(
-            _judge_with_hash_seed(str(directory.absolute()), exact, runs_code), path=os.fspath(path)
+            _judge_with_hash_seed(str(directory.absolute()), runs_code), path=os.fspath(path)
         )
 
 
-def _judge_with_hash_seed(path: str, exact: bool, runs_code: bool) -> Verdict:
-    verdict = _judge_snapshot(path, exact, runs_code)
+def _judge_with_hash_seed(path: str, runs_code: bool) -> Verdict:
+    verdict = _judge_snapshot(path, runs_code)
     if verdict.get_check("P2").passed or not runs_code or has_job_hash_seed():
         return verdict
     settings = Run(Path(path)).settings
     if not any(key.endswith("factory") for key in (*settings["strategy"], *settings["training"])):
         return verdict
     # A plug-in that iterates over a set repeats the job's versions only with the job's hash seed.
-    return call_with_job_hash_seed(partial(_judge_snapshot, path, exact, runs_code))
+    return call_with_job_hash_seed(partial(_judge_snapshot, path, runs_code))
 
 
-def _judge_snapshot(path: str, exact: bool, runs_code: bool) -> Verdict:
-    return apply_to_snapshot(path, lambda run: _judge_run(run, path, exact, runs_code))
+def _judge_snapshot(path: str, runs_code: bool) -> Verdict:
+    return apply_to_snapshot(path, lambda run: _judge_run(run, path, runs_code))
 
 
-def _judge_run(run: Run, path: str, exact: bool, runs_code: bool) -> Verdict:
+def _judge_run(run: Run, path: str, runs_code: bool) -> Verdict:
     records = RunRecords(run)
     checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
     check_versions(records, checks["P1"])
@@ -109,7 +107,7 @@ def _judge_run(run: Run, path: str, exact: bool, runs_code: bool) -> Verdict:
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
     else:
         steps = StepChecker(records)
-        check_merges(records, checks["P2"], exact, runs_code)
+        check_merges(records, checks["P2"], runs_code)
         check_copies(records, checks["P3"])
         check_progress(records, checks["P4"])
         check_outcomes(records, checks["P5"])
@@ -158,7 +156,6 @@ def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:
 def verify_sweep(
     path: str | os.PathLike[str],
     process_limit: int | None = None,
-    exact: bool = False,
     open_records: RecordOpener = nullcontext,
 ) -> SweepVerdict:
     """Judge every job of a sweep, by default on all cores of the CPU affinity."""
@@ -170,7 +167,7 @@ def verify_sweep(
     if not started:
         raise InputError(f"{path}: no job in jobs/ has started, so there is nothing to verify")
     process_count = min(len(started), process_limit or _count_default_workers(started))
-    verify_job = partial(_verify_job, is_exact=exact, open_records=open_records)
+    verify_job = partial(_verify_job, open_records=open_records)
     if process_count == 1:
         results = list(map(verify_job, started))
     else:
@@ -192,9 +189,9 @@ def _has_records(directory: Path) -> bool:
     return any(any(directory.glob(pattern)) for pattern in patterns)
 
 
-def _verify_job(directory: Path, is_exact: bool, open_records: RecordOpener) -> Verdict | str:
+def _verify_job(directory: Path, open_records: RecordOpener) -> Verdict | str:
     try:
-        return verify_run(directory, is_exact, open_records=open_records)
+        return verify_run(directory, open_records=open_records)
     except InputError as error:
         return str(error)
 

@@ -18,7 +18,6 @@ from orbitsplit.records.format_history import EarlierRelease
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.learning import Strategy
 from orbitsplit.verify.earlier_steps import build_earlier_strategy, estimate_convergence_state
-from orbitsplit.verify.large_matrices import build_audit_strategy
 
 
 def is_first_change(buffer: LargeBuffer, base: Array, parent: Array, change: Array) -> bool:
@@ -141,16 +140,13 @@ def build_earlier_merger(
     initial_file: Buffer,
     relay_count: int,
     version_format: VersionFormat,
-    is_exact: bool = True,
 ) -> EarlierMerger:
-    """Without `is_exact`, the step of a large matrix is estimated."""
     merger_type = MERGER_TYPES_BY_REVISION[release.merge_revision]
     merger = merger_type(
         scenario,
         initial_file,
         release.buffer_names,
         relay_count,
-        None if is_exact else build_audit_strategy(merger_type.build_strategy(scenario.strategy)),
         version_format,
         release.parameter_aliases,
         release.wide_buffer_names,

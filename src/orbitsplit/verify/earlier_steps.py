@@ -64,7 +64,6 @@ class EarlierAdaptiveMuon:
     momentum: float
     decay_versions: float | None
     revision: int
-    orthogonalize: Callable[..., Array] = orthogonalize_matrix
 
     def create_state(self, parameters: Tensors) -> Tensors:
         scalar_names = ["progress", "peak_count", "step_size", "weight_decay"]
@@ -90,7 +89,7 @@ class EarlierAdaptiveMuon:
                 continue
             masks[name] = np.asarray(change != 0 if self.revision > 1 else True)
             first = state[f"first.{name}"].astype(np.float64)
-            orthogonalize = functools.partial(self.orthogonalize, refinement_count=2)
+            orthogonalize = functools.partial(orthogonalize_matrix, refinement_count=2)
             if name in shapes:
                 whitener = update_preconditioner(state, name, shapes[name], change, participation)
                 orthogonalize = functools.partial(whitener.apply_whitened, orthogonalize)

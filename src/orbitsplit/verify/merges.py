@@ -9,7 +9,6 @@ import re
 from typing import NamedTuple
 
 import numpy as np
-import safetensors.numpy
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
@@ -18,22 +17,15 @@ from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.merge.checksums import CHECKSUM_COUNT, combine_checksums, compute_checksums
 from orbitsplit.learning.merge.merger import Merger, Origin
 from orbitsplit.learning.process_settings import isolate_caller
-from orbitsplit.learning.strategies import build_strategy
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records import events
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AUDIT_DIRECTORY, MIGRATED_SUM_FILE
-from orbitsplit.records.partial_versions import complete_version
+from orbitsplit.records.round_sums import decode_round_sum
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.units import to_microseconds
 from orbitsplit.user_code.stored_code import open_stored_code
 from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger
-from orbitsplit.verify.large_matrices import (
-    MAX_RECOMPUTED_RANK,
-    build_audit_strategy,
-    has_matching_step,
-    is_large_matrix,
-)
 from orbitsplit.verify.run_records import (
     Manifest,
     ManifestEntry,
@@ -66,8 +58,7 @@ class _Mergers(NamedTuple):
         return (earlier or self.current).get_phase(version - 1)
 
 
-def check_merges(records: RunRecords, check: Check, is_exact: bool, runs_code: bool) -> None:
-    """With `is_exact`, recompute every byte, however long the strategy takes."""
+def check_merges(records: RunRecords, check: Check, runs_code: bool) -> None:
     manifests = [manifest for number, manifest in records.manifests.items() if number > 0]
     versions_by_id: dict[str, int] = {}
     for manifest in manifests:
@@ -77,11 +68,8 @@ def check_merges(records: RunRecords, check: Check, is_exact: bool, runs_code: b
     _check_duplicate_work(records, check)
     check_computed_payloads(records, check)
     check_short_versions(records, check)
-    is_exact |= bool(records.scenario.before_fork)  # An audit strategy replaces only the last.
-    is_exact |= bool(records.scenario.training.algorithm_factory)  # It audits no broadcast.
-    is_exact |= bool(records.scenario.strategy.factory)
     audited_count, recomputed_count = _audit_with_recorded_code(
-        records, check, manifests, is_exact, runs_code
+        records, check, manifests, runs_code
     )
     check.notes.append(
         f"{acknowledged_count:,} acknowledged, {len(versions_by_id):,} merged, "
@@ -102,20 +90,19 @@ def _audit_with_recorded_code(
     records: RunRecords,
     check: Check,
     manifests: list[Manifest],
-    is_exact: bool,
     runs_code: bool,
 ) -> tuple[int, int]:
     """What other code or files than the job's would compute is no evidence against the job."""
     if not manifests or not any(map(_MERGE_KEY.match, list_factories(records.scenario))):
-        return _audit_merges(records, check, manifests, records.scenario, is_exact)
+        return _audit_merges(records, check, manifests, records.scenario)
     if not runs_code:
         check.omissions.append(f"{_UNMERGED_OMISSION} only `verify` executes the job's plug-ins")
-        return _audit_versions(records, check, None, manifests, is_approximate=False)
+        return _audit_versions(records, check, None, manifests)
     earlier_state = copy.deepcopy(vars(check))
 
     def audit_with_plugins() -> tuple[int, int]:
         with isolate_caller():
-            return _audit_merges(records, check, manifests, code.scenario, is_exact)
+            return _audit_merges(records, check, manifests, code.scenario)
 
     try:
         with open_stored_code(records.scenario, records.run.path, _MERGE_KEY.match) as code:
@@ -123,7 +110,7 @@ def _audit_with_recorded_code(
     except InputError as error:
         vars(check).update(earlier_state)
         check.omissions.append(f"{UNLOADED_CODE_OMISSION} ({error})")
-        return _audit_versions(records, check, None, manifests, is_approximate=False)
+        return _audit_versions(records, check, None, manifests)
 
 
 def _audit_merges(
@@ -131,23 +118,11 @@ def _audit_merges(
     check: Check,
     manifests: list[Manifest],
     scenario: Scenario,
-    is_exact: bool,
 ) -> tuple[int, int]:
-    mergers = _load_mergers(records, check, scenario, is_exact) if manifests else None
-    is_approximate = (
-        mergers is not None
-        and not is_exact
-        and scenario.strategy.is_step_normalized()
-        and _has_large_matrix(records)
-    )
-    if is_approximate:
-        check.omissions.append(
-            f"the exact bytes of matrices with over {MAX_RECOMPUTED_RANK} rows and columns: "
-            "their steps are within 1% of the exact ones (`verify --exact` recomputes them)"
-        )
+    mergers = _load_mergers(records, check, scenario) if manifests else None
     # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
     with threadpool_limits(1):
-        return _audit_versions(records, check, mergers, manifests, is_approximate)
+        return _audit_versions(records, check, mergers, manifests)
 
 
 def _audit_versions(
@@ -155,7 +130,6 @@ def _audit_versions(
     check: Check,
     mergers: _Mergers | None,
     manifests: list[Manifest],
-    is_approximate: bool,
 ) -> tuple[int, int]:
     """Return the numbers of versions whose checksums and whose bytes could be compared."""
     # The strategy's state is not stored, so recomputation must start at version 1.
@@ -181,9 +155,7 @@ def _audit_versions(
             except InputError:  # P1 reports the damaged version.
                 state = None
                 continue
-        state = _recompute_version(
-            records, check, phase, manifest, merged_sum, state, is_approximate
-        )
+        state = _recompute_version(records, check, phase, manifest, merged_sum, state)
         recomputed_count += state is not None
     if mergers and recomputed_count < len(manifests):
         check.omissions.append(
@@ -292,15 +264,7 @@ def _check_acknowledgements(
     return len(acknowledged_keys), len(open_keys)
 
 
-def _has_large_matrix(records: RunRecords) -> bool:
-    tensors = parse_tensors(records.read_intact_version(0) or b"")
-    names = tensors.keys() - records.facts.buffer_names - set(records.facts.frozen_names)
-    return any(is_large_matrix(tensors[name]) for name in names)
-
-
-def _load_mergers(
-    records: RunRecords, check: Check, scenario: Scenario, is_exact: bool
-) -> _Mergers | None:
+def _load_mergers(records: RunRecords, check: Check, scenario: Scenario) -> _Mergers | None:
     initial_file = records.read_intact_version(0)
     if initial_file is None:
         omission = f"{_UNMERGED_OMISSION} version 0 is missing or corrupt"
@@ -312,20 +276,18 @@ def _load_mergers(
         try:
             earlier = (
                 build_earlier_merger(
-                    release, scenario, initial_file, facts.relay_count, version_format, is_exact
+                    release, scenario, initial_file, facts.relay_count, version_format
                 )
                 if release
                 else None
             )
             if earlier and history.needs_migration():
                 return _Mergers(earlier, earlier, history.first_current_version)
-            strategy = build_strategy(scenario.strategy, facts.parameter_roles)
             current = Merger(
                 scenario,
                 initial_file,
                 facts.buffer_names,
                 facts.relay_count,
-                None if is_exact else build_audit_strategy(strategy),
                 version_format,
                 facts.parameter_aliases,
                 facts.wide_buffer_names,
@@ -341,14 +303,10 @@ def _load_mergers(
 
 def _load_sum(records: RunRecords, check: Check, name: str) -> NDArray[np.int64] | None:
     try:
-        merged_sum = safetensors.numpy.load((records.run.path / name).read_bytes()).get("sum")
-    except (OSError, safetensors.SafetensorError) as error:
+        return decode_round_sum((records.run.path / name).read_bytes())
+    except (OSError, ValueError) as error:
         check.add_violation(f"{name} cannot be read: {error}")
         return None
-    if merged_sum is None or merged_sum.dtype != np.int64 or merged_sum.ndim != 1:
-        check.add_violation(f"{name} holds no int64 vector named 'sum'")
-        return None
-    return merged_sum
 
 
 def _check_checksums(
@@ -443,7 +401,6 @@ def _recompute_version(
     manifest: Manifest,
     merged_sum: NDArray[np.int64],
     state: bytes,
-    is_approximate: bool,
 ) -> bytes | None:
     """Return the strategy's next state, or None if the version cannot be computed at all."""
     version, entries = manifest.version, manifest.contributions
@@ -455,15 +412,7 @@ def _recompute_version(
     except (JobError, ValueError) as error:
         check.add_violation(f"version {version} cannot be recomputed: {error}")
         return None
-    if is_approximate:
-        version_file = complete_version(version_file, merger.version_format.frozen_part.data)
-        stored_file = records.read_intact_version(version)  # Otherwise P1 reports it.
-        is_correct = stored_file is None or has_matching_step(
-            parent_file, version_file, next_state, stored_file
-        )
-    else:
-        is_correct = compute_hex_digest(version_file) == manifest.digest
-    if not is_correct:
+    if compute_hex_digest(version_file) != manifest.digest:
         factory = records.scenario.strategy.factory
         hint = f" (or strategy.factory = {factory!r} has changed since the job)" if factory else ""
         check.add_violation(f"version {version} does not follow from its parent and sum{hint}")

@@ -8,7 +8,6 @@ from typing import Any
 
 import msgspec
 import numpy as np
-import safetensors.numpy
 
 from orbitsplit.backends.recovery import format_manifest, install_frozen_part, write_version
 from orbitsplit.data.targets import find_exempt_labels
@@ -38,6 +37,7 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.probes import format_probe_row, write_probe_clips
+from orbitsplit.records.round_sums import encode_round_sum
 from orbitsplit.records.run import Run, is_drain_version
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
@@ -221,7 +221,7 @@ class Results:
             merged_sum = np.frombuffer(published.merged_sum, dtype=np.int64)
             write_atomically(
                 self._get_path(AUDIT_DIRECTORY, number),
-                safetensors.numpy.save({"sum": merged_sum}),
+                encode_round_sum(merged_sum),
                 sync=True,
             )
         if self._world.scenario.record.payloads:

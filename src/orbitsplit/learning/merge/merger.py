@@ -104,14 +104,13 @@ class Merger:
         initial_version_file: Buffer,
         buffer_names: Collection[str],
         relay_count: int,
-        strategy: MergeStrategy | None = None,
         version_format: VersionFormat | None = None,
         aliases: Mapping[str, str] | None = None,
         wide_buffer_names: Collection[str] = (),
         fine_buffer_names: Collection[str] = (),
         parameter_roles: ParameterRoles = NO_ROLES,
     ) -> None:
-        """`strategy` replaces the scenario's, for an audit. By default no tensor is frozen.
+        """By default no tensor is frozen.
 
         `aliases` maps each further name of a tied parameter to its first, which plug-ins see alone.
         `wide_buffer_names` have high words whatever their shape, and flags for their sentinels.
@@ -176,9 +175,7 @@ class Merger:
         if self._strategy_factory:
             self._has_custom_weights = "get_weight" in list_strategy_methods(self._strategy_factory)
         else:
-            self._builtin_strategy = strategy or self.build_strategy(
-                scenario.strategy, parameter_roles
-            )
+            self._builtin_strategy = self.build_strategy(scenario.strategy, parameter_roles)
             self._has_custom_weights = False
         # The built-in strategies give equal tensors equal steps.
         self._strategy_names = (
@@ -200,7 +197,6 @@ class Merger:
                 initial_version_file,
                 buffer_names,
                 relay_count,
-                None,
                 version_format,
                 aliases,
                 wide_buffer_names,

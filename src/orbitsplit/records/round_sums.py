@@ -1,0 +1,59 @@
+"""The files of `audit/`: a round's int64 sum, compressed to about a third.
+
+The sum is `divisor` times a vector whose sign is moved to the lowest bit (zigzag encoding). Tensor
+`plane.N` is the zlib stream of byte N of each value. Formats 1 to 4 have only the tensor `sum`.
+"""
+
+import zlib
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from orbitsplit.threads import map_in_threads
+
+DIVISOR_SAMPLE_COUNT = 1024
+MIN_THREADED_VALUE_COUNT = 1 << 20
+
+
+def encode_round_sum(merged_sum: NDArray[np.int64]) -> bytes:
+    """Weights are mostly multiples of the batch size, so the values have a common divisor."""
+    divisor = int(np.gcd.reduce(merged_sum[:: len(merged_sum) // DIVISOR_SAMPLE_COUNT + 1])) or 1
+    values = merged_sum // divisor
+    if not np.array_equal(values * divisor, merged_sum):
+        divisor, values = 1, merged_sum
+    values = ((values << 1) ^ (values >> 63)).view("<u8")
+    plane_count = max((int(values.max(initial=0)).bit_length() + 7) // 8, 1)
+    planes = list(values.view(np.uint8).reshape(-1, 8).T[:plane_count])
+    is_large = len(values) >= MIN_THREADED_VALUE_COUNT
+    streams = (map_in_threads if is_large else map)(_compress_plane, planes)
+    tensors = {f"plane.{index}": stream for index, stream in enumerate(streams)}
+    return safetensors.numpy.save(tensors | {"divisor": np.array(divisor, np.int64)})
+
+
+def decode_round_sum(file: bytes) -> NDArray[np.int64]:
+    """Raise ValueError if `file` is damaged."""
+    try:
+        tensors = safetensors.numpy.load(file)
+        merged_sum = _join_planes(tensors) if "divisor" in tensors else tensors.get("sum")
+    except (safetensors.SafetensorError, zlib.error, LookupError, TypeError) as error:
+        raise ValueError(str(error)) from error
+    if merged_sum is None or merged_sum.dtype != np.int64 or merged_sum.ndim != 1:
+        raise ValueError("it holds no int64 vector")
+    return merged_sum
+
+
+def _compress_plane(plane: NDArray[np.uint8]) -> NDArray[np.uint8]:
+    """The bytes are independent, so a search for repeated strings would only cost time."""
+    compressor = zlib.compressobj(strategy=zlib.Z_RLE)
+    return np.frombuffer(compressor.compress(plane.tobytes()) + compressor.flush(), np.uint8)
+
+
+def _join_planes(tensors: dict[str, np.ndarray]) -> NDArray[np.int64]:
+    planes = [zlib.decompress(tensors[f"plane.{index}"].data) for index in range(len(tensors) - 1)]
+    value_bytes = np.zeros((len(planes[0]), 8), np.uint8)
+    for index, plane in enumerate(planes):
+        value_bytes[:, index] = np.frombuffer(plane, np.uint8)
+    values = value_bytes.view("<u8")[:, 0]
+    quotients = (values >> 1).view(np.int64) ^ -(values & 1).view(np.int64)
+    return np.asarray(quotients * int(tensors["divisor"]))
