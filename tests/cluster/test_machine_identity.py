@@ -14,11 +14,11 @@ import orbitsplit
 
 # It stands for another PyTorch build. It also looks the largest, so it is the first choice.
 OTHER_ROUNDING = """
-import orbitsplit.data.datasets as datasets
+import orbitsplit.data.clip_array as clip_array
 import orbitsplit.experiment.capacity as capacity
 
-standardize_images, measure_machine = datasets.standardize_images, capacity.measure_machine
-datasets.standardize_images = lambda images, mean, scale: standardize_images(images, mean, scale * 1.01)
+standardize_images, measure_machine = clip_array.standardize_images, capacity.measure_machine
+clip_array.standardize_images = lambda images, mean, scale: standardize_images(images, mean, scale * 1.01)
 capacity.measure_machine = lambda: measure_machine()._replace(core_count=measure_machine().core_count + 1)
 """
 

@@ -10,8 +10,8 @@ import safetensors.numpy
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
 
 from orbitsplit import InputError, load_scenario, run_job, run_sweep
+from orbitsplit.data.array_files import ORIGIN_ARRAY
 from orbitsplit.data.clip_settings import ClipOrigin, ClipSettings
-from orbitsplit.data.npz_reader import ORIGIN_ARRAY
 from orbitsplit.records.run import Run, list_job_directories
 from orbitsplit.simulation.world import build_world
 

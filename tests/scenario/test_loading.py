@@ -101,7 +101,7 @@ def test_conflict_names_both_sources(write_file):
         ("strategy.optimizer = 'adam'", '"fedadam"'),
         ("constellation.satellite_count = 4", "constellation.satellite_count = 4"),
         ("data.path = 'absent.npz'", 'absent.npz": no such file'),
-        ("data.path = '.'", "not a regular file"),
+        ("data.partition_path = '.'", "not a regular file"),
         ("model.factory = 'model.py'", 'model.factory = "model.py": expected "module:function"'),
         ("model.factory = 'absent.py:build'", "no such file"),
         ("base = 'absent.toml'", 'base = "absent.toml": no such file'),

@@ -37,7 +37,12 @@ def import_recordings(
         ),
     ],
     output_path: Annotated[
-        Path, typer.Option("--output", metavar="DATA.npz", help="Never overwritten.")
+        Path,
+        typer.Option(
+            "--output",
+            metavar="DATA.npz",
+            help="Never overwritten. Without a suffix: a directory of .npy files, for data larger than memory.",
+        ),
     ],
     clip_duration_s: Annotated[
         float, typer.Option(help="Length of a clip.")

@@ -1,40 +1,37 @@
-"""Imports labelled recordings as an `.npz` data set."""
+"""Imports labelled recordings as a data set."""
 
 import contextlib
 import hashlib
 import itertools
 import math
-import multiprocessing
 import os
-import signal
 import statistics
-import threading
 from collections import defaultdict
 from collections.abc import Callable
-from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
-from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
+from orbitsplit.data.array_files import ORIGIN_ARRAY
 from orbitsplit.data.clip_settings import (
     DEFAULT_TEST_FRACTION,
     DEFAULT_VALIDATION_FRACTION,
     ClipOrigin,
     ClipSettings,
 )
+from orbitsplit.data.import_output import ClipSpool, open_spool, write_outputs
 from orbitsplit.data.labelling import decode_file
-from orbitsplit.data.npz_reader import ORIGIN_ARRAY
 from orbitsplit.data.recording import Recording
 from orbitsplit.data.recordings import find_recordings
 from orbitsplit.data.splits import Decoded, Skip, assign_splits
 from orbitsplit.errors import InputError
+from orbitsplit.process_pool import map_in_pool
 from orbitsplit.system_limits import count_workers
 
 ProgressCallback = Callable[[int, int], None]
@@ -78,6 +75,7 @@ def import_audio(
 ) -> ImportReport:
     """Write the clips of `source`, a directory, a Raven table or a CSV index, to a new `output`.
 
+    That is an `.npz` file or, if its name has no suffix, a directory of `.npy` files.
     Unless `source` has its own splits, about `test_fraction` (0.2) and `validation_fraction`
     (0.1) of each species' files, selected by `seed` (0), supply those splits. `no_call_class`
     declares the annotations complete, and names the class of all other time. If the index names
@@ -121,37 +119,33 @@ def import_audio(
         settings,
         next((r.species for r in recordings if r.is_unannotated_time and r.species), None),
     )
-    results = _decode_all(recordings, origin, worker_count, progress_callback)
-    splits, skipped = assign_splits(
-        results, test_fraction or DEFAULT_TEST_FRACTION, validation_fraction or 0, seed or 0
-    )
-    loaded = [decoded for members in splits.values() for decoded in members]
-    class_names = sorted({decoded.recording.species for decoded in loaded})
-    lines = [f"\n  {file}: {reason}" for file, reason in skipped[:_LISTED_SKIP_COUNT]]
-    if len(class_names) < 2 or "train" not in splits:
-        raise InputError(
-            f"{source}: at least 2 species with training and test recordings are required, but found "
-            f"{class_names} in the splits {sorted(splits)}; {len(skipped)} of {len(recordings)} "
-            f"recordings were skipped{''.join(lines)}"
+    with open_spool(output) as spool:
+        results = _decode_all(recordings, origin, worker_count, progress_callback, spool)
+        splits, skipped = assign_splits(
+            results, test_fraction or DEFAULT_TEST_FRACTION, validation_fraction or 0, seed or 0
         )
-    if "validation" not in splits and any(row.split == "validation" for row in recordings):
-        raise InputError(f"{source}: every row of the validation split was skipped{''.join(lines)}")
-    arrays, sensors = {"class_names": np.array(class_names)}, {}
-    for split, members in splits.items():
-        split_arrays, sensors[split] = _collect_arrays(members, class_names)
-        arrays |= {f"{split}_{name}": array for name, array in split_arrays.items()}
-    label_names = [f"{split}_labels" for split in splits]
-    multilabel_count = sum(int((arrays[name].sum(axis=1) > 1).sum()) for name in label_names)
-    class_train_clip_counts = arrays["train_labels"].sum(axis=0).tolist()
-    if not multilabel_count:
-        arrays |= {name: arrays[name].argmax(axis=1) for name in label_names}
-    rates_hz = {split: _find_rate_range_hz(members) for split, members in splits.items()}
-    no_call_name = origin.no_call_class if origin.no_call_class in class_names else None
-    origin = ClipOrigin(
-        settings, no_call_name, rates_hz["train"], rates_hz.get("test"), rates_hz.get("validation")
-    )
-    arrays[ORIGIN_ARRAY] = np.array(msgspec.json.encode(origin).decode())
-    _write_outputs(output, arrays, partition_path, sensors["train"])
+        class_names = _list_class_names(source, recordings, splits, skipped)
+        arrays, sensors = {"class_names": np.array(class_names)}, {}
+        for split, members in splits.items():
+            split_arrays, sensors[split] = _collect_arrays(members, class_names, spool)
+            arrays |= {f"{split}_{name}": array for name, array in split_arrays.items()}
+        label_names = [f"{split}_labels" for split in splits]
+        multilabel_count = sum(int((arrays[name].sum(axis=1) > 1).sum()) for name in label_names)
+        class_train_clip_counts = arrays["train_labels"].sum(axis=0).tolist()
+        if not multilabel_count:
+            arrays |= {name: arrays[name].argmax(axis=1) for name in label_names}
+        rates_hz = {split: _find_rate_range_hz(members) for split, members in splits.items()}
+        no_call_name = origin.no_call_class if origin.no_call_class in class_names else None
+        origin = ClipOrigin(
+            settings,
+            no_call_name,
+            rates_hz["train"],
+            rates_hz.get("test"),
+            rates_hz.get("validation"),
+        )
+        arrays[ORIGIN_ARRAY] = np.array(msgspec.json.encode(origin).decode())
+        write_outputs(output, arrays, spool, partition_path, sensors["train"])
+    loaded = [decoded for members in splits.values() for decoded in members]
     return ImportReport(
         found_count=len(recordings),
         loaded_count=len(loaded),
@@ -174,6 +168,23 @@ def import_audio(
         suggested_clip_duration_s=_suggest_clip_duration(loaded, settings),
         class_train_clip_counts=class_train_clip_counts,
     )
+
+
+def _list_class_names(
+    source: Path, recordings: list[Recording], splits: dict[str, list[Decoded]], skipped: list[Skip]
+) -> list[str]:
+    """Raise InputError if too little is left for a data set."""
+    class_names = sorted({row.recording.species for members in splits.values() for row in members})
+    lines = [f"\n  {file}: {reason}" for file, reason in skipped[:_LISTED_SKIP_COUNT]]
+    if len(class_names) < 2 or "train" not in splits:
+        raise InputError(
+            f"{source}: at least 2 species with training and test recordings are required, but found "
+            f"{class_names} in the splits {sorted(splits)}; {len(skipped)} of {len(recordings)} "
+            f"recordings were skipped{''.join(lines)}"
+        )
+    if "validation" not in splits and any(row.split == "validation" for row in recordings):
+        raise InputError(f"{source}: every row of the validation split was skipped{''.join(lines)}")
+    return class_names
 
 
 def _suggest_clip_duration(loaded: list[Decoded], settings: ClipSettings) -> float | None:
@@ -241,41 +252,27 @@ def _decode_all(
     origin: ClipOrigin,
     worker_count: int | None,
     progress_callback: ProgressCallback | None,
+    spool: ClipSpool,
 ) -> list[Decoded | Skip]:
     """Decode each file once."""
     by_path = defaultdict(list)
     for recording in recordings:
         by_path[recording.path].append(recording)
     results: list[Decoded | Skip] = []
-    pool = _create_pool(min(worker_count or count_workers(), len(by_path)))
-    with threadpool_limits(1), contextlib.ExitStack() as stack:
-        stack.callback(pool.shutdown, cancel_futures=True)
-        files = pool.map(partial(decode_file, origin=origin), by_path.values())
+    worker_count = min(worker_count or count_workers(), len(by_path))
+    # Processes are faster: threads contend for the GIL on short files.
+    files = map_in_pool(
+        partial(decode_file, origin=origin), by_path.values(), worker_count, is_thread_safe=True
+    )
+    with threadpool_limits(1), contextlib.closing(files):
         for finished_count, file_results in enumerate(files, 1):
-            results += file_results
+            results += (
+                spool.store_clips(item) if isinstance(item, Decoded) else item
+                for item in file_results
+            )
             if progress_callback is not None:
                 progress_callback(finished_count, len(by_path))
     return results
-
-
-def _create_pool(worker_count: int) -> Executor:
-    """Return processes if this one can fork them: threads contend for the GIL on short files."""
-    has_threads = threading.active_count() > 1  # Another thread may hold a lock.
-    if worker_count == 1 or has_threads or multiprocessing.current_process().daemon:
-        return ThreadPoolExecutor(worker_count)
-    return ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork"), _bind_to_parent)
-
-
-def _bind_to_parent() -> None:
-    """Leave Ctrl-C to the parent, and exit if it is killed."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-
-    def exit_after_parent() -> None:
-        cast(BaseProcess, multiprocessing.parent_process()).join()
-        os._exit(1)
-
-    threading.Thread(target=exit_after_parent, daemon=True).start()
 
 
 def _find_rate_range_hz(members: list[Decoded]) -> tuple[int, int]:
@@ -284,21 +281,24 @@ def _find_rate_range_hz(members: list[Decoded]) -> tuple[int, int]:
 
 
 def _collect_arrays(
-    members: list[Decoded], class_names: list[str]
+    members: list[Decoded], class_names: list[str], spool: ClipSpool
 ) -> tuple[dict[str, NDArray[Any]], list[int | None]]:
-    """Return a split's arrays and each clip's sensor. A clip that calls share is kept once."""
+    """Return a split's arrays and each clip's sensor. A clip that calls share is kept once.
+
+    `images` are rows of `spool`.
+    """
     labels = {name: label for label, name in enumerate(class_names)}
     row_by_clip: dict[tuple[bytes, int | None, float, bytes], int] = {}
     clips: list[tuple[Decoded, int]] = []
     label_pairs: list[tuple[int, int]] = []
     for decoded in members:
         rows = []
-        for index, (image, start_s) in enumerate(zip(*decoded.clips, strict=True)):
+        for index, start_s in enumerate(decoded.clips.starts_s):
             key = (
                 decoded.digest,
                 decoded.recording.sensor,
                 start_s,
-                hashlib.sha256(image.tobytes()).digest(),
+                hashlib.sha256(spool.read_clip(spool.get_first_row(decoded) + index)).digest(),
             )
             rows.append(row_by_clip.setdefault(key, len(clips)))
             if rows[-1] == len(clips):
@@ -312,30 +312,10 @@ def _collect_arrays(
     names = [decoded.recording.name for decoded, _ in clips]
     file_indices = {name: index for index, name in enumerate(dict.fromkeys(names))}
     arrays = {
-        "images": np.array([decoded.clips.images[index] for decoded, index in clips]),
+        "images": np.array([spool.get_first_row(decoded) + index for decoded, index in clips]),
         "labels": flags,
         "recordings": np.array([file_indices[name] for name in names]),
         "files": np.array(list(file_indices)),
         "start_s": np.array([decoded.clips.starts_s[index] for decoded, index in clips]),
     }
     return arrays, [decoded.recording.sensor for decoded, _ in clips]
-
-
-def _write_outputs(
-    output: Path, arrays: dict[str, Any], partition_path: Path | None, sensors: list[int | None]
-) -> None:
-    """Create the files exclusively, and remove them again if either cannot be completed."""
-    try:
-        output.parent.mkdir(parents=True, exist_ok=True)
-        with contextlib.ExitStack() as cleanup:
-            with output.open("xb") as archive:
-                cleanup.callback(output.unlink)
-                np.savez_compressed(archive, **arrays)
-            if partition_path is not None:
-                with partition_path.open("x", encoding="utf-8") as stream:
-                    cleanup.callback(partition_path.unlink)
-                    stream.write("sensor,clip_index\n")
-                    stream.writelines(f"{sensor},{index}\n" for index, sensor in enumerate(sensors))
-            cleanup.pop_all()
-    except OSError as error:
-        raise InputError(f"{error.filename or output}: {error.strerror}") from error

@@ -1,54 +1,65 @@
 """Loading, validating and standardising a data set."""
 
-from collections.abc import Callable, Sequence
+import dataclasses
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.data.clip_settings import ClipOrigin
-from orbitsplit.data.npz_reader import (
+from orbitsplit.data.array_files import (
     DESCRIPTIVE_ARRAYS,
     ORIGIN_ARRAY,
     REQUIRED_ARRAYS,
+    SPLITS,
     VALIDATION_ARRAYS,
     Arrays,
+    find_source_check,
     read_arrays,
 )
+from orbitsplit.data.clip_array import ClipArray, Images, Statistics
+from orbitsplit.data.clip_settings import ClipOrigin
 from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
 from orbitsplit.records.file_digests import hash_input, read_file_stamp
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
 from orbitsplit.tables.names import normalize_name
-from orbitsplit.threads import map_in_threads
 
 # Limits on the test values, in standard deviations of the training values.
 MAX_DEVIATION_RATIO = 3.0
 MAX_MEAN_SHIFT = 1.5
 
-_CHUNK_VALUE_COUNT = 2**18
-_Result = TypeVar("_Result")
+# A larger data set stays in its stored type, and each batch is converted (journal/large-data.md).
+MAX_CONVERTED_BYTE_COUNT = 256 << 20
+
 _Scaling = tuple[float, float] | None  # the mean and deviation to use, if not the training values'
 Labels = NDArray[Any]  # N int64 class indices, or N x classes Boolean flags
 
 
 class Split(NamedTuple):
-    images: NDArray[np.float32]
+    images: Images
     labels: Labels
+
+
+class StoredSplit(NamedTuple):
+    images: ClipArray  # not standardised
+    labels: Labels
+    statistics: Statistics
 
 
 @dataclass(frozen=True, eq=False)
 class Dataset:
     """N x C x H x W images, as the model gets them. The arrays are shared between jobs: do not modify them."""
 
-    train_images: NDArray[np.float32]
+    train_images: Images
     train_labels: Labels
-    test_images: NDArray[np.float32]
+    test_images: Images
     test_labels: Labels
     class_names: tuple[str, ...]
     validation: Split | None = None
@@ -70,9 +81,16 @@ class Dataset:
         return len(self.class_names)
 
     @cached_property
-    def channels_last_train_images(self) -> NDArray[np.float32]:
+    def channels_last_train_images(self) -> Images:
         """Processes that are forked afterwards share this copy. One channel needs none."""
-        return np.require(self.train_images.transpose(0, 2, 3, 1), np.float32, "C")
+        images = self.train_images.transpose(0, 2, 3, 1)
+        return images if isinstance(images, ClipArray) else np.require(images, np.float32, "C")
+
+    def count_private_bytes(self) -> int:
+        """Return the memory of the images, without that of mapped files."""
+        splits = [self.train_images, self.test_images, *(self.validation or ())[:1]]
+        arrays = [item.stored if isinstance(item, ClipArray) else item for item in splits]
+        return sum(array.nbytes for array in arrays if array.flags.writeable)
 
     @property
     def input_shape(self) -> tuple[int, int, int]:
@@ -80,9 +98,17 @@ class Dataset:
         return channel_count, height, width
 
 
-def load_dataset(scenario: Scenario) -> Dataset:
-    """Return the data set of `data.path`, or the synthetic calls. Repeated calls are cached."""
+def load_dataset(scenario: Scenario, converted_path: Path | None = None) -> Dataset:
+    """Return the data set of `data.path`, or the synthetic calls. Repeated calls are cached.
+
+    A scenario with `data.factory` needs the `converted_path` of that factory's data.
+    """
     scaling = scenario.model.get_initial_moments() if scenario.data.standardize else (0.0, 1.0)
+    is_strict = scenario.runtime.strict_inputs
+    if scenario.data.factory:
+        assert converted_path
+        stamp = read_file_stamp(converted_path)
+        return _load_arrays(converted_path, stamp, scaling, is_strict, "data.factory")
     if scenario.data.path is None:
         return _load_synthetic(scenario.data.synthetic, scaling)
     path = Path(scenario.data.path)
@@ -90,12 +116,12 @@ def load_dataset(scenario: Scenario) -> Dataset:
         identity = read_file_stamp(path), hash_input(path)
     except OSError as error:
         raise InputError(f"data.path = {str(path)!r}: {error.strerror}") from error
-    return _load_archive(path, identity, scaling, scenario.runtime.strict_inputs)
+    return _load_arrays(path, identity, scaling, is_strict, str(path))
 
 
 def read_split(
     source: Path | SyntheticCalls, name: str, is_strict: bool = True
-) -> tuple[Split, tuple[str, ...] | None, ClipOrigin | None]:
+) -> tuple[StoredSplit, tuple[str, ...] | None, ClipOrigin | None]:
     """Return one split as it is stored, and the data set's class names and origin if it has them."""
     if not isinstance(source, Path) and name == "validation":
         raise InputError("the synthetic calls have no validation split")
@@ -105,20 +131,13 @@ def read_split(
             if isinstance(source, Path)
             else generate_calls(source)
         )
-        split = _convert_split(arrays, name)
+        split = _check_split(arrays, name)
         names = (
             _get_class_names(arrays, [split.labels], is_strict) if "class_names" in arrays else None
         )
-        return split, names, _parse_origin(arrays, split.images)
+        return split, names, _parse_origin(arrays, split)
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
-
-
-def standardize_images(images: NDArray[np.float32], mean: float, deviation: float) -> None:
-    """Standardise `images` in place."""
-    with np.errstate(over="ignore", invalid="ignore", divide="ignore"):
-        images -= np.float32(mean)
-        images /= np.float32(deviation)
 
 
 def count_class_clips(labels: Labels, class_count: int) -> NDArray[np.int64]:
@@ -131,7 +150,9 @@ def _load_synthetic(settings: SyntheticCalls, scaling: _Scaling) -> Dataset:
 
 
 @lru_cache(maxsize=2)
-def _load_archive(path: Path, file_identity: object, scaling: _Scaling, is_strict: bool) -> Dataset:
+def _load_arrays(
+    path: Path, file_identity: object, scaling: _Scaling, is_strict: bool, subject: str
+) -> Dataset:
     """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
     try:
         arrays = read_arrays(
@@ -139,17 +160,17 @@ def _load_archive(path: Path, file_identity: object, scaling: _Scaling, is_stric
         )
         return _build_dataset(arrays, scaling, is_strict)
     except InputError as error:
-        raise InputError(f"{path}: {error}") from error
+        raise InputError(f"{subject}: {error}") from error
 
 
 def _build_dataset(arrays: Arrays, scaling: _Scaling, is_strict: bool) -> Dataset:
     """`is_strict` is the value of `runtime.strict_inputs`."""
-    names = [name for name in ("train", "validation", "test") if f"{name}_images" in arrays]
-    splits = {name: _convert_split(arrays, name) for name in names}
+    names = [name for name in SPLITS if f"{name}_images" in arrays]
+    splits = {name: _check_split(arrays, name) for name in names}
     train, test = splits["train"], splits["test"]
     for name, split in splits.items():
-        for field, values, train_values in zip(Split._fields, split, train, strict=True):
-            if values.shape[1:] != train_values.shape[1:]:
+        for field in Split._fields:
+            if getattr(split, field).shape[1:] != getattr(train, field).shape[1:]:
                 raise InputError(
                     f"train_{field} has shape {arrays[f'train_{field}'].shape} and {name}_{field} "
                     f"{arrays[f'{name}_{field}'].shape}; their clips must have the same shape"
@@ -164,45 +185,65 @@ def _build_dataset(arrays: Arrays, scaling: _Scaling, is_strict: bool) -> Datase
             f"{untested.size} of {len(class_names)} classes have none), so macro recall is "
             "undefined; labels must count from 0 without gaps"
         )
-    mean, deviation = _compute_moments(train.images)
-    if deviation == 0:
+    mean, deviation = train.statistics[:2]
+    if train.statistics.minimum == train.statistics.maximum:
         raise InputError(f"every value of train_images is {mean:g}; nothing can be learned")
     for name in names[1:] if is_strict else ():
-        check_scale(name, splits[name].images, mean, deviation)
-    moments, origin = (mean, deviation), _parse_origin(arrays, train.images)
+        check_scale(name, splits[name].statistics, mean, deviation)
+    moments, origin = (mean, deviation), _parse_origin(arrays, train)
     mean, deviation = scaling or moments
-
-    def standardize_chunk(values: NDArray[np.float32]) -> bool:
-        standardize_images(values, mean, deviation)
-        return bool(np.isfinite(values).all())
-
+    value_count = sum(math.prod(split.images.shape) for split in splits.values())
+    inputs = {}
     for name, split in splits.items():
-        if not all(_map_chunks(standardize_chunk, split.images)):
+        if not np.isfinite(ClipArray(np.array(split.statistics[2:]), mean, deviation)[:]).all():
             raise InputError(
                 f"{name}_images overflows float32 when standardised by mean {mean:g} and standard "
                 f"deviation {deviation:g}"
             )
-    validation = splits.get("validation")
-    return Dataset(*train, *test, class_names, validation, mean, deviation, origin, moments)
+        images = dataclasses.replace(split.images, mean=mean, deviation=deviation)
+        is_small = 4 * value_count <= MAX_CONVERTED_BYTE_COUNT
+        inputs[name] = Split(images.convert_all() if is_small else images, split.labels)
+    return Dataset(
+        *inputs["train"],
+        *inputs["test"],
+        class_names,
+        inputs.get("validation"),
+        mean,
+        deviation,
+        origin,
+        moments,
+    )
 
 
-def _convert_split(arrays: Arrays, name: str) -> Split:
-    return Split(_convert_images(arrays, name), _convert_labels(arrays, name))
+def _check_split(arrays: Arrays, name: str) -> StoredSplit:
+    images = _view_images(arrays, name)
+    statistics = images.compute_statistics()
+    for chunk in () if np.isfinite(statistics[2:]).all() else images.list_chunks():
+        if not (is_finite := np.isfinite(images[chunk])).all():
+            array = arrays[f"{name}_images"]
+            offset = chunk.start * math.prod(array.shape[1:]) + is_finite.argmin()
+            index = np.unravel_index(offset, array.shape)
+            raise InputError(
+                f"{name}_images[{', '.join(map(str, index))}] = {array[index]} is not a finite "
+                "float32 value"
+            )
+    return StoredSplit(images, _convert_labels(arrays, name), statistics)
 
 
-def _parse_origin(arrays: Arrays, images: NDArray[np.float32]) -> ClipOrigin | None:
-    """Return None also if `images` no longer have the shape and the scale of imported clips."""
+def _parse_origin(arrays: Arrays, split: StoredSplit) -> ClipOrigin | None:
+    """Return None also if the images no longer have the shape and the scale of imported clips."""
     if ORIGIN_ARRAY not in arrays:
         return None
     try:
         origin = msgspec.json.decode(str(arrays[ORIGIN_ARRAY]), type=ClipOrigin)
     except msgspec.DecodeError as error:
         raise InputError(f"{ORIGIN_ARRAY} is not as import-audio writes it: {error}") from error
-    is_unedited = images.shape[1:] == origin.settings.get_clip_shape()
-    return origin if is_unedited and images.min() >= 0 and images.max() == 255 else None
+    is_unedited = split.images.shape[1:] == origin.settings.get_clip_shape()
+    _, _, minimum, maximum = split.statistics
+    return origin if is_unedited and minimum >= 0 and maximum == 255 else None
 
 
-def _convert_images(arrays: Arrays, split: str) -> NDArray[np.float32]:
+def _view_images(arrays: Arrays, split: str) -> ClipArray:
     name = f"{split}_images"
     array = arrays[name]
     if array.dtype.kind not in "buif":
@@ -216,34 +257,8 @@ def _convert_images(arrays: Arrays, split: str) -> NDArray[np.float32]:
             f"{name} has shape {array.shape}, which is N x H x W x C; expected N x C x H x W, "
             "as from transpose(0, 3, 1, 2)"
         )
-    images = _convert_to_float32(array)
-    if array.dtype.kind == "f" and not (is_finite := np.isfinite(images)).all():
-        index = np.unravel_index(is_finite.argmin(), array.shape)
-        raise InputError(
-            f"{name}[{', '.join(map(str, index))}] = {array[index]} is not a finite float32 value"
-        )
-    return images.reshape(len(images), -1, *images.shape[-2:])
-
-
-def _convert_to_float32(array: NDArray[Any]) -> NDArray[np.float32]:
-    """Threads share the page faults of the new array, which are half of the time to load it."""
-    if array.dtype == np.float32:
-        return np.ascontiguousarray(array)
-    images = np.empty(array.shape, np.float32)
-
-    def convert_chunk(target: NDArray[np.float32], source: NDArray[Any]) -> None:
-        with np.errstate(over="ignore"):
-            target[:] = source
-
-    _map_chunks(convert_chunk, images, array)
-    return images
-
-
-def _map_chunks(function: Callable[..., _Result], *arrays: NDArray[Any]) -> list[_Result]:
-    """Call `function`, in threads, with each run of _CHUNK_VALUE_COUNT values of all `arrays`."""
-    starts = range(_CHUNK_VALUE_COUNT, arrays[0].size, _CHUNK_VALUE_COUNT)
-    chunks = zip(*(np.split(array.reshape(-1), starts) for array in arrays), strict=True)
-    return map_in_threads(lambda arguments: function(*arguments), list(chunks))
+    stored = array if array.ndim == 4 else array[:, None]
+    return ClipArray(stored, check_source=find_source_check(array))
 
 
 def _is_channels_last(first: int, second: int, last: int) -> bool:
@@ -260,9 +275,9 @@ def is_other_scale(moments: tuple[float, float], training_moments: tuple[float, 
     )
 
 
-def check_scale(split: str, images: NDArray[np.float32], mean: float, deviation: float) -> None:
-    """Refuse `images` on another scale than the training values' `mean` and `deviation`."""
-    test_mean, test_deviation = _compute_moments(images)
+def check_scale(split: str, statistics: Statistics, mean: float, deviation: float) -> None:
+    """Refuse values on another scale than the training values' `mean` and `deviation`."""
+    test_mean, test_deviation = statistics[:2]
     if is_other_scale((test_mean, test_deviation), (mean, deviation)):
         raise InputError(
             f"train_images has mean {mean:.4g} and standard deviation {deviation:.4g}, but "
@@ -344,13 +359,3 @@ def _get_class_names(
                 "one name for each class, not for each clip"
             )
     return names
-
-
-def _compute_moments(images: NDArray[np.float32]) -> tuple[float, float]:
-    """Return the mean and the standard deviation, in float64 without a full-size copy."""
-    values = images.reshape(-1)
-    mean = float(values.mean(dtype=np.float64))
-    square_sum = sum(
-        _map_chunks(lambda chunk: float(np.square(chunk - np.float64(mean)).sum()), values)
-    )
-    return mean, float(np.sqrt(square_sum / values.size))

@@ -11,7 +11,16 @@ from orbitsplit.records.run import Run
 
 Inputs = Mapping[str, str]  # from `describe_inputs`
 
-_TASK_PREFIXES = ("data.synthetic.", "sha256(data.path)", "model.", "sha256(model.")
+_TASK_PREFIXES = (
+    "data.synthetic.",
+    "sha256(data.path)",
+    "sha256(data.root_path)",
+    "sha256(data.factory",
+    "data.arguments.",
+    "sha256(data.arguments.",
+    "model.",
+    "sha256(model.",
+)
 _IGNORED_KEYS = ("model.cut",)
 # A job is compared with the central jobs that also share these, or else with all of its task.
 _POOL_PREFIXES = (*_TASK_PREFIXES, "seed", "world_seed", "data.", "fleet.", "sha256(data.")

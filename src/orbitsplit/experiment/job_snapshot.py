@@ -60,7 +60,9 @@ class SnapshotStore:
     def create_job_snapshot(self, scenario: Scenario) -> "JobSnapshot | None":
         if not (factories := list_factories(scenario)):
             return None
-        key = repr((scenario.files, factories, list_code_files(scenario), scenario.data.path))
+        key = repr(
+            (scenario.files, factories, list_code_files(scenario), scenario.data.get_source_path())
+        )
         key += repr(list_argument_strings(scenario))
         if key not in self._snapshots:
             digests = describe_code(scenario)

@@ -233,7 +233,7 @@ class LocalExecutor:
         self._pipe_writer.close()
         if exit_code >= 0:
             raise JobError(f"the fork server ended with exit status {exit_code}")
-        _wait_for_session(self._server.pid)
+        wait_for_session(self._server.pid)
         reason = f"the fork server (process {self._server.pid}) ended with signal {-exit_code}"
         self._results += [
             TaskResult(task=task, outcome="lost", reason=reason) for task in self._running
@@ -286,7 +286,7 @@ def _read_status(task: Task, running: _RunningTask) -> None:
         running.is_finishing = running.has_status and status.get("state") == "finishing"
 
 
-def _wait_for_session(session_id: int) -> None:
+def wait_for_session(session_id: int) -> None:
     """Wait for the killed server's descendants, which the kernel kills in turn."""
     deadline_s = time.monotonic() + SHUTDOWN_TIMEOUT_S
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):

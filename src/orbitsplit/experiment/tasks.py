@@ -50,6 +50,7 @@ from orbitsplit.experiment.remote_result import unpack_result
 from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
+from orbitsplit.records.file_digests import hash_input, list_link_targets
 from orbitsplit.records.layout import PLAN_FILE
 from orbitsplit.records.machine import record_machine
 from orbitsplit.scenario import Scenario
@@ -74,7 +75,10 @@ def preload_inputs(task: Task) -> None:
         return
     with contextlib.suppress(Exception):  # The task itself raises the error again.
         scenario = _load_task_scenario(task)
-        load_dataset(scenario)
+        if scenario.data.root_path:
+            hash_input(Path(scenario.data.root_path))
+        if not scenario.data.factory:  # No process that jobs share runs the user's code.
+            load_dataset(scenario)
         if scenario.model.factory is not None or not kernels.is_available():
             importlib.import_module("orbitsplit.learning.models.torch_model")
 
@@ -207,7 +211,8 @@ def _enter_task_workspace(
     task: Task, hosts_directory: Path | None
 ) -> contextlib.AbstractContextManager[None]:
     def list_own_paths() -> Iterator[Path]:
-        yield from list_data_files(_load_task_scenario(task)).values()
+        for path in list_data_files(_load_task_scenario(task)).values():
+            yield from (path, *list_link_targets(path))
         yield from filter(None, [Path(task.cache_directory), hosts_directory])
         if task.encoded_pool_access:
             yield from _read_pool_access(task).credentials.list_files()

@@ -7,16 +7,18 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from orbitsplit.data.clip_settings import ClipOrigin
-from orbitsplit.data.datasets import Labels, check_scale, read_split
+from orbitsplit.data.datasets import Labels, StoredSplit, check_scale, read_split
 from orbitsplit.errors import InputError
 from orbitsplit.inference.loading import Classifier, find_data_settings, load_classifier
 from orbitsplit.learning.metrics import compute_evaluation
-from orbitsplit.records.run import load_run
-from orbitsplit.scenario.sections.data import SyntheticCalls
+from orbitsplit.learning.plugins.datasets import convert_datasets
+from orbitsplit.records.run import Run, load_run
+from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.data import Data
 from orbitsplit.tables.names import normalize_name
+from orbitsplit.user_code.stored_code import open_stored_code
 
 SPLIT_NAMES = ("test", "validation", "train")
 
@@ -37,18 +39,21 @@ def evaluate_run(
         raise InputError(f"split = {split!r} must be one of {', '.join(SPLIT_NAMES)}")
     run, path = load_run(run), None if data_path is None else Path(data_path)
     classifier = load_classifier(run, version, factory, path)
-    source: Path | SyntheticCalls | None = path
     is_strict = path is not None  # The run's own data set has passed its job's checks.
-    if source is None:
-        settings = find_data_settings(run)
-        source = Path(settings.path) if settings.path else settings.synthetic
-    (images, labels), names, origin = read_split(source, split, is_strict)
+    settings = Data(path=str(path)) if path else find_data_settings(run)
+    source = Path(settings.path) if settings.path else settings.synthetic
+    stored, names, origin = (
+        _read_factory_split(run, settings, split)
+        if settings.factory
+        else read_split(source, split, is_strict)
+    )
+    images, labels, _ = stored
     try:
         if is_strict or split != "test":
-            _check_clips(classifier, split, images, origin)
+            _check_clips(classifier, split, stored, origin)
         flags = _convert_labels(labels, names, classifier.class_names)
     except InputError as error:
-        raise InputError(f"{source}: {error}") from error
+        raise InputError(f"{settings.factory or source}: {error}") from error
     logits = classifier.compute_logits(images)
     evaluation = compute_evaluation(logits, flags, classifier.preprocessing.is_multilabel)
     return {
@@ -65,6 +70,22 @@ def evaluate_run(
     }
 
 
+def _read_factory_split(
+    run: Run, settings: Data, split: str
+) -> tuple[StoredSplit, tuple[str, ...] | None, ClipOrigin | None]:
+    """Run the job's stored `data.factory`."""
+    prefixes = ("data.factory", "data.arguments.")
+    with open_stored_code(
+        Scenario(data=settings), run.path, lambda key: key.startswith(prefixes)
+    ) as code:
+
+        def convert_split() -> tuple[StoredSplit, tuple[str, ...] | None, ClipOrigin | None]:
+            with convert_datasets(code.scenario.data, None, [split]) as directory:
+                return read_split(directory, split, is_strict=False)
+
+        return code.call_function(convert_split)
+
+
 def _replace_nan(value: float) -> float | None:
     return value if math.isfinite(value) else None
 
@@ -72,10 +93,10 @@ def _replace_nan(value: float) -> float | None:
 def _check_clips(
     classifier: Classifier,
     split: str,
-    images: NDArray[np.float32],
+    stored: StoredSplit,
     origin: ClipOrigin | None,
 ) -> None:
-    preprocessing = classifier.preprocessing
+    preprocessing, images = classifier.preprocessing, stored.images
     if images.shape[1:] != classifier.input_shape:
         raise InputError(
             f"the clips of {split}_images have shape {images.shape[1:]}, but the model takes "
@@ -90,7 +111,7 @@ def _check_clips(
                 )
         _check_sample_rates(origin.get_sample_rates_hz(split), preprocessing.spectrogram, split)
     elif moments := preprocessing.get_training_moments():
-        check_scale(split, images, *moments)
+        check_scale(split, stored.statistics, *moments)
 
 
 def _check_sample_rates(rates_hz: tuple[int, int] | None, trained: ClipOrigin, split: str) -> None:

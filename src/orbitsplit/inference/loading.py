@@ -12,10 +12,12 @@ import torch
 from numpy.typing import NDArray
 from torch import nn
 
-from orbitsplit.data.datasets import load_dataset, standardize_images
+from orbitsplit.data.clip_array import ClipArray, list_batches, standardize_images
+from orbitsplit.data.datasets import load_dataset
 from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
+from orbitsplit.inference.parallel import map_stateful_batches
 from orbitsplit.inference.passes import add_seeding, compute_logits, run_first_pass
 from orbitsplit.inference.pickling import register_reducers
 from orbitsplit.inference.rebuilding import describe_other_model, rebuild_modules
@@ -79,22 +81,24 @@ class Classifier:
         standardize_images(images, self.preprocessing.mean, self.preprocessing.standard_deviation)
         return images
 
-    def compute_logits(self, clips: NDArray[np.generic]) -> NDArray[np.float32]:
+    def compute_logits(self, clips: NDArray[np.generic] | ClipArray) -> NDArray[np.float32]:
         """Return N x classes for `clips` as a data set stores them."""
-        model, outputs = add_seeding(self.model, self.cut) if self.code else self.model, []
+        model = add_seeding(self.model, self.cut) if self.code else self.model
 
         def run_model(values: torch.Tensor) -> torch.Tensor:
             with torch.no_grad():
                 return cast(torch.Tensor, model(values))
 
-        # As in a job's evaluation, a last clip joins the previous batch.
-        for batch in np.split(clips, range(BATCH_SIZE, len(clips) - 1, BATCH_SIZE)):
-            images = torch.from_numpy(self.standardize_clips(batch))
+        def compute_batch(batch: slice) -> NDArray[np.float32]:
+            images = torch.from_numpy(self.standardize_clips(clips[batch]))
             # A model's `squeeze()` would remove the axis of a single clip.
             values = images if len(images) > 1 else torch.cat([images, images])
             # With more threads, OpenMP spins after each operator (journal/command-speed.md).
-            outputs.append(self.call_function(functools.partial(run_model, values))[: len(images)])
-        return torch.cat(outputs).numpy()
+            logits = self.call_function(functools.partial(run_model, values))[: len(images)]
+            return logits.numpy().copy()
+
+        batches = list_batches(len(clips), BATCH_SIZE)
+        return np.concatenate(map_stateful_batches(self.model, compute_batch, batches))
 
 
 def load_classifier(
@@ -258,9 +262,10 @@ def load_preprocessing(run: Run, data_path: Path | None = None) -> Preprocessing
 def find_data_settings(run: Run, data_path: Path | None = None) -> Data:
     """Return the run's `[data]`, whose path is its own or `data_path`: whichever has its clips."""
     settings = _convert_section(run, "data", Data)
-    if settings.path is not None:
-        digest = run.info["provenance"]["input_sha256"].get("data.path")
-        copies = iterate_copies(Path(settings.path), digest, [run.path])
+    if source := settings.get_source_path():
+        name = "path" if settings.path else "root_path"
+        digest = run.info["provenance"]["input_sha256"].get(f"data.{name}")
+        copies = iterate_copies(Path(source), digest, [run.path])
         path = next(
             copies, data_path if data_path and hash_if_readable(data_path) == digest else None
         )
@@ -269,10 +274,10 @@ def find_data_settings(run: Run, data_path: Path | None = None) -> Data:
                 "" if "preprocessing" in run.info else "does not store its standardisation, and "
             )
             raise InputError(
-                f"{run.path} {cause}needs its data set, but {settings.path} is absent or has "
+                f"{run.path} {cause}needs its data set, but {source} is absent or has "
                 "changed; restore the file, or give evaluate a copy of it as --data"
             )
-        settings = msgspec.structs.replace(settings, path=str(path))
+        settings = msgspec.structs.replace(settings, **{name: str(path)})
     return settings
 
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.data.array_files import read_arrays
 from orbitsplit.data.clip_settings import ClipOrigin
-from orbitsplit.data.npz_reader import read_arrays
 from orbitsplit.data.spectrogram import FrameReader
 from orbitsplit.errors import InputError
 from orbitsplit.inference.loading import find_data_settings

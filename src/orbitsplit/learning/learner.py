@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.data.clip_array import Images, list_batches
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
@@ -46,7 +47,7 @@ from orbitsplit.scenario.sections.learning import Strategy
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
-BatchMapper = Callable[[Callable[[FloatArray], FloatArray], list[FloatArray]], Iterable[FloatArray]]
+BatchMapper = Callable[[Callable[[slice], FloatArray], list[slice]], Iterable[FloatArray]]
 LINK_LABEL_BYTE_COUNT = 2  # that a link carries for one clip's label
 TRIAL_ROUND_COUNT = 3
 _ROUND_FACTORY_KEYS = (
@@ -229,7 +230,7 @@ class Learner:
         )
 
     @functools.cached_property
-    def train_clips(self) -> tuple[FloatArray, Array]:
+    def train_clips(self) -> tuple[Images, Array]:
         """The images, in the order that the front expects, and their labels."""
         dataset, is_channels_last = self.dataset, self._has_channels_last_input
         return (
@@ -321,7 +322,7 @@ class Learner:
         """
         dataset, tensors = self.dataset, parse_tensors(version_file)
 
-        def evaluate_split(images: FloatArray, labels: Array) -> Evaluation:
+        def evaluate_split(images: Images, labels: Array) -> Evaluation:
             logits = self.compute_logits(tensors, images, map_batches)
             return compute_evaluation(logits, labels, dataset.is_multilabel)
 
@@ -338,7 +339,7 @@ class Learner:
 
     @np.errstate(all="ignore")
     def compute_logits(
-        self, tensors: Tensors, images: FloatArray, map_batches: BatchMapper = map
+        self, tensors: Tensors, images: Images, map_batches: BatchMapper = map
     ) -> FloatArray:
         tensors = add_remainders(tensors, self._model.exact_names)
         tensors = {name: np.asarray(value, np.float32) for name, value in tensors.items()}
@@ -349,10 +350,10 @@ class Learner:
         def copy_tensors() -> Tensors:
             return tensors | {name: tensors[name].copy() for name in mutable_names}
 
-        def compute_logits(state: Tensors, batch: FloatArray) -> FloatArray:
-            return back.evaluate(front.evaluate(self._order_images(batch), state), state)
+        def compute_logits(state: Tensors, batch: slice) -> FloatArray:
+            return back.evaluate(front.evaluate(self._order_images(images[batch]), state), state)
 
-        def compute_independent_logits(batch: FloatArray) -> FloatArray:
+        def compute_independent_logits(batch: slice) -> FloatArray:
             """Return no row if `batch` changes a tensor, on which the next batch then depends."""
             logits = compute_logits(state := copy_tensors(), batch)
             has_change = any(
@@ -360,9 +361,7 @@ class Learner:
             )
             return logits[:0] if has_change else logits
 
-        # A last clip joins the previous batch: `squeeze()` and batch statistics fail on one clip.
-        starts = range(EVALUATION_BATCH_SIZE, len(images) - 1, EVALUATION_BATCH_SIZE)
-        batches = np.split(images, starts)
+        batches = list_batches(len(images), EVALUATION_BATCH_SIZE)
         logits = list(map_batches(compute_independent_logits, batches))
         if not all(map(len, logits)):
             logits = list(map(functools.partial(compute_logits, copy_tensors()), batches))

@@ -184,7 +184,7 @@ def _list_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
 
 
 def _list_argument_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
-    for table in ("model", "training", "strategy", "round", "admission"):
+    for table in ("data", "model", "training", "strategy", "round", "admission"):
         section = getattr(scenario, table)
         for name in section.__struct_fields__:
             if name.endswith("factory") and getattr(section, name) is None:
@@ -232,6 +232,10 @@ def _list_data_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     dirichlet_keys = "dirichlet_alpha dirichlet_level"
     if data.path is not None:
         yield Exclusion("data.synthetic", _list_names(data.synthetic), "data.path")
+    if data.factory is None:
+        yield Exclusion("data", "root_path", "factory")
+    else:
+        yield Exclusion("data.synthetic", _list_names(data.synthetic), "data.factory")
     if data.partition_path is not None:
         names = "partition zipf_exponent clips_per_sensor replacement"
         yield Exclusion("data", f"{names} {species_keys} {dirichlet_keys}", "partition_path")

@@ -23,6 +23,7 @@ from orbitsplit.scenario.table_cache import cache_by_table
 
 _FACTORY_FORMAT = 'expected "module:function" or "file.py:function"'
 _DIRECTORY_KEYS = (("files", "directory"), ("files", "external"))
+_DATA_DIRECTORY_KEYS = ("data.path", "data.root_path")  # Their files may be directories.
 _needs_code_files = contextvars.ContextVar("needs_code_files", default=True)
 
 
@@ -74,7 +75,10 @@ def check_files(scenario: Scenario) -> None:
             raise create_value_error(key, value, "the path is not valid UTF-8")
         if not _needs_code_files.get() and is_code_key(format_key(key)):
             continue
-        if not os.path.isfile(file):
+        if format_key(key) == "data.root_path" and not os.path.isdir(file):
+            raise create_value_error(key, value, "no such directory")
+        is_data_directory = format_key(key) in _DATA_DIRECTORY_KEYS and os.path.isdir(file)
+        if not (os.path.isfile(file) or is_data_directory):
             cause = "not a regular file" if os.path.exists(file) else "no such file"
             raise create_value_error(key, value, cause)
         if not os.access(file, os.R_OK):

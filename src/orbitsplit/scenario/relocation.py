@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from orbitsplit.records.file_digests import hash_if_readable
+from orbitsplit.records.file_digests import has_digest
 from orbitsplit.records.opened_files import read_input_digests
 
 
@@ -22,7 +22,7 @@ def iterate_copies(path: Path, digest: str | None, directories: Iterable[Path]) 
             for ancestor in (directory, *directory.parents)
             for start in range(len(path.parts) - 1, 0, -1)
         ]
-    return (item for item in candidates if digest and hash_if_readable(item) == digest)
+    return (item for item in candidates if digest and has_digest(item, digest))
 
 
 def find_moved_file(path: Path, key: str, run_directory: Path) -> Path:

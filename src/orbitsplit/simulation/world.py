@@ -6,7 +6,7 @@ from pathlib import Path
 
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.routing import Router
-from orbitsplit.data.datasets import Dataset, load_dataset
+from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.origin_check import check_weights_origin
 from orbitsplit.data.partition import Partition, build_partition
 from orbitsplit.data.targets import check_recall_floor, check_target
@@ -14,6 +14,7 @@ from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import Learner, build_learner
+from orbitsplit.learning.plugins.datasets import load_job_dataset
 from orbitsplit.protocol.aggregation.commit_rules import check_buffer_size
 from orbitsplit.protocol.aggregation.long_rounds import lengthen_rounds
 from orbitsplit.protocol.context import Environment
@@ -52,7 +53,7 @@ def build_world(
     sensors = build_sensors(scenario, relays)
     plan = build_contact_plan(scenario, relays, cache_directory)
     scenario = scenario.resolve_slot(choose_slot_ms(plan))
-    dataset = load_dataset(scenario)
+    dataset = load_job_dataset(scenario, cache_directory)
     check_weights_origin(scenario, dataset)
     check_target(scenario, dataset)
     if scenario.runtime.strict_inputs:

@@ -54,11 +54,11 @@ class ReadPolicy:
 
     def __init__(self, study_directory: str, other_paths: Iterable[str]) -> None:
         self._rules: dict[str, bool] = {}
-        self._permit_paths(list_software_paths())
+        self.permit_paths(list_software_paths())
         self._rules |= {study_directory: False, _REMOVABLE_MEDIA_DIRECTORY: False}
-        self._permit_paths(other_paths)
+        self.permit_paths(other_paths)
 
-    def _permit_paths(self, paths: Iterable[str]) -> None:
+    def permit_paths(self, paths: Iterable[str]) -> None:
         for path in paths:
             self._rules[path] = self._rules[os.path.realpath(path)] = True
 

@@ -123,7 +123,9 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
         for entry in scenario.files.external
         if not any(path.is_relative_to(entry) for path in (directory, *code_paths))
     ]
-    selection = Selection(str(directory), scenario.files.exclude, linked_paths, scenario.data.path)
+    selection = Selection(
+        str(directory), scenario.files.exclude, linked_paths, scenario.data.get_source_path()
+    )
     for root in sorted({directory, *modules.roots}):
         selection.add_root(str(root))
     selection.add_quoted_entries(modules.literals, {str(path.parent) for path in modules.files})

@@ -24,6 +24,7 @@ MAX_QUOTED_BYTE_COUNT = 1 << 30
 OUTSIDE_REASON = "is outside the job's snapshot"
 SIZE_REASON = "exceeds the snapshot's size limit"
 UNREADABLE_REASON = "is no regular file or directory that the launcher could read"
+_DATA_REASON = "is the data set, which a snapshot omits"
 _RUN_REASON = "is the output of a run or sweep, which a snapshot omits"
 _ENVIRONMENT_REASON = "is an environment, which a snapshot omits"
 # By the names that identify a directory: why it is omitted.
@@ -123,7 +124,7 @@ class Selection:
         total_byte_count = 0
         for byte_count, path in sorted(candidates):
             if path == self._data_path:
-                self.omitted[path] = "is the data set, which a snapshot omits"
+                self.omitted[path] = _DATA_REASON
             elif (total_byte_count := total_byte_count + byte_count) <= MAX_BYTE_COUNT:
                 self.files.add(path)
         leaves = {*self.files, *self.external, *self.directories, f"{self._directory}/{WILDCARD}"}
@@ -225,6 +226,8 @@ class Selection:
             return ""
         if not stat.S_ISDIR(status.st_mode):
             return UNREADABLE_REASON
+        if path == self._data_path:
+            return _DATA_REASON
         if os.path.islink(path) and any(
             parent.resolve().is_relative_to(os.path.realpath(path)) for parent in Path(path).parents
         ):

@@ -2,12 +2,14 @@
 
 import threading
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
+from orbitsplit.experiment.cluster.data_transfer import is_streamed, send_data
 from orbitsplit.experiment.cluster.inputs import (
     add_snapshot,
     read_input,
@@ -49,7 +51,7 @@ class WorkerCalls:
         return self._client.scatter(content, worker)
 
     def send_inputs(self, worker: str, task: Task) -> tuple[str, dict[str, Any]]:
-        """Return the scenario with relative paths, and its files as data on `worker`.
+        """Return the scenario with relative paths, and its files as data or paths on `worker`.
 
         Raise InputError if the content that the job has recorded for a file is no longer available.
         """
@@ -64,14 +66,23 @@ class WorkerCalls:
             interval_s = None if task.is_in_sweep else scenario.runtime.checkpoint_interval_s
             self.outboxes.add_outbox(worker, directory, list(map(Path, plan.stores)), interval_s)
         scenario_text, files, descriptions = relocated
+        sources: dict[str, Any] = {}
         with self._scatter_locks.setdefault(worker, threading.Lock()):
-            for file in files.values():
+            for name, file in files.items():
+                if is_streamed(file):
+                    sources[name] = send_data(
+                        file,
+                        self._workers.session_id,
+                        partial(self.call_function, worker, lambda: not self.is_lost(worker, task)),
+                        partial(self.send_bytes, worker),
+                    )
+                    continue
                 future = self._scattered.get((worker, file.digest))
                 if getattr(future, "status", None) != "finished":
                     content = read_input(file, Path(task.cache_directory))
                     self._scattered[worker, file.digest] = self.send_bytes(worker, content)
-        futures = {name: self._scattered[worker, file.digest] for name, file in files.items()}
-        return scenario_text, futures | descriptions
+                sources[name] = self._scattered[worker, file.digest]
+        return scenario_text, sources | descriptions
 
     def call_function(
         self, worker: str, should_wait: Callable[[], bool], function: Any, *arguments: object

@@ -192,7 +192,7 @@ def preload_inputs(
     scenario_text: str, inputs: dict[str, bytes], session_id: str, encoded_task: bytes
 ) -> None:
     """Start the session's fork server, and run an `inputs` task in it."""
-    session = _wait_for_session(session_id)
+    session = wait_for_session(session_id)
     directory = session.directory / f"preload-{uuid.uuid4().hex}"
     with session.input_lock:
         _write_inputs(directory, scenario_text, inputs)
@@ -208,7 +208,7 @@ def run_remote_job(
     Return its result, the first part of its files, and the argument of `read_result_files` for each other.
     """
     request = msgspec.msgpack.decode(encoded_request, type=JobRequest)
-    session = _wait_for_session(request.session_id)
+    session = wait_for_session(request.session_id)
     input_names = (SCENARIO_FILE, *(name for name in inputs if "/" not in name))
     record = AttemptRecord(
         request.attempt_id, request.key, request.start_checkpoint_name, input_names
@@ -277,7 +277,7 @@ def run_pool(
 
     The pool's address is published in `POOL_TOPIC`. Return the result of a pool that has ended.
     """
-    session, worker = _wait_for_session(session_id), distributed.get_worker()
+    session, worker = wait_for_session(session_id), distributed.get_worker()
     directory, published_address = session.directory / f"pool-{uuid.uuid4().hex}", b""
     task = _relocate_task(
         msgspec.msgpack.decode(encoded_task, type=Task), session, directory, secret
@@ -296,7 +296,7 @@ def run_pool(
 
 
 def write_pool_list(session_id: str, content: bytes) -> None:
-    write_atomically(_wait_for_session(session_id).directory / POOL_LIST_NAME, content)
+    write_atomically(wait_for_session(session_id).directory / POOL_LIST_NAME, content)
 
 
 def get_outbox(name: str) -> Path:
@@ -326,7 +326,7 @@ def start_agent(
 
     worker = distributed.get_worker()
     directory = _get_scratch_directory() / run_id / attempt_id / uuid.uuid4().hex
-    _wait_for_session(session_id)
+    wait_for_session(session_id)
     _write_inputs(directory / "scenario", scenario_text, inputs)
     with wire.create_listener(worker.ip) as listener:
         process = subprocess.Popen(
@@ -367,7 +367,7 @@ def _relocate_task(task: Task, session: Session, directory: Path, pool_secret: b
     )
 
 
-def _wait_for_session(session_id: str) -> Session:
+def wait_for_session(session_id: str) -> Session:
     distributed.secede()  # the session limits the jobs on a machine, not the worker's threads
     while (session := _sessions.get((distributed.get_worker().address, session_id))) is None:
         if _is_cancelled():
@@ -490,4 +490,7 @@ def _write_inputs(directory: Path, scenario_text: str, inputs: dict[str, bytes])
         path = Path(os.path.normpath(directory / name))
         if not path.exists():  # jobs share an input, so that a fork server loads it once
             path.parent.mkdir(parents=True, exist_ok=True)
-            write_atomically(path, content)
+            if isinstance(content, str):  # It has arrived in blocks.
+                path.symlink_to(content)
+            else:
+                write_atomically(path, content)

@@ -46,6 +46,7 @@ from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore, format_checkpoint_name
 from orbitsplit.experiment.job.checkpointer import Checkpointer
 from orbitsplit.experiment.job.durability import LogSyncer
+from orbitsplit.experiment.job.evaluator import count_evaluators
 from orbitsplit.experiment.job.final_check import repeat_first_computations
 from orbitsplit.experiment.job.prefetcher import PlanPrefetcher
 from orbitsplit.experiment.job.results import Results
@@ -95,7 +96,6 @@ from orbitsplit.simulation.checkpoint import restore_simulation
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World
-from orbitsplit.system_limits import count_cores
 
 STATUS_INTERVAL_S = 0.25
 SWEEP_STATUS_INTERVAL_S = 1.0  # while there is no new version
@@ -135,8 +135,10 @@ def execute_job(
         migrate_job(world, directory, start.cold_start_us)
     if not (directory / RUN_FILE).exists():  # Only now do a fork's records show that it replays.
         _write_json(directory / RUN_FILE, describe_run(world))
+    spans_machines = bool(pool_access or agents)
+    evaluator_count = count_evaluators(process_limit, is_in_sweep, spans_machines)
     coordinator = JobCoordinator(
-        world, directory, store, start, started, is_in_sweep, bool(pool_access or agents)
+        world, directory, store, start, started, is_in_sweep, spans_machines, evaluator_count
     )
     pools = (
         RemotePools(world, pool_access, cache_directory)
@@ -156,6 +158,7 @@ class JobCoordinator:
         started: tuple[float, float],
         is_in_sweep: bool,
         spans_machines: bool = False,
+        evaluator_count: int = 1,
     ) -> None:
         """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
@@ -186,8 +189,6 @@ class JobCoordinator:
         self._needs_checkpoint = self._is_checkpoint_requested = self._has_lost_disks = False
         world.prepare_until(0)
         self._prefetcher = PlanPrefetcher(world.plan)
-        # On many machines, a version can take less time than its evaluation on one core.
-        evaluator_count = max(count_cores() // 2, 1) if spans_machines else 1
         kept_count = (
             start.replay.version_count
             if start.replay

@@ -11,15 +11,26 @@ import msgspec
 from orbitsplit.backends.forking import fork_child, kill_child, map_in_children
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.errors import JobError
+from orbitsplit.experiment.capacity import MAX_NODE_PROCESS_COUNT
 from orbitsplit.learning.layout import FloatArray
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.simulation.world import World
+from orbitsplit.system_limits import count_cores
 
 POLL_INTERVAL_S = 0.25
 MAX_ATTEMPT_COUNT = 10
 MIN_PART_TIME_S = 0.5  # of each process of one evaluation, so that its fork costs little
 _decode = msgspec.msgpack.Decoder(Evaluation | str).decode
+
+
+def count_evaluators(host_count: int, is_in_sweep: bool, spans_machines: bool) -> int:
+    """Return the processes among which a long evaluation is divided. A sweep's jobs fill the cores."""
+    core_count = count_cores()
+    if spans_machines:
+        return max(core_count // 2, 1)
+    free_count = MAX_NODE_PROCESS_COUNT - host_count - 2 * core_count  # beside the pool
+    return 1 if is_in_sweep else max(min(core_count, host_count, free_count), 1)
 
 
 class Evaluator:
@@ -106,7 +117,7 @@ class Evaluator:
 
 
 def _map_in_processes(
-    max_process_count: int, function: Callable[[FloatArray], FloatArray], batches: list[FloatArray]
+    max_process_count: int, function: Callable[[slice], FloatArray], batches: list[slice]
 ) -> list[FloatArray]:
     """Return `function` of each batch. The time of the first decides the number of processes."""
     started_s, results = time.process_time(), [function(batches[0])]

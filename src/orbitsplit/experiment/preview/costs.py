@@ -128,7 +128,7 @@ def estimate_costs(world: World, process_limit: int | None, machine: Resources) 
     if size.is_central:
         core_count, protocol_s = 1, 0.0
     disk_bytes, peak_disk_bytes = estimate_disk_bytes(world, size, version_count)
-    memory_bytes += world.dataset.train_images.nbytes + world.dataset.test_images.nbytes
+    memory_bytes += world.dataset.count_private_bytes()
     cpu_s, serial_s = arithmetic_s + protocol_s, SERIAL_FRACTION * protocol_s
     version_s = serial_s + (cpu_s - serial_s) / core_count
     start_s = PYTORCH_START_S if size.uses_pytorch else START_S

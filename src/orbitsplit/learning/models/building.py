@@ -8,9 +8,10 @@ from pathlib import Path
 import numpy as np
 import safetensors
 
+from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError
 from orbitsplit.learning import kernels
-from orbitsplit.learning.layout import STORED_TYPES, FloatArray, Tensors
+from orbitsplit.learning.layout import STORED_TYPES, Tensors
 from orbitsplit.learning.models.architecture import (
     count_builtin_flops,
     draw_initial_tensors,
@@ -27,7 +28,7 @@ _DEFAULT_TRAINING = Training()
 
 def build_split_model(
     settings: Model,
-    images: FloatArray,
+    images: Images,
     class_count: int,
     seed: int,
     training: Training = _DEFAULT_TRAINING,
@@ -88,7 +89,7 @@ def _select_other_tensors(tensors: Tensors, model: SplitModel) -> Tensors:
 
 
 def _load_initial_tensors(
-    settings: Model, class_names: Sequence[str], images: FloatArray, model: SplitModel
+    settings: Model, class_names: Sequence[str], images: Images, model: SplitModel
 ) -> Tensors:
     path, origin = Path(str(settings.initial_weights_path)), settings.initial_origin
     source = f"model.initial_weights_path = '{path}'"

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import SplitModel
@@ -17,7 +18,7 @@ def match_classes(
     trained_names: Sequence[str],
     class_names: Sequence[str],
     model: SplitModel,
-    images: FloatArray,
+    images: Images,
 ) -> Tensors:
     """Return `tensors` with one output for each of `class_names`. A new class gets `model`'s."""
     trained_keys, keys = (list(map(normalize_name, each)) for each in (trained_names, class_names))
@@ -39,7 +40,7 @@ def match_classes(
 
 
 @np.errstate(all="ignore")
-def _find_class_tensors(model: SplitModel, class_count: int, images: FloatArray) -> list[str]:
+def _find_class_tensors(model: SplitModel, class_count: int, images: Images) -> list[str]:
     """Return the last tensors with a row for each class, whose rotation rotates the logits."""
     tensors = {name: value.astype(np.float32) for name, value in model.initial_tensors.items()}
     candidates = [name for name, value in tensors.items() if value.shape[:1] == (class_count,)]

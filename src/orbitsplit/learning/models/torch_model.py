@@ -11,9 +11,10 @@ import numpy as np
 import torch
 from torch import nn
 
+from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
-from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
 from orbitsplit.learning.models.architecture import Child, check_cut
 from orbitsplit.learning.models.forward_interpreter import derive_graph
@@ -70,7 +71,7 @@ def create_builtin_module(children: Sequence[Child], tensors: Tensors) -> nn.Seq
 def split_user_model(
     settings: Model,
     training: Training,
-    images: FloatArray,
+    images: Images,
     class_count: int,
     seed: int,
     load_tensors: Callable[[SplitModel], Tensors] | None,

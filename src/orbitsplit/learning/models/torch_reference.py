@@ -15,6 +15,7 @@ import numpy as np
 import torch
 from torch import nn
 
+from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES
@@ -67,7 +68,7 @@ class Reference:
         cut: int,
         model: SplitModel,
         training: Training,
-        images: FloatArray,
+        images: Images,
         class_count: int,
     ) -> None:
         self._module, self._cut = module, cut
@@ -363,7 +364,7 @@ def _list_batch_sizes(training: Training) -> list[tuple[int, int]]:
 
 
 def _draw_steps(
-    model: SplitModel, training: Training, images: FloatArray, class_count: int
+    model: SplitModel, training: Training, images: Images, class_count: int
 ) -> list[_Step]:
     generator, steps = np.random.default_rng(0), []
     for sensor, (clip_count, batch_count) in enumerate(_list_batch_sizes(training)):

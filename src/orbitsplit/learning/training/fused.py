@@ -92,7 +92,8 @@ class FusedFronts:
         native.advance_fronts(pairs, False)
         return [front for front, _ in pairs]
 
-    def step_fronts(self, pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:
+    @staticmethod
+    def step_fronts(pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:
         """Replace each (front, buffer)'s gradient by the next activations, or last by the weights."""
         native.advance_fronts(pairs, is_last)
 

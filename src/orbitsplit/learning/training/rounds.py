@@ -8,12 +8,15 @@ import functools
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
+import numpy as np
+
+from orbitsplit.data.clip_array import ClipArray
 from orbitsplit.learning.layout import Array, Buffer
 from orbitsplit.learning.learner import Learner, Update
 from orbitsplit.learning.plugins.recordings import declare_earlier_rounds
 from orbitsplit.learning.training.fused import FusedBack, FusedFronts
 from orbitsplit.learning.training.plan import RoundPlan
-from orbitsplit.learning.training.sessions import FrontSession
+from orbitsplit.learning.training.sessions import BatchSampler, FrontSession
 from orbitsplit.units import round_up
 
 BUFFER_ALIGNMENT = 64
@@ -63,6 +66,31 @@ class StagedFronts:
         buffer[self._layout.gradient_flag_index] = 1
 
 
+class GatheringFronts:
+    """`FusedFronts` for clips in their stored type. Each sensor converts those that it will draw."""
+
+    def __init__(self, learner: Learner, layout: BufferLayout, plan: RoundPlan | None) -> None:
+        self._learner, self._layout = learner, layout
+        self._draw_count = len(plan.steps) * learner.batch_size if plan else None
+
+    def start_fronts(self, starts: list[tuple[Array, int, memoryview]]) -> list[Any]:
+        learner, fronts = self._learner, []
+        assert learner.fused_front
+        images, labels = learner.train_clips
+        for clip_indices, seed, buffer in starts:
+            # The sampler permutes positions, whatever indices they hold.
+            positions, rows = np.arange(len(clip_indices)), np.zeros(len(clip_indices), np.int64)
+            if self._draw_count and self._draw_count < len(positions):
+                positions = BatchSampler(positions, seed).draw_batch(self._draw_count)
+            rows[positions], indices = np.arange(len(positions)), clip_indices[positions]
+            sizes = learner.batch_size, self._layout.header_byte_count
+            trainer = FusedFronts(learner.fused_front, images[indices], labels[indices], *sizes)
+            fronts += trainer.start_fronts([(rows, seed, buffer)])
+        return fronts
+
+    step_fronts = staticmethod(FusedFronts.step_fronts)
+
+
 class SensorRounds:
     """The front layers of a round's sensors."""
 
@@ -72,12 +100,15 @@ class SensorRounds:
         self._fronts: dict[int, Any] = {}
 
     @functools.cached_property
-    def _trainer(self) -> FusedFronts | StagedFronts:
+    def _trainer(self) -> FusedFronts | GatheringFronts | StagedFronts:
         learner, layout = self._learner, BufferLayout(self._learner)
         if learner.fused_front is None:
             return StagedFronts(learner, layout, self._plan)
+        images, labels = learner.train_clips
+        if isinstance(images, ClipArray):
+            return GatheringFronts(learner, layout, self._plan)
         return FusedFronts(
-            learner.fused_front, *learner.train_clips, learner.batch_size, layout.header_byte_count
+            learner.fused_front, images, labels, learner.batch_size, layout.header_byte_count
         )
 
     def start_fronts(self, seeds: Mapping[int, int], buffers: SensorBuffers) -> None:

@@ -15,6 +15,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import JobError
 from orbitsplit.learning.codecs import ActivationCodec, Float32ActivationCodec
 from orbitsplit.learning.layout import (
@@ -55,7 +56,7 @@ class TrainingSetup:
     model: SplitModel
     merger: Merger
     codec: ActivationCodec
-    images: FloatArray
+    images: Images
     labels: Array
 
     @functools.cached_property
@@ -166,7 +167,7 @@ class FrontSession:
     def _draw_batch(self) -> tuple[FloatArray, Array]:
         setup = self._setup
         indices = self._sampler.draw_batch(setup.settings.batch_size)
-        return setup.images.take(indices, axis=0), setup.labels.take(indices)
+        return setup.images[indices], setup.labels.take(indices)
 
 
 class BackSession:

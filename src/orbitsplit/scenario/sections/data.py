@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from orbitsplit.scenario.sections.base import Section
+from orbitsplit.scenario.sections.base import Arguments, Section
 
 MAX_CLASS_COUNT = 10_000
 MAX_CLIPS_PER_SENSOR = 1_000_000
@@ -69,9 +69,21 @@ class Data(Section):
         str | None,
         Meta(
             description="`.npz` with `train_images`, `train_labels`, `test_images`, `test_labels` "
-            "and optionally `class_names`, `validation_images` and `validation_labels`. Absent: built-in synthetic calls."
+            "and optionally `class_names`, `validation_images` and `validation_labels`; or a directory "
+            "of those as `.npy` files, which are memory-mapped. Without it or `factory`: built-in synthetic calls."
         ),
     ] = None
+    factory: Annotated[
+        str | None,
+        Meta(
+            description='`"file.py:function"` or `"module:function"`. It gets any `root_path`, and '
+            "returns [map-style PyTorch data sets](data.md#a-pytorch-data-set) by split."
+        ),
+    ] = None
+    root_path: Annotated[
+        str | None, Meta(description="The directory whose files `factory` reads in place.")
+    ] = None
+    arguments: Arguments = None
     partition_path: Annotated[
         str | None,
         Meta(description="CSV `sensor,clip_index`. It replaces the generated partition."),
@@ -137,6 +149,8 @@ class Data(Section):
     ] = SyntheticCalls()
 
     def __post_init__(self) -> None:
+        if self.path and self.factory:
+            raise ValueError("path and factory each give the data set; set only one")
         count = self.species_per_sensor
         if not isinstance(count, int) and len(count) != 2:
             raise ValueError(f"species_per_sensor = {list(count)} must be a count or [low, high]")
@@ -152,6 +166,10 @@ class Data(Section):
                 f"species_per_sensor = {low} or more exceeds "
                 f"species_per_relay = {self.species_per_relay}"
             )
+
+    def get_source_path(self) -> str | None:
+        """Return the file or directory that has the clips, which no snapshot copies."""
+        return self.path or self.root_path
 
     def get_species_range(self) -> tuple[int, int]:
         """Return `species_per_sensor` as an inclusive range."""
