@@ -11,7 +11,7 @@ from tests.experiment.releases import resume_run, unpack_directory
 
 from orbitsplit import verify_run
 from orbitsplit.records.events import StepAbandoned
-from orbitsplit.records.log import encode_frame, read_synced_rows
+from orbitsplit.records.log import encode_frame, read_rows
 
 
 @pytest.fixture(scope="module")
@@ -34,8 +34,7 @@ def test_earlier_step_cannot_claim_the_former_end(extended_run, tmp_path):
     assert first.reason != "job_ended"
     for path in directory.glob("history/sensors*.log"):
         rows = [
-            replace(row, reason="job_ended") if row == first else row
-            for row in read_synced_rows(path)
+            replace(row, reason="job_ended") if row == first else row for row in read_rows(path)
         ]
         path.write_bytes(b"".join(encode_frame([row]) for row in rows))
     verdict = repr(verify_run(directory))

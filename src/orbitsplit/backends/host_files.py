@@ -41,7 +41,10 @@ class LogFiles:
                 else None
             )
             writer = LogWriter(
-                self._run_directory / name, name in self._intact_names, record_length
+                self._run_directory / name,
+                name in self._intact_names,
+                record_length,
+                is_compressed=True,
             )
             self._intact_names.add(name)
             if len(self._writers) >= max(self._open_limit, 1):

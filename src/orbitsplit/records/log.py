@@ -1,8 +1,9 @@
 """Append-only logs of rows.
 
 A log is a sequence of frames. A frame is the payload's length and CRC-32 (little-endian uint32
-each) followed by the payload, a MessagePack array of rows. A writer that is killed can leave only
-its last frame incomplete, so an invalid last frame is ignored and any other is an error.
+each) followed by the payload: a MessagePack array of rows, which may be compressed
+(`log_compression.py`). A writer that is killed can leave only its last frame incomplete, so an
+invalid last frame is ignored and any other is an error.
 A corrupt length can make any frame look like the last, so the reader searches for a later one.
 A power loss can damage any frame that was not synced; the log then ends before that frame.
 Damage to a frame that was synced is always an error, even if it is the last.
@@ -13,7 +14,8 @@ import itertools
 import os
 import struct
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from operator import itemgetter
 from pathlib import Path
 from types import TracebackType
 from typing import Self, Union
@@ -23,6 +25,15 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
+from orbitsplit.records.log_compression import (
+    MARKER,
+    MAX_SEGMENT_BYTE_COUNT,
+    FrameCompressor,
+    FrameDecompressor,
+    find_segment_start,
+)
+
+Frame = tuple[list[Row], int]  # its rows, and the offset of its end
 
 ROW_TYPES: tuple[type[Row], ...] = tuple(
     value
@@ -37,8 +48,16 @@ _ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(list[Union[ROW_TYPES]])  # type: ignore[valid-type]  # noqa: UP007
 
 
+def encode_rows(rows: Sequence[Row]) -> bytes:
+    return _ENCODER.encode(rows)
+
+
 def encode_frame(rows: Sequence[Row]) -> bytes:
-    payload = _ENCODER.encode(rows)
+    """Return a frame that is not compressed, and so is valid at any offset."""
+    return _add_header(encode_rows(rows))
+
+
+def _add_header(payload: bytes) -> bytes:
     return _HEADER.pack(len(payload), zlib.crc32(payload)) + payload
 
 
@@ -62,9 +81,14 @@ def _is_incomplete_frame(tail: memoryview) -> bool:
     """Return whether `tail` is only the start of a frame, and not a whole one that is damaged."""
     if len(tail) < _HEADER.size:
         return True
+    if (
+        len(tail) > _HEADER.size
+        and zlib.crc32(tail[_HEADER.size :]) == _HEADER.unpack_from(tail)[1]
+    ):
+        return False  # The payload is whole, so its length is corrupt.
     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
         _DECODER.decode(tail[_HEADER.size :])
-        return False  # The payload is whole, so the header is corrupt.
+        return False  # So is its checksum.
     return _HEADER.size + _HEADER.unpack_from(tail)[0] > len(tail) and _is_torn_tail(tail)
 
 
@@ -72,21 +96,13 @@ def _create_damage_error(path: Path, offset: int) -> InputError:
     return InputError(f"{path}: the frame at byte {offset} fails its CRC-32 check")
 
 
-def _split_frames(
-    path: Path, data: bytes, is_synced: bool = False, whole_byte_count: int = 0
-) -> Iterator[tuple[memoryview, int]]:
-    """Yield the payload and end offset of each valid frame, stopping at a torn tail."""
-    view = memoryview(data)
-    offset = 0
-    while offset + _HEADER.size <= len(data):
-        payload = _read_payload(view, offset)
-        if payload is None:
-            is_tail = _is_incomplete_frame if is_synced else _is_torn_tail
-            if offset < whole_byte_count or not is_tail(view[offset:]):
-                raise _create_damage_error(path, offset)
-            return
-        offset += _HEADER.size + len(payload)
-        yield payload, offset
+def _check_tail(
+    path: Path, tail: bytes, offset: int, is_synced: bool = False, whole_byte_count: int = 0
+) -> None:
+    """Raise InputError unless a writer can have left `tail`, which begins with no valid frame."""
+    is_tail = _is_incomplete_frame if is_synced else _is_torn_tail
+    if len(tail) >= _HEADER.size and (offset < whole_byte_count or not is_tail(memoryview(tail))):
+        raise _create_damage_error(path, offset)
 
 
 def _skip_valid_frames(view: memoryview) -> int:
@@ -139,21 +155,21 @@ def truncate_unsynced_damage(
             stream.write(data[synced_byte_count:valid_length])
 
 
-def read_synced_rows(path: Path, final_byte_count: int = 0) -> Iterator[Row]:
-    """Yield the rows of a log that was synced to its end.
+def read_synced_frames(path: Path, final_byte_count: int = 0) -> Iterator[Frame]:
+    """Yield the frames of a log that was synced to its end.
 
     Whole frames filled `final_byte_count` when the job ended. A shorter log yields what it has, so
     that `verify` can judge it.
     """
     data = path.read_bytes()
     whole_byte_count = final_byte_count if len(data) >= final_byte_count else 0
-    return decode_rows(path, data, is_synced=True, whole_byte_count=whole_byte_count)
+    return _decode_frames(path, data, is_synced=True, whole_byte_count=whole_byte_count)
 
 
-def read_rows(
+def read_frames(
     path: Path, synced_byte_count: int | None = None, is_frame_end: bool = False
-) -> Iterator[Row]:
-    """Yield the rows of the log at `path` in the order written. The log may be growing.
+) -> Iterator[Frame]:
+    """Yield the frames of the log at `path` in the order written. The log may be growing.
 
     With `synced_byte_count`, an invalid frame beyond it ends the log. Without `is_frame_end`, that
     count may divide a frame that was still being written.
@@ -161,24 +177,58 @@ def read_rows(
     data = path.read_bytes()
     if synced_byte_count is not None:
         data = data[: _measure_valid_prefix(path, data, synced_byte_count, is_frame_end)]
-    return decode_rows(path, data)
+    return _decode_frames(path, data)
 
 
-def decode_rows(
-    path: Path, data: bytes, is_synced: bool = False, whole_byte_count: int = 0
+def read_frame_range(path: Path, start: int, end: int | None = None) -> Iterator[Frame]:
+    """Yield the frames from `start`, where one begins, up to `end` or else to a torn tail."""
+    with path.open("rb") as stream:
+        stream.seek(first := max(start - MAX_SEGMENT_BYTE_COUNT, 0))
+        data = stream.read(-1 if end is None else end - first)
+    if first + len(data) < (end or start):
+        raise InputError(f"{path}: it ends before byte {end or start}")
+    offset = max(find_segment_start(data[start - first + _HEADER.size :], start), first)
+    frames = _decode_frames(path, data[offset - first :], offset, whole_byte_count=end or start)
+    return itertools.dropwhile(lambda frame: frame[1] <= start, frames)
+
+
+def read_rows(
+    path: Path, synced_byte_count: int | None = None, is_frame_end: bool = False
 ) -> Iterator[Row]:
+    """Yield the rows of `read_frames`."""
+    return chain_rows(read_frames(path, synced_byte_count, is_frame_end))
+
+
+def decode_rows(path: Path, data: bytes) -> Iterator[Row]:
     """Yield the rows of `data`, the content of the log that errors call `path`."""
-    return itertools.chain.from_iterable(
-        _decode_frames(path, _split_frames(path, data, is_synced, whole_byte_count))
-    )
+    return chain_rows(_decode_frames(path, data))
 
 
-def _decode_frames(path: Path, frames: Iterator[tuple[memoryview, int]]) -> Iterator[list[Row]]:
-    for payload, end in frames:
+def chain_rows(frames: Iterable[Frame]) -> Iterator[Row]:
+    return itertools.chain.from_iterable(map(itemgetter(0), frames))
+
+
+def _decode_frames(
+    path: Path, data: bytes, base: int = 0, is_synced: bool = False, whole_byte_count: int = 0
+) -> Iterator[Frame]:
+    """`data` is the log from offset `base`. A week has millions of frames, so no helper is called."""
+    decompress_payload, decode = FrameDecompressor().decompress_payload, _DECODER.decode
+    offset, header_size, last_offset = 0, _HEADER.size, len(data) - _HEADER.size
+    while offset <= last_offset:
+        length, checksum = _HEADER.unpack_from(data, offset)
+        end = offset + header_size + length
+        payload = data[offset + header_size : end]
+        if not (0 < length == len(payload) and zlib.crc32(payload) == checksum):
+            break
         try:
-            yield _DECODER.decode(payload)
-        except msgspec.DecodeError as error:
-            raise InputError(f"{path}: invalid row before byte {end}: {error}") from error
+            rows = decode(
+                decompress_payload(payload, base + offset) if payload[0] == MARKER else payload
+            )
+        except (msgspec.DecodeError, zlib.error) as error:
+            raise InputError(f"{path}: invalid row before byte {base + end}: {error}") from error
+        yield rows, base + end
+        offset = end
+    _check_tail(path, data[offset:], base + offset, is_synced, whole_byte_count)
 
 
 class LogWriter:
@@ -189,27 +239,37 @@ class LogWriter:
         path: Path,
         is_intact: bool = False,
         record_length: Callable[[int], None] | None = None,
+        is_compressed: bool = False,
     ) -> None:
         """`record_length` gets the log's length after each write."""
         self.path, self._record_length = path, record_length
+        self._compressor = FrameCompressor() if is_compressed else None
+        self._end = -1  # of this writer's last frame
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         data = b"" if is_intact else path.read_bytes()
-        valid_length = max((end for _, end in _split_frames(path, data)), default=0)
-        if valid_length < len(data):
+        if (valid_length := _skip_valid_frames(memoryview(data))) < len(data):
+            _check_tail(path, data[valid_length:], valid_length)
             os.ftruncate(self._descriptor, valid_length)
 
     def write(self, rows: Sequence[Row]) -> None:
         """Append `rows` as one frame: after a kill, the log holds all of them or none."""
         if rows:
-            self.write_frames(encode_frame(rows))
+            self.write_payload(_ENCODER.encode(rows))
 
-    def write_frames(self, frames: bytes) -> None:
-        """Append the concatenated results of `encode_frame`."""
-        offset = os.write(self._descriptor, frames)
-        while offset < len(frames):  # After a short write on a full disk, this raises OSError.
-            offset += os.write(self._descriptor, frames[offset:])
+    def write_payload(self, payload: bytes) -> None:
+        """Append a result of `encode_rows` as one frame."""
+        start = os.lseek(self._descriptor, 0, os.SEEK_END)
+        if self._compressor:
+            if start != self._end:  # A write has failed, or the node was in another process.
+                self._compressor.end_segment()
+            payload = self._compressor.compress_payload(payload, start)
+        frame, self._end = _add_header(payload), -1
+        offset = os.write(self._descriptor, frame)
+        while offset < len(frame):  # After a short write on a full disk, this raises OSError.
+            offset += os.write(self._descriptor, frame[offset:])
+        self._end = start + len(frame)
         if self._record_length:
-            self._record_length(os.lseek(self._descriptor, 0, os.SEEK_END))
+            self._record_length(self._end)
 
     def sync(self) -> None:
         os.fsync(self._descriptor)

@@ -62,7 +62,7 @@ from orbitsplit.records.layout import (
     find_record_root,
     omit_broadcast,
 )
-from orbitsplit.records.log import read_rows, read_synced_rows
+from orbitsplit.records.log import Frame, chain_rows, read_frames, read_synced_frames
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.records.scheduled_rounds import DriverRow, resolve_schedules
 from orbitsplit.records.watermark import Watermark, read_final_watermark, read_watermark
@@ -75,6 +75,7 @@ if TYPE_CHECKING:
     from orbitsplit.data.preprocessing import Preprocessing
 
 COMPLETE_STATUSES = ("finished", "target_not_reached")
+LogReader = Callable[[], Iterator[Frame]]
 
 
 class Run:
@@ -313,28 +314,29 @@ class Run:
         """A replay may move the logs while the caller iterates, so each is found when it is read."""
 
         @cache
-        def list_readers(generation: Generation) -> dict[str, Callable[[], Iterator[Row]]]:
-            return self._list_log_readers(pattern)
+        def list_readers(generation: Generation) -> dict[str, LogReader]:
+            return self.list_log_readers(pattern)
 
-        def read_log(name: str) -> Iterator[Row]:
+        def read_log(name: str) -> Iterator[Frame]:
             return read_consistently(
                 self.path, lambda generation: list_readers(generation).get(name, lambda: iter(()))()
             )
 
         names = sorted(read_consistently(self.path, list_readers))
-        return itertools.chain.from_iterable(map(read_log, names))
+        return chain_rows(itertools.chain.from_iterable(map(read_log, names)))
 
-    def _list_log_readers(self, pattern: str) -> dict[str, Callable[[], Iterator[Row]]]:
+    def list_log_readers(self, pattern: str) -> dict[str, LogReader]:
+        """Return them by the log's name. They are valid until a continuation moves the logs."""
         root, watermark = find_record_root(self.path, pattern), self.read_watermark()
         has_ended = (self.path / SUMMARY_FILE).exists()
         recorded = watermark or read_final_watermark(self.path)
         byte_counts = recorded.byte_counts if recorded else {}
 
-        def read_log(name: str) -> Iterator[Row]:
+        def read_log(name: str) -> Iterator[Frame]:
             path, byte_count = root / name, byte_counts.get(name, 0)
             if watermark is None:
-                return read_synced_rows(path, byte_count) if has_ended else read_rows(path)
-            return read_rows(path, byte_count, watermark.has_frame_ends())
+                return read_synced_frames(path, byte_count) if has_ended else read_frames(path)
+            return read_frames(path, byte_count, watermark.has_frame_ends())
 
         names = (str(path.relative_to(root)) for path in root.glob(pattern))
         return {name: partial(read_log, name) for name in names}

@@ -103,7 +103,7 @@ class AcknowledgementRequest(Frame):
 
 
 class AppendLogs(Frame):
-    frames: dict[str, bytes]  # by log name
+    payloads: dict[str, bytes]  # the encoded rows, by log name
     sequence: int  # if positive, the root acknowledges it
 
 

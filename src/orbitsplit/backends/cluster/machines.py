@@ -212,8 +212,8 @@ class ClusterSpawner:
             if isinstance(request, frames.WriteFile):
                 self._logs.write_file(request.name, request.data)
                 return
-            for name, frame in request.frames.items():
-                self._logs.get_writer(name).write_frames(frame)
+            for name, rows in request.payloads.items():
+                self._logs.get_writer(name).write_payload(rows)
         except OSError as error:  # not to be mistaken for a failure of the connection
             raise JobError(f"the log of host {host}: {error}") from error
         if request.sequence:

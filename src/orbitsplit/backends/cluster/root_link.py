@@ -16,7 +16,7 @@ from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.records.events import DiskChanged, Row, Transmission
 from orbitsplit.records.layout import LINK_DIRECTORY
-from orbitsplit.records.log import encode_frame
+from orbitsplit.records.log import encode_rows
 from orbitsplit.simulation.world import World
 
 _decode_reply = msgspec.msgpack.Decoder(frames.RootReply).decode
@@ -44,7 +44,7 @@ class RootLink:
         needs_acknowledgement |= self._needs_acknowledgement
         if self._rows or needs_acknowledgement:
             self._sent_sequence += needs_acknowledgement
-            encoded = {name: encode_frame(rows) for name, rows in self._rows.items()}
+            encoded = {name: encode_rows(rows) for name, rows in self._rows.items()}
             self._rows, self._needs_acknowledgement = {}, False
             sequence = self._sent_sequence if needs_acknowledgement else 0
             self._connection.send_frame(frames.AppendLogs(encoded, sequence))

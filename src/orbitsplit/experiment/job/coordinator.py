@@ -183,7 +183,7 @@ class JobCoordinator:
         self._start_us = checkpoint.time_us if checkpoint else start.cold_start_us
         self._syncer = LogSyncer(run_directory, self._start_us)
         self._event_log = LogWriter(run_directory / EVENT_LOG)
-        self._availability_log = LogWriter(run_directory / AVAILABILITY_LOG)
+        self._availability_log = LogWriter(run_directory / AVAILABILITY_LOG, is_compressed=True)
         self._events = list(read_rows(self._event_log.path))
         self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
         self._needs_checkpoint = self._is_checkpoint_requested = self._has_lost_disks = False
