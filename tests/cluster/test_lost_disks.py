@@ -21,7 +21,7 @@ from tests.simulation.test_archive_disks import start_trial
 
 import orbitsplit
 from orbitsplit.backends.cluster.disks import ClusterDisks
-from orbitsplit.backends.recovery import format_manifest, list_satellite_disks, read_versions
+from orbitsplit.backends.recovery import list_satellite_disks, read_versions
 from orbitsplit.errors import RestartError
 from orbitsplit.protocol.consensus.record import (
     RECORD_KEY,
@@ -42,6 +42,7 @@ from orbitsplit.records.disk_reader import open_disk
 from orbitsplit.records.layout import BACKUP_DIRECTORY, CLUSTER_AGENTS_FILE
 from orbitsplit.simulation import control
 from orbitsplit.simulation.cold_start import create_first_write
+from orbitsplit.simulation.version_files import format_manifest
 from orbitsplit.simulation.world import build_world
 
 

@@ -20,7 +20,7 @@ from orbitsplit.experiment.job import checkpointer
 def test_job_on_several_machines_saves_at_commits_as_often_as_is_cheap(
     monkeypatch, is_frequent, cost_s, expected_times_s
 ):
-    clock, times_s, results = SimpleNamespace(now_s=0), [], SimpleNamespace(evaluations=[])
+    clock, times_s, results = SimpleNamespace(now_s=0), [], Mock()
 
     def save_simulation(*arguments):
         times_s.append(clock.now_s)

@@ -6,11 +6,9 @@ import tempfile
 from collections.abc import Container, Iterator
 from pathlib import Path
 
-import msgspec
-
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Record, decode_manifest
+from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Record
 from orbitsplit.protocol.stored import (
     Reader,
     StoredVersion,
@@ -31,7 +29,6 @@ from orbitsplit.records.layout import (
     UNPACKED_COPY_FILE,
     find_record_root,
 )
-from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.partial_versions import (
     Buffer,
     complete_version,
@@ -41,7 +38,7 @@ from orbitsplit.records.partial_versions import (
 )
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import StateReader
-from orbitsplit.units import to_seconds
+from orbitsplit.simulation.version_files import format_manifest
 
 
 def list_satellite_disks(run_directory: Path) -> list[Reader]:
@@ -72,29 +69,6 @@ def read_versions(disks: list[Reader], version_count: int = 1) -> Iterator[Store
         number += 1
     if missing:
         raise JobError(f"no satellite's disk holds an intact copy of versions {missing}")
-
-
-def format_manifest(version: StoredVersion) -> bytes:
-    """Return the JSON manifest of `version`, as `versions/` holds it."""
-    info = version.info
-    manifest = {
-        "version": info.number,
-        "digest": info.digest.hex(),
-        "parent_digest": info.parent_digest.hex() or None,
-        "time_s": to_seconds(info.closed_us),
-        "contributions": [
-            {
-                "id": format_contribution_id(entry.relay, entry.base_version),
-                "relay": f"relay-{entry.relay}",
-                "base_version": entry.base_version,
-                "weight": entry.weight,
-                "payload_digest": entry.payload_digest.hex(),
-                "clip_count": entry.clip_count,
-            }
-            for entry in decode_manifest(version.manifest)
-        ],
-    }
-    return msgspec.json.encode(manifest) + b"\n"
 
 
 def write_version(directory: Path, version: StoredVersion, frozen_part: Buffer = b"") -> None:

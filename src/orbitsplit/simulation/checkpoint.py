@@ -11,12 +11,12 @@ from orbitsplit.simulation.sensor_group import format_group_name
 from orbitsplit.simulation.state_codec import list_world_references
 from orbitsplit.simulation.state_files import (
     Dependencies,
-    Files,
     StateReader,
     StateWriter,
     format_body_name,
     read_checked,
 )
+from orbitsplit.simulation.version_files import Files
 from orbitsplit.simulation.world import World
 
 MAIN_LOOP_UNIT_NAME = "main-loop"

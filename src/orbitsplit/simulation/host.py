@@ -22,7 +22,7 @@ from orbitsplit.simulation.history import close_contributions
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.sensor_group import SensorGroup, format_group_name
 from orbitsplit.simulation.state_codec import list_world_references
-from orbitsplit.simulation.state_files import StateReader, StateWriter
+from orbitsplit.simulation.state_files import ArchiveCatalog, StateReader, StateWriter
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up
@@ -64,6 +64,7 @@ class Host:
         self._due: list[Driver] = []
         self.copy_failures: list[tuple[int, Observation]] = []  # for the next `run_slot`
         self._saved_digests: set[bytes] = set()  # the blobs of the last checkpoint
+        self._catalog = ArchiveCatalog()
 
     def get_wake_us(self) -> int:
         heap = self._wake_heap
@@ -138,8 +139,10 @@ class Host:
     def _save_state(self, time_us: int, directory: str) -> None:
         references = self._list_references(has_merger="merger" in vars(self._world.learner))
         writer = StateWriter(self._storage, directory, references, self._saved_digests)
+        # With frozen parameters, `versions/` has other, larger files than the archive.
+        catalog = None if self._world.learner.version_format.frozen_names else self._catalog
         for node in self._nodes:
-            driver, disk = self.drivers.get(node), writer.save_disk(self._storage, node)
+            driver, disk = self.drivers.get(node), writer.save_disk(self._storage, node, catalog)
             if driver is None:
                 self._storage.close_disk(node, time_us, "intact")
             state = (driver, self._wake_times.get(node, NEVER_US))
@@ -150,6 +153,7 @@ class Host:
 
     def _restore_state(self, time_us: int, directory: str) -> None:
         reader, self.now_us = self._create_reader(directory), time_us
+        self._catalog = reader.catalog
         for node in self._nodes:
             (driver, wake_us), disk = reader.read_unit(self._world.node_table.format_name(node))
             if disk:

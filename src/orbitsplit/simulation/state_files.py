@@ -1,24 +1,33 @@
 """The files of a checkpoint: one for each satellite, relay and sensor group, and the main loop's.
 
 None depends on the placement. A large value is a blob, named by its SHA-256, which all units and
-all checkpoints share. So a checkpoint reads and writes only the archived versions that are new.
+all checkpoints share. A disk's archive is only listed, because `versions/` has the same bytes.
 """
 
 import contextlib
 import zlib
 from collections.abc import Mapping
-from typing import Any, Protocol
+from functools import partial
+from typing import Any
 
 import msgspec
 
 from orbitsplit.errors import JobError
-from orbitsplit.protocol.consensus.record import compute_digest
+from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest
 from orbitsplit.protocol.messages import SatelliteMessage
-from orbitsplit.protocol.stored import parse_blob_keys
+from orbitsplit.protocol.stored import (
+    Reader,
+    encode_archived_version,
+    format_blob_key,
+    format_version_key,
+    parse_blob_keys,
+    parse_version_keys,
+    read_archived_info,
+)
 from orbitsplit.records.layout import CHECKPOINT_BLOB_DIRECTORY
 from orbitsplit.records.packing import pack_words, unpack_words
 from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT, create_blob, get_file
-from orbitsplit.simulation.control import DetachedBody
+from orbitsplit.simulation.control import DetachedBody, NodeRanges, pack_nodes, unpack_nodes
 from orbitsplit.simulation.state_codec import (
     MIN_BLOB_BYTE_COUNT,
     EncodedState,
@@ -26,22 +35,49 @@ from orbitsplit.simulation.state_codec import (
     encode_state,
 )
 from orbitsplit.simulation.storage import Storage
+from orbitsplit.simulation.version_files import Files, read_manifest_file, read_version_file
 
 CHECKSUM_BYTE_COUNT = 4
 SAMPLE_BYTE_COUNT = 1 << 18
+COMPRESSION_LEVEL = 1
+ZLIB_FIRST_BYTE = 0x78  # In MessagePack, it would be an integer that no file holds.
 # By key: whether the bytes are the digest of a blob, and not the value itself.
 SavedValues = dict[str, tuple[bool, bytes]]
 
 
-class Files(Protocol):
-    def read_file(self, name: str) -> bytes: ...
+class ArchiveCatalog:
+    """The versions that a process has found to be equal in an archive and in `versions/`."""
 
-    def write_file(self, name: str, data: bytes) -> None: ...
+    def __init__(self) -> None:
+        self._blob_keys: dict[int, tuple[str, str]] = {}  # by number
+
+    def add_version(self, info: VersionInfo) -> None:
+        self._blob_keys[info.number] = (
+            format_blob_key(info.digest),
+            format_blob_key(info.manifest_digest),
+        )
+
+    def take_versions(self, files: Files, read: Reader, keys: set[str]) -> NodeRanges:
+        """Remove the keys of such versions from a disk's `keys`, and return their numbers."""
+        numbers = parse_version_keys(keys)
+        for number in set(numbers) - self._blob_keys.keys():
+            with contextlib.suppress(JobError):  # It is not published yet.
+                if (info := read_manifest_file(files, number).info) == read_archived_info(
+                    read, number
+                ):
+                    self.add_version(info)
+        known = self._blob_keys
+        numbers = [item for item in numbers if item in known and keys.issuperset(known[item])]
+        keys.difference_update(map(format_version_key, numbers), *map(known.__getitem__, numbers))
+        return pack_nodes(numbers)
 
 
 class SavedDisk(msgspec.Struct, array_like=True):
     values: SavedValues
     snapshots: dict[int, SavedValues]
+    # The ranges of the archived versions that those omit. Formats 3 and 4 have none.
+    versions: NodeRanges = []
+    snapshot_versions: dict[int, NodeRanges] = {}
 
 
 class Dependencies(msgspec.Struct, array_like=True):
@@ -64,18 +100,34 @@ def format_body_name(directory: str, key: DetachedBody) -> str:
     return f"{directory}/body-{key.creator}-{key.created_us}-{key.counter}"
 
 
+def encode_checked(content: object) -> bytes:
+    """Return a CRC-32, and then `content` as MessagePack in a zlib stream."""
+    data = zlib.compress(msgspec.msgpack.encode(content), COMPRESSION_LEVEL)
+    return zlib.crc32(data).to_bytes(CHECKSUM_BYTE_COUNT, "little") + data
+
+
+def has_valid_checksum(file: bytes) -> bool:
+    checksum, payload = file[:CHECKSUM_BYTE_COUNT], memoryview(file)[CHECKSUM_BYTE_COUNT:]
+    return bool(payload) and int.from_bytes(checksum, "little") == zlib.crc32(payload)
+
+
+def decode_checked(file: bytes, content_type: Any) -> Any:
+    """The checksum must be valid. Formats 3 and 4 have no compression."""
+    payload = memoryview(file)[CHECKSUM_BYTE_COUNT:]
+    is_compressed = payload[0] == ZLIB_FIRST_BYTE
+    return msgspec.msgpack.decode(
+        zlib.decompress(payload) if is_compressed else payload, type=content_type
+    )
+
+
 def write_checked(files: Files, name: str, content: object) -> None:
-    """Write `content` as MessagePack, after its CRC-32."""
-    data = msgspec.msgpack.encode(content)
-    files.write_file(name, zlib.crc32(data).to_bytes(CHECKSUM_BYTE_COUNT, "little") + data)
+    files.write_file(name, encode_checked(content))
 
 
 def read_checked(files: Files, name: str, content_type: Any) -> Any:
-    data = memoryview(files.read_file(name))
-    checksum, payload = data[:CHECKSUM_BYTE_COUNT], data[CHECKSUM_BYTE_COUNT:]
-    if not payload or int.from_bytes(checksum, "little") != zlib.crc32(payload):
+    if not has_valid_checksum(file := files.read_file(name)):
         raise JobError(f"{name} is missing or fails its CRC-32 check")
-    return msgspec.msgpack.decode(payload, type=content_type)
+    return decode_checked(file, content_type)
 
 
 class StateWriter:
@@ -104,20 +156,20 @@ class StateWriter:
         write_checked(self._files, f"{self._directory}/{name}", unit)
         self._unit_digests, self._unit_bodies = set(), {}
 
-    def save_disk(self, storage: Storage, node: int) -> SavedDisk:
-        """Store the disk's blobs. The next unit must be that of `node`."""
-        values: SavedValues = {}
-        for key in storage.list_keys(node):
-            digests = parse_blob_keys([key])
-            if digests and digests[0] in self._stored_digests:
-                values[key] = (True, self._use_blob(digests[0]))
-            elif (value := storage.read(node, key)) is not None:
-                values[key] = self._save_value(value)
-        snapshots = {
-            period: {key: self._save_value(value) for key, value in snapshot.items()}
-            for period, snapshot in storage.read_snapshots(node).items()
-        }
-        return SavedDisk(values, snapshots)
+    def save_disk(self, storage: Storage, node: int, catalog: ArchiveCatalog | None) -> SavedDisk:
+        """Store the disk's blobs. The next unit must be that of `node`.
+
+        Without a `catalog`, the archive is stored too.
+        """
+        disk = SavedDisk({}, {})
+        disk.values, disk.versions = self._save_values(
+            partial(storage.read, node), set(storage.list_keys(node)), catalog
+        )
+        for period, snapshot in storage.read_snapshots(node).items():
+            disk.snapshots[period], disk.snapshot_versions[period] = self._save_values(
+                snapshot.get, set(snapshot), catalog
+            )
+        return disk
 
     def write_blob(self, data: bytes) -> bytes:
         if get_file(data):  # As a key, it would be read in full.
@@ -129,16 +181,24 @@ class StateWriter:
     def require_body(self, key: DetachedBody) -> None:
         self._unit_bodies[key] = None
 
-    def _save_value(self, value: bytes) -> tuple[bool, bytes]:
-        if len(value) < MIN_BLOB_BYTE_COUNT:
-            return False, value
-        return True, self._store_blob(value)
+    def _save_values(
+        self, read: Reader, keys: set[str], catalog: ArchiveCatalog | None
+    ) -> tuple[SavedValues, NodeRanges]:
+        versions = catalog.take_versions(self._files, read, keys) if catalog else []
+        values: SavedValues = {}
+        for key in sorted(keys):
+            digests = parse_blob_keys([key])
+            if digests and digests[0] in self._stored_digests:
+                values[key] = (True, self._use_blob(digests[0]))
+            elif (value := read(key)) is not None:
+                is_blob = len(value) >= MIN_BLOB_BYTE_COUNT
+                values[key] = (is_blob, self._store_blob(value) if is_blob else value)
+        return values, versions
 
     def _store_blob(self, data: bytes) -> bytes:
         digest = compute_digest(data)
         if digest not in self._stored_digests and digest not in self.used_digests:
-            content = pack_words(data) if _gains_from_packing(data) else data
-            self._files.write_file(format_blob_name(digest), content)
+            self._files.write_file(format_blob_name(digest), encode_blob_file(data))
         return self._use_blob(digest)
 
     def _use_blob(self, digest: bytes) -> bytes:
@@ -155,6 +215,7 @@ class StateReader:
         self._directory = directory
         self._references = references
         self._blobs: dict[bytes, bytes] = {}  # so that nodes share a version again
+        self.catalog = ArchiveCatalog()
 
     def read_unit(self, name: str) -> tuple[Any, SavedDisk | None]:
         unit: SavedUnit = read_checked(self._files, f"{self._directory}/{name}", SavedUnit)
@@ -163,11 +224,14 @@ class StateReader:
     def read_disk_values(self, name: str) -> dict[str, bytes]:
         """Return the content of a node's disk. Unlike its state, any build can read that."""
         unit: SavedUnit = read_checked(self._files, f"{self._directory}/{name}", SavedUnit)
-        return self._load_values(unit.disk.values) if unit.disk else {}
+        return self._load_values(unit.disk.values, unit.disk.versions) if unit.disk else {}
 
     def restore_disk(self, storage: Storage, node: int, disk: SavedDisk) -> None:
-        snapshots = {period: self._load_values(saved) for period, saved in disk.snapshots.items()}
-        storage.replace_disk(node, self._load_values(disk.values), snapshots)
+        snapshots = {
+            period: self._load_values(saved, disk.snapshot_versions[period])
+            for period, saved in disk.snapshots.items()
+        }
+        storage.replace_disk(node, self._load_values(disk.values, disk.versions), snapshots)
 
     def read_blob(self, digest: bytes) -> bytes:
         if digest not in self._blobs:
@@ -177,25 +241,45 @@ class StateReader:
     def read_body(self, key: DetachedBody) -> object:
         return read_checked(self._files, format_body_name(self._directory, key), SatelliteMessage)
 
-    def _load_values(self, saved: SavedValues) -> dict[str, bytes]:
-        return {
+    def _load_values(self, saved: SavedValues, versions: NodeRanges) -> dict[str, bytes]:
+        values = {
             key: read_blob_file(self._files, data) if is_blob else data
             for key, (is_blob, data) in saved.items()
         }
+        for number in unpack_nodes(versions):
+            version = read_manifest_file(self._files, number)
+            file = read_version_file(self._files, number, version.info.digest)
+            values |= encode_archived_version(msgspec.structs.replace(version, file=file))
+            self.catalog.add_version(version.info)
+        return values
+
+
+def encode_blob_file(data: bytes) -> bytes:
+    """The job waits for this, so a large blob is at most packed."""
+    if len(data) < MIN_SHARED_BYTE_COUNT:
+        return encode_checked(pack_words(data))
+    return pack_words(data) if _gains_from_packing(data) else data
+
+
+def encode_version_reference(number: int) -> bytes:
+    """Return the file of a blob that equals version `number` in `versions/`."""
+    return encode_checked(number)
 
 
 def _gains_from_packing(data: bytes) -> bool:
     """Judge by the end of `data`, so that a version, which never gains, is not copied."""
     sample = data[-SAMPLE_BYTE_COUNT:]
-    return len(data) >= MIN_SHARED_BYTE_COUNT and len(pack_words(sample)) < len(sample)
+    return len(pack_words(sample)) < len(sample)
 
 
 def read_blob_file(files: Files, digest: bytes) -> bytes:
-    """The file of a large blob may be packed."""
     data = files.read_file(format_blob_name(digest))
     if compute_digest(data) == digest:
         return data
-    with contextlib.suppress(ValueError, IndexError, MemoryError):
-        if compute_digest(blob := create_blob(unpack_words(data))) == digest:
+    with contextlib.suppress(ValueError, IndexError, MemoryError, msgspec.DecodeError):
+        content = decode_checked(data, int | bytes) if has_valid_checksum(data) else data
+        if isinstance(content, int):
+            return read_version_file(files, content, digest)
+        if compute_digest(blob := create_blob(unpack_words(content))) == digest:
             return blob
     raise JobError(f"{format_blob_name(digest)} is missing or differs from its digest")

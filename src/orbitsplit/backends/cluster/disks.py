@@ -17,7 +17,6 @@ from orbitsplit.backends.cluster.agent_pool import AgentPool
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.run_identity import read_identity
 from orbitsplit.backends.node_disk import erase_disk, migrate_sqlite_file
-from orbitsplit.backends.recovery import format_manifest
 from orbitsplit.protocol.consensus.record import NO_POSITION, Position
 from orbitsplit.protocol.stored import (
     StoredVersion,
@@ -44,6 +43,7 @@ from orbitsplit.records.layout import (
     find_record_root,
 )
 from orbitsplit.records.ownership import list_entries
+from orbitsplit.simulation.version_files import format_manifest
 
 
 class ClusterDisks:

@@ -28,7 +28,7 @@ from orbitsplit.records.shared_blobs import create_blob
 from orbitsplit.simulation.checkpoint import restore_simulation
 from orbitsplit.simulation.control import Frame
 from orbitsplit.simulation.main_loop import Simulation
-from orbitsplit.simulation.state_files import Files
+from orbitsplit.simulation.version_files import Files
 from orbitsplit.simulation.world import World
 
 PLACEHOLDER_SCALE = 1e-4  # above the fixed-point resolution, and too small to overflow a model

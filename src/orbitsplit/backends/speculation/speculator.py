@@ -25,7 +25,7 @@ from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import ManifestEntry, compute_digest, decode_manifest
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.scenario import list_factories
-from orbitsplit.simulation.state_files import Files
+from orbitsplit.simulation.version_files import Files
 from orbitsplit.simulation.world import World
 from orbitsplit.system_limits import read_memory_allowance
 

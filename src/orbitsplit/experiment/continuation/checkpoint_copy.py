@@ -29,7 +29,7 @@ from orbitsplit.records.layout import find_last_checkpoint
 from orbitsplit.records.log import decode_rows
 from orbitsplit.records.ownership import list_entries, remove_entries
 from orbitsplit.records.run import Run
-from orbitsplit.simulation.state_files import CHECKSUM_BYTE_COUNT, read_checked
+from orbitsplit.simulation.state_files import decode_checked, read_checked
 
 _DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError)
 _OPTIONAL_NAMES = (layout.MACHINE_FILE, layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
@@ -129,8 +129,8 @@ def count_copied_versions(run_directory: Path) -> int:
         with contextlib.suppress(*_DAMAGE_ERRORS, KeyError):
             saved = msgspec.msgpack.decode(path.read_bytes(), type=_SavedState)
             files = msgspec.msgpack.decode(saved.state, type=dict[str, memoryview])
-            manifest = zlib.decompress(files[name])[CHECKSUM_BYTE_COUNT:]
-            return msgspec.msgpack.decode(manifest, type=Checkpoint).version_count
+            checkpoint: Checkpoint = decode_checked(zlib.decompress(files[name]), Checkpoint)
+            return checkpoint.version_count
     return 0
 
 

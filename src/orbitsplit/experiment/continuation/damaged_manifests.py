@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from orbitsplit.backends.recovery import format_manifest, list_satellite_disks
+from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, VersionInfo, encode
 from orbitsplit.protocol.stored import StoredVersion, list_archived_infos, read_blob, read_record
@@ -15,6 +15,7 @@ from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
+from orbitsplit.simulation.version_files import format_manifest
 
 
 def repair_manifests(run_directory: Path) -> None:

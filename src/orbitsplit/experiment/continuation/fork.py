@@ -16,6 +16,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.rewind import Rewind, write_rewind
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.job.checkpoint_retention import select_start_points
 from orbitsplit.experiment.job_snapshot import JobSnapshot, SnapshotStore
 from orbitsplit.experiment.migration.settings import (
     read_kept_defaults,
@@ -123,7 +124,7 @@ def initialize_fork(
             names.append(f"{layout.AUDIT_DIRECTORY}/{stem}.safetensors")
     try:
         _copy_files(source, directory, [*names, layout.READER_LOG])
-        _copy_checkpoint(source, directory, scenario, version)
+        _copy_checkpoints(source, directory, scenario, version)
     except OSError as error:
         raise InputError(f"--fork {source.path}: {error}") from error
     sync_tree(directory)
@@ -189,8 +190,8 @@ def _copy_files(source: Run, directory: Path, names: list[str]) -> None:
         shutil.copyfile(source.find_record_path(name), directory / name)
 
 
-def _copy_checkpoint(source: Run, directory: Path, scenario: Scenario, version: int) -> None:
-    """Copy the last checkpoint on which the new settings can have had no effect, if any."""
+def _copy_checkpoints(source: Run, directory: Path, scenario: Scenario, version: int) -> None:
+    """Copy the checkpoints on which the new settings can have had no effect, for later forks too."""
     from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 
     original = _read_scenario(source)
@@ -208,5 +209,5 @@ def _copy_checkpoint(source: Run, directory: Path, scenario: Scenario, version: 
         for entry in store.checkpoints
         if entry.version_count < version and not entry.is_stopped
     ]
-    for checkpoint in usable[-1:]:
-        _copy_files(source, directory, checkpoint.list_paths())
+    names = {name for entry in select_start_points(usable) for name in entry.list_paths()}
+    _copy_files(source, directory, sorted(names))

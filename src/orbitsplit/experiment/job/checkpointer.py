@@ -1,4 +1,4 @@
-"""Saves a running job at intervals of wall time.
+"""Saves a running job at intervals of wall time, and in each span of versions.
 
 The job waits only while its state is written. A child process syncs it and completes the checkpoint.
 """
@@ -13,6 +13,7 @@ from typing import NamedTuple
 from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S
 from orbitsplit.errors import JobError
+from orbitsplit.experiment.job.checkpoint_retention import is_span_uncovered
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.results import Results
@@ -61,10 +62,13 @@ class Checkpointer:
         has_committed = len(self._results.versions) > self._version_count
         self._version_count = len(self._results.versions)
         due_s = self._commit_due_s if has_committed else self._due_s
-        if started_s < due_s or simulation.is_stop_pending():
+        store, now_us = self._store, simulation.now_us
+        if (started_s < due_s and not has_committed) or simulation.is_stop_pending():
             return
         self.finish_commit(timeout_s=0)
-        store, now_us = self._store, simulation.now_us
+        is_span_due = is_span_uncovered(store.checkpoints, self._version_count)
+        if started_s < due_s and not (is_span_due and simulation.stop_reason is None):
+            return
         if self._pending or (store.checkpoints and now_us <= store.checkpoints[-1].time_us):
             return
         digests = save_simulation(simulation, store.files, store.create_directory(now_us))
@@ -74,7 +78,8 @@ class Checkpointer:
                 version_count=len(self._results.versions),
                 is_stopped=simulation.stop_reason is not None,
                 has_unplanned_faults=has_unplanned_faults,
-                evaluations=list(self._results.evaluations),
+                manifest_chain=self._results.manifest_chain,
+                evaluation_digests=store.write_evaluations(self._results.evaluations),
                 log_byte_counts=self._syncer.check_logs(),
                 blob_digests=digests,
             )
@@ -127,7 +132,7 @@ class Checkpointer:
     def _commit_checkpoint(self, checkpoint: Checkpoint, stream: socket.socket) -> None:
         try:
             save_current_artifacts()  # A resumed job does not write them again.
-            self._store.commit_checkpoint(checkpoint)
+            self._store.commit_checkpoint(checkpoint, self._results.index_whole_versions())
         except OSError as error:
             stream.sendall(str(error).encode(errors="replace"))
         else:

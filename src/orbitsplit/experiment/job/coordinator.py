@@ -43,6 +43,7 @@ from orbitsplit.experiment.continuation.replay import (
     read_replay_failure,
 )
 from orbitsplit.experiment.job.central import train_centrally
+from orbitsplit.experiment.job.checkpoint_retention import select_start_points
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore, format_checkpoint_name
 from orbitsplit.experiment.job.checkpointer import Checkpointer
 from orbitsplit.experiment.job.durability import LogSyncer
@@ -200,7 +201,9 @@ class JobCoordinator:
         for row in self._events:
             self._results.handle_event(row)
         if checkpoint:
-            self._results.load_versions(checkpoint.version_count, checkpoint.evaluations)
+            self._results.load_versions(
+                checkpoint.version_count, store.read_evaluations(checkpoint)
+            )
         elif start.divergence:
             self._results.load_versions(None, ())
         interval_s = world.scenario.runtime.checkpoint_interval_s
@@ -271,7 +274,7 @@ class JobCoordinator:
         self._availability_log.close()
         remove_own_entries(self._directory, SNAPSHOT_DIRECTORY)
         if not failure:
-            self._store.retain_checkpoints(self._store.list_extension_start())
+            self._store.retain_checkpoints(select_start_points(self._store.checkpoints))
             release_rewound_records(self._directory, None)
         machines = cluster or pools
         machine_summary = machines.summarize_machines() if machines else {}

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from orbitsplit.backends.recovery import format_manifest, install_frozen_part, write_version
+from orbitsplit.backends.recovery import install_frozen_part, write_version
 from orbitsplit.data.targets import find_exempt_labels
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job.evaluator import Evaluator
@@ -39,6 +39,7 @@ from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.probes import format_probe_row, write_probe_clips
 from orbitsplit.records.round_sums import encode_round_sum
 from orbitsplit.records.run import Run, is_drain_version
+from orbitsplit.simulation.version_files import extend_manifest_chain, format_manifest
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
 
@@ -61,6 +62,7 @@ class Results:
             open_metric_writer(run_directory) if world.scenario.record.tensorboard else None
         )
         self.versions: list[dict[str, Any]] = []  # the digest and the first columns of metrics.csv
+        self.manifest_chain = b""
         self.evaluations: list[Evaluation] = []
         # The results describe `final_version`. Later versions commit only to drain the fleet.
         self.final_version: int | None = None
@@ -140,6 +142,11 @@ class Results:
 
     def read_version(self, number: int) -> bytes:
         return self._get_path(VERSION_DIRECTORY, number).read_bytes()
+
+    def index_whole_versions(self) -> dict[bytes, int]:
+        """Return the versions' numbers by digest, unless the nodes hold only a part of each file."""
+        versions = [] if self._frozen_part else self.versions
+        return {bytes.fromhex(row["digest"]): row["version"] for row in versions}
 
     def has_conflicting_version(self, version: StoredVersion) -> bool:
         path = self._get_path(VERSION_DIRECTORY, version.info.number, ".json")
@@ -235,7 +242,9 @@ class Results:
         write_version(self._directory / VERSION_DIRECTORY, version, self._frozen_part)
 
     def _add_version(self, number: int, commit_time_s: float) -> None:
-        manifest = json.loads(self._get_path(VERSION_DIRECTORY, number, ".json").read_bytes())
+        manifest_file = self._get_path(VERSION_DIRECTORY, number, ".json").read_bytes()
+        self.manifest_chain = extend_manifest_chain(self.manifest_chain, manifest_file)
+        manifest = json.loads(manifest_file)
         contributions = manifest["contributions"]
         stalenesses = [number - 1 - entry["base_version"] for entry in contributions]
         clip_count = sum(entry["clip_count"] for entry in contributions)

@@ -22,7 +22,7 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize
-from orbitsplit.experiment.job.checkpoint_store import RECENT_CHECKPOINT_COUNT
+from orbitsplit.experiment.job.checkpoint_retention import RECENT_CHECKPOINT_COUNT
 from orbitsplit.experiment.preview.duty_cycles import forecast_timeline
 from orbitsplit.learning import kernels
 from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, REPLICA_COUNT
