@@ -45,7 +45,7 @@ def test_contribution_equals_the_mergers_encoding(
     front = np.random.default_rng(0).normal(size=learner.front_byte_count // 4).astype(np.float32)
     indices = np.linspace(0, len(front) - 1, len(scaled_values)).astype(int)
     front[indices] = np.divide(scaled_values, learner.back_plan.scale)
-    update = FusedBack(learner.back_plan, file).finish_round([(0, front, 3)])
+    update = FusedBack(learner.back_plan, file, 0.1).finish_round([(0, front, 3)])
     assert update.defect == expected_defect
     assert update == learner.start_back(file, 0).finish_round([(0, front, 3)])
 

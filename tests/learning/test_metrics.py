@@ -51,6 +51,6 @@ def test_multilabel_loss_and_gradient_equal_pytorch():
     targets = torch.tensor(FLAGS).float()
     loss = functional.binary_cross_entropy_with_logits(logits, targets, reduction="sum") / 60
     loss.backward()
-    gradient = losses.compute_logit_gradient(LOGITS, labels, offsets, 60)
+    gradient, _ = losses.compute_logit_gradient(LOGITS, labels, offsets, 60)
     np.testing.assert_allclose(gradient, logits.grad, atol=1e-7)
     assert compute_evaluation(LOGITS + offsets, FLAGS, True).loss == pytest.approx(loss.item())

@@ -91,7 +91,11 @@ class HostRunner:
         driver = self.host.drivers.get(self._world.node_table.get_relay_node(relay))
         if isinstance(driver, RelayDriver):
             update = Update(
-                result.read_payload(payload), result.defect, result.checksums, result.relay_state
+                result.read_payload(payload),
+                result.defect,
+                result.checksums,
+                result.relay_state,
+                result.loss,
             )
             driver.accept_update(invited_us, update, result.payload_digest)
 

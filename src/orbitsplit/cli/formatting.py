@@ -90,6 +90,8 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome = "finished"
     else:
         outcome = "did not reach the target"
+    if summary.get("reason") == "plateau":
+        outcome += f"; stopped on a plateau at version {summary['version_count']}"
     if (recall := summary.get("final_macro_recall")) is not None:
         outcome += f"; final macro recall {recall:.3f}"
     if (recall := summary.get("final_min_class_recall")) is not None:

@@ -32,15 +32,16 @@ def check_target(scenario: Scenario, dataset: Dataset) -> None:
     """Raise `InputError` if `stop` names a class whose metric does not exist."""
     stop = scenario.stop
     find_exempt_labels(stop, dataset)
-    suffix = stop.get_target()[0].rpartition("_")[2]
-    if not suffix.isdecimal():
-        return
-    split, counts = _count_judged_clips(dataset)
-    if int(suffix) >= dataset.class_count or counts[int(suffix)] == 0:
-        raise InputError(
-            f"stop.target_metric = {stop.target_metric!r}: {split}_labels has no clip of class "
-            f"{suffix}; the classes are 0 to {dataset.class_count - 1}"
-        )
+    for key in ("target_metric", "plateau_metric"):
+        metric = getattr(stop, key) or ""
+        if not (suffix := metric.rpartition("_")[2]).isdecimal():
+            continue
+        split, counts = _count_judged_clips(dataset)
+        if int(suffix) >= dataset.class_count or counts[int(suffix)] == 0:
+            raise InputError(
+                f"stop.{key} = {metric!r}: {split}_labels has no clip of class "
+                f"{suffix}; the classes are 0 to {dataset.class_count - 1}"
+            )
 
 
 def check_recall_floor(scenario: Scenario, dataset: Dataset) -> None:

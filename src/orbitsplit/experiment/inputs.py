@@ -26,7 +26,14 @@ from orbitsplit.user_code.input_check import get_module_digests, is_new_import
 
 MAX_LISTED_DIFFERENCE_COUNT = 5
 TARGET_KEYS = ("stop.target_macro_recall", "stop.target_value", "stop.min_class_recall")
-LIMIT_KEYS = ("stop.max_versions", "stop.max_time_s", "stop.max_commit_gap_s", *TARGET_KEYS)
+PLATEAU_KEY = "stop.plateau_versions"
+LIMIT_KEYS = (
+    "stop.max_versions",
+    "stop.max_time_s",
+    "stop.max_commit_gap_s",
+    PLATEAU_KEY,
+    *TARGET_KEYS,
+)
 
 
 def describe_inputs(
@@ -131,6 +138,8 @@ def format_conflicts(recorded: Mapping[str, str], current: Mapping[str, str]) ->
     if not has_target(current):
         ignored_keys |= {"stop.target_metric", "stop.class_recall_versions", "stop.exempt_classes"}
         ignored_keys |= set(TARGET_KEYS)
+    if PLATEAU_KEY not in current:
+        ignored_keys |= {"stop.plateau_metric", "stop.plateau_min_improvement"}
     recorded, current = (
         {
             key: value

@@ -37,6 +37,7 @@ from orbitsplit.learning.training.plugin_sessions import (
     PluginFrontSession,
     PluginSetup,
 )
+from orbitsplit.learning.training.schedules import compute_learning_rate
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records.layout import BROADCAST_PREFIX, omit_broadcast
@@ -134,6 +135,10 @@ class Learner:
         self._plugins = PluginSetup(scenario, self.setup) if training.has_plugins() else None
         if self._plugins:
             self._apply_plugins(self._plugins)
+        # With clipping, each message of a step also carries the norm of its sender's gradient.
+        self.norm_byte_count = 4 if training.max_gradient_norm else 0
+        self.activation_byte_count += self.norm_byte_count
+        self.front_byte_count += self.norm_byte_count
         self.back_plan = plan_back(
             model, training, self.setup.fused_loss, self.merger, self.initial_version
         )
@@ -302,17 +307,22 @@ class Learner:
     def create_front(
         self, invitation: Buffer, clip_indices: Array, seed: int, plan: RoundPlan | None
     ) -> FrontSession:
+        setup = self.setup.replace_learning_rate(self.get_learning_rate(plan))
         if plugins := self._plugins:
-            return PluginFrontSession(self.setup, plugins, invitation, clip_indices, seed, plan)
-        return FrontSession(self.setup, invitation, clip_indices, seed)
+            return PluginFrontSession(setup, plugins, invitation, clip_indices, seed, plan)
+        return FrontSession(setup, invitation, clip_indices, seed)
 
     def start_back(
         self, version_file: Buffer, seed: int, plan: RoundPlan | None = None
     ) -> BackSession:
-        """Start a relay's round from a version. Only the user's algorithm needs the `plan`."""
+        """Start a relay's round from a version. Without a `plan`, it is relay 0's first round."""
+        setup = self.setup.replace_learning_rate(self.get_learning_rate(plan))
         if self._plugins:
-            return PluginBackSession(self.setup, self._plugins, version_file, seed, plan)
-        return BackSession(self.setup, version_file, seed)
+            return PluginBackSession(setup, self._plugins, version_file, seed, plan)
+        return BackSession(setup, version_file, seed)
+
+    def get_learning_rate(self, plan: RoundPlan | None) -> float:
+        return compute_learning_rate(self._scenario.training, plan.base_version if plan else 0)
 
     @np.errstate(all="ignore")
     def evaluate(self, version_file: Buffer, map_batches: BatchMapper = map) -> Evaluation:

@@ -49,6 +49,7 @@ class VersionPublished(Row, tag=103):
     version: StoredVersion
     merged_sum: bytes
     state: bytes
+    training_loss: float | None = None  # which the observer adds
 
 
 class OutcomesReleased(Row, tag=104):
@@ -63,6 +64,8 @@ class RelayObserved(Row, tag=105):
 
     relay: int
     activity: str
+    # Of the contribution that it submits: the base version, the payload's digest and the loss.
+    contribution_loss: tuple[int, bytes, float] | None = None
 
 
 class PayloadCreated(Row, tag=106):

@@ -233,7 +233,11 @@ class Relay:
 
     def _report_activity(self) -> None:
         activity = "training" if self._training_base else "submitting" if self.upload else "idle"
-        self._context.emit_observation(RelayObserved(self._context.now_us, self._relay, activity))
+        observation = RelayObserved(self._context.now_us, self._relay, activity)
+        if (upload := self.upload) and (loss := upload.contribution.loss) is not None:
+            header = upload.header
+            observation.contribution_loss = header.base_version, header.payload_digest, loss
+        self._context.emit_observation(observation)
 
     def _schedule_request(self, time_us: int) -> None:
         """Send the next request at `time_us`. The last one has been answered, or was lost."""

@@ -216,6 +216,7 @@ class ReaderAdopted(Row, tag=30):
 
     version: int
     digest: bytes
+    training_loss: float | None = None  # of the version's contributions; None before format 5
 
 
 class Transmission(Row, tag=40):

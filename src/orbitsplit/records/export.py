@@ -265,7 +265,7 @@ class _RowFormatter:
         else:
             client = "reader" if isinstance(row, events.ReaderAdopted) else "fleet"
             entry.update(client=client, event=EVENT_NAMES[type(row)])
-            fields = row.__struct_fields__[1:]
+            fields = ("version", "digest") if client == "reader" else row.__struct_fields__[1:]
             if isinstance(row, events.HandoffStarted | events.HandoffArrived):
                 entry["event"] = entry["event"].replace("handoff", row.mechanism)
                 fields = tuple(field for field in fields if field != "mechanism")

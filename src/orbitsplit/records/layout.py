@@ -36,7 +36,7 @@ PAYLOAD_DIGEST_DIRECTORY = f"{PAYLOAD_DIRECTORY}/by-digest"
 FIGURE_DIRECTORY = "figures"
 FIGURE_NAMES = (
     *("recall_by_time", "recall_by_bytes", "recall_by_species", "time_to_target"),
-    *("timeline", "inclusion_by_relay", "staleness_and_outcomes", "map"),
+    *("timeline", "inclusion_by_relay", "staleness_and_outcomes", "map", "loss_by_time"),
 )
 FIGURE_FORMATS = ("pdf", "png", "csv")
 TENSORBOARD_DIRECTORY = "tensorboard"

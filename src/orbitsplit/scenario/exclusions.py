@@ -212,6 +212,9 @@ def _list_learning_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     if training.steps_per_round == 1 and training.scheme in ("merged", "splitfed_v1"):
         # The optimiser's state and the distance from the base version are 0 at the first step.
         yield Exclusion("training", "momentum proximal_coefficient", "steps_per_round", True)
+    if not training.has_decay():
+        names = "schedule_versions schedule_factor"
+        yield Exclusion("training", names, "learning_rate_schedule")
     if strategy.factory is not None:
         yield Exclusion("strategy", "optimizer learning_rate momentum decay_versions", "factory")
     elif not strategy.is_step_normalized():
@@ -356,6 +359,9 @@ def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("stop", "target_macro_recall", "target_metric")
     if not stop.has_target():
         yield Exclusion("stop", "min_class_recall", target_key)
+    if stop.plateau_versions is None:
+        names = "plateau_metric plateau_min_improvement"
+        yield Exclusion("stop", names, "plateau_versions", True)
     if not stop.min_class_recall:
         names = "class_recall_versions exempt_classes"
         yield Exclusion("stop", names, f"min_class_recall {target_key}", True)

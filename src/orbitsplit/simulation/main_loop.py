@@ -27,6 +27,7 @@ from orbitsplit.simulation.faults import FaultSchedule, get_trigger
 from orbitsplit.simulation.liveness import LivenessMonitor
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
+from orbitsplit.simulation.training_losses import TrainingLosses
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_microseconds
 
@@ -92,6 +93,7 @@ class Simulation:
         self._occurrence_counts: dict[int, int] = {}  # by fault index, since the last commit
         self._depletion = DepletionMonitor(world)
         self._death_counts: dict[int, int] = {}
+        self._losses = TrainingLosses(world.scenario.round.max_staleness_versions)
 
     def start(self, start_us: int, past_events: list[Row]) -> None:
         """Boot the fleet. `start_us` is above 0 for a resumed job, which has `past_events`."""
@@ -285,6 +287,8 @@ class Simulation:
             self.observer.record_event(observation)
         elif isinstance(observation, events.SensorsDepleted):
             self._record_depletion(observation)
+        elif isinstance(observation, o.RelayObserved):
+            self._losses.record_loss(observation)
         elif isinstance(observation, o.PayloadCreated):
             self.observer.save_payload(observation)
         elif isinstance(observation, o.CorruptionDetected):
@@ -296,6 +300,7 @@ class Simulation:
             self._death_counts.clear()
             if self.progress.version > previous_version:
                 self._occurrence_counts.clear()
+                observation.training_loss = self._losses.take_mean(observation.version)
             if self.world.get_phase(self.progress.version) is not self.world.get_phase(
                 previous_version
             ):

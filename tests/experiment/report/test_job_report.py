@@ -16,6 +16,7 @@ from orbitsplit.records.run import load_run
 
 FIGURE_NAMES = {
     "recall_by_time",
+    "loss_by_time",
     "recall_by_species",
     "timeline",
     "inclusion_by_relay",
@@ -44,6 +45,8 @@ def test_figure_data_agree_with_the_run(job_report, read_figure_rows):
     run = load_run(job_report.parent)
     recalls = [float(row["macro_recall"]) for row in read_figure_rows(run.path, "recall_by_time")]
     assert recalls == [row["macro_recall"] for row in run.training_metrics]
+    losses = [float(row["training_loss"]) for row in read_figure_rows(run.path, "loss_by_time")[1:]]
+    assert losses == [row["training_loss"] for row in run.training_metrics[1:]]
     counts = Counter(row["kind"] for row in read_figure_rows(run.path, "timeline"))
     assert counts["round"] == len(run.manifests) - 1
     assert counts["handoff"] == run.summary["handoff_count"]
@@ -70,7 +73,7 @@ def test_user_text_stays_text(job_report, read_figure_rows, user_names):
 
 def test_central_run_has_only_learning_figures(copy_job):
     path = write_report(copy_job("central"))
-    assert list_figure_names(path.parent) == {"recall_by_time", "recall_by_species"}
+    assert list_figure_names(path.parent) == {"recall_by_time", "loss_by_time", "recall_by_species"}
     assert "Central training" in path.read_text()
 
 

@@ -53,6 +53,7 @@ class RoundResult(Frame):
     relay_state: bytes = b""
     # If the frame's payload is packed: its CRC-32, and the length of the contribution's.
     packing: tuple[int, int] | None = None
+    loss: float | None = None
 
     @property
     def job(self) -> int:

@@ -50,6 +50,7 @@ class JoinedHalves:
             update.checksums,
             cpu_time_s,
             relay_state=update.relay_state,
+            loss=update.loss,
         )
         return result, payload
 

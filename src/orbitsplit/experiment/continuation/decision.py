@@ -8,6 +8,7 @@ from orbitsplit.experiment.continuation.stored_job import StoredJob, is_label_ke
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.inputs import (
     LIMIT_KEYS,
+    PLATEAU_KEY,
     TARGET_KEYS,
     format_conflicts,
     has_target,
@@ -17,7 +18,11 @@ from orbitsplit.experiment.inputs import (
 
 _VERSION_LIMIT_KEY = "stop.max_versions"
 _GAP_LIMIT_KEY = "stop.max_commit_gap_s"
-_KEYS_BY_STOP_REASON = {"max_versions": _VERSION_LIMIT_KEY, "max_time": "stop.max_time_s"}
+_KEYS_BY_STOP_REASON = {
+    "max_versions": _VERSION_LIMIT_KEY,
+    "max_time": "stop.max_time_s",
+    "plateau": PLATEAU_KEY,
+}
 
 
 @dataclass(frozen=True)

@@ -21,7 +21,7 @@ def train_centrally(
     max_time_s, round_us = world.scenario.stop.max_time_s, world.timing.round_us
     max_time_us = to_microseconds(max_time_s) if max_time_s else NEVER_US
     is_stopped = any(isinstance(row, TrainingStopped) for row in past_events)
-    manifest = encode([])
+    manifest, losses = encode([]), list[float]()
 
     def publish_file(file: bytes, time_us: int) -> str | None:
         versions = results.versions
@@ -29,9 +29,8 @@ def train_centrally(
         info = VersionInfo(
             len(versions), compute_digest(file), parent_digest, compute_digest(manifest), time_us
         )
-        return observer.publish_version(
-            VersionPublished(time_us, -1, StoredVersion(info, file, manifest), b"", b"")
-        )
+        version, loss = StoredVersion(info, file, manifest), losses.pop() if losses else None
+        return observer.publish_version(VersionPublished(time_us, -1, version, b"", b"", loss))
 
     if results.versions:
         number = len(results.versions) - 1
@@ -47,7 +46,9 @@ def train_centrally(
         number, file, time_us = 0, world.learner.initial_version, 0
         reason = publish_file(file, time_us)
     seed = world.scenario.seed + (number << 32)  # A cold start must not repeat the first batches.
-    files = iterate_central_versions(world.learner, world.relays.count, seed, file, number)
+    files = iterate_central_versions(
+        world.learner, world.relays.count, seed, file, number, losses.append
+    )
     while not reason and time_us + round_us <= max_time_us:
         time_us += round_us
         reason = publish_file(next(files), time_us)

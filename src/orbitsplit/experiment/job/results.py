@@ -67,6 +67,7 @@ class Results:
         # The results describe `final_version`. Later versions commit only to drain the fleet.
         self.final_version: int | None = None
         self.target_version: int | None = None
+        self._plateau_version: int | None = None
         self._depletion_time_s = math.inf  # when training stopped because of the batteries
         # A run that began before the validation split was read continues on the test split.
         uses_validation = (info := Run(run_directory).info).get("stop_split") == "validation"
@@ -90,9 +91,11 @@ class Results:
 
     def load_versions(self, count: int | None, evaluations: Sequence[Evaluation]) -> None:
         """Continue after the first `count` saved versions, of which some have `evaluations`."""
-        commit_times_s = Run(self._directory).read_commit_times_s()
+        run = Run(self._directory)
+        commit_times_s = run.read_commit_times_s()
+        losses = {number: row.training_loss for number, row in run.read_adoptions().items()}
         while (number := len(self.versions)) in commit_times_s and number != count:
-            self._add_version(number, commit_times_s[number])
+            self._add_version(number, commit_times_s[number], losses.get(number))
             if number < len(evaluations):
                 self._write_metrics(number, evaluations[number])
             else:
@@ -112,22 +115,27 @@ class Results:
                 self.repair_frozen_part(())
             if not self._has_intact_files(published):
                 self._write_files(published)
-            digest = compute_digest(published.version.file)
-            self._reader_log.write([ReaderAdopted(published.time_us, info.number, digest)])
-            self._add_version(info.number, to_seconds(published.time_us))
+            digest, loss = compute_digest(published.version.file), published.training_loss
+            self._reader_log.write([ReaderAdopted(published.time_us, info.number, digest, loss)])
+            self._add_version(info.number, to_seconds(published.time_us), loss)
             self.evaluator.submit_version(info.number)
         return self.find_stop_reason(info.number)
 
     def find_stop_reason(self, number: int) -> str | None:
         """Return the reason to stop training at the saved version `number`, if there is one."""
         stop = self._world.scenario.stop
-        if stop.has_target() and number:
-            # The clock waits for a version that could meet the target, so no round is trained in vain.
+        if (stop.has_target() or stop.plateau_versions) and number:
+            # The clock waits for a version that could end the job, so no round is trained in vain.
             self.evaluator.wait_for_version(number - 1, self._handle_idle)
-            if self._stop_rule.has_target_value(self.evaluations[number - 1]):
+            rule, previous = self._stop_rule, self.evaluations[number - 1]
+            if (
+                stop.has_target() and rule.has_target_value(previous)
+            ) or rule.can_complete_plateau():
                 self.evaluator.wait_for_version(number, self._handle_idle)
             if self.target_version is not None and self.target_version <= number:
                 return "target"
+            if self._plateau_version is not None and self._plateau_version <= number:
+                return "plateau"
         return "max_versions" if number >= stop.max_versions else None
 
     def find_past_stop(self, now_us: int) -> TrainingStopped | None:
@@ -241,7 +249,7 @@ class Results:
         # Last, because its manifest marks the version as saved.
         write_version(self._directory / VERSION_DIRECTORY, version, self._frozen_part)
 
-    def _add_version(self, number: int, commit_time_s: float) -> None:
+    def _add_version(self, number: int, commit_time_s: float, training_loss: float | None) -> None:
         manifest_file = self._get_path(VERSION_DIRECTORY, number, ".json").read_bytes()
         self.manifest_chain = extend_manifest_chain(self.manifest_chain, manifest_file)
         manifest = json.loads(manifest_file)
@@ -257,6 +265,7 @@ class Results:
                 "contribution_count": len(contributions),
                 "clip_count": clip_count,
                 "mean_staleness": sum(stalenesses) / max(len(stalenesses), 1),
+                "training_loss": training_loss,
                 "digest": manifest["digest"],
             }
         )
@@ -266,11 +275,15 @@ class Results:
         row = {key: value for key, value in self.versions[number].items() if key != "digest"}
         stop = self._world.scenario.stop
         is_drain = is_drain_version(row, msgspec.structs.asdict(stop), self.target_version)
-        is_drain |= row["time_s"] > self._depletion_time_s
+        is_drain |= row["time_s"] > self._depletion_time_s or self._plateau_version is not None
         if not is_drain:
             self.final_version = number
             is_met = number >= self._min_final_version and self._stop_rule.is_met(self.evaluations)
             self.target_version = number if is_met else None
+            # The settings after a fork get a whole count of their own.
+            is_reset = any(number <= fork.version for fork in self._world.scenario.before_fork)
+            if self._stop_rule.track_plateau(evaluation, is_reset):
+                self._plateau_version = number
         row |= evaluation.get_columns()
         row["is_drain"] = int(is_drain)
         if (scenario := self._world.scenario).before_fork:

@@ -1,5 +1,6 @@
-"""Decides whether a version meets the target of `[stop]`."""
+"""Decides whether a version meets the target of `[stop]`, or ends a plateau."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -19,6 +20,23 @@ class StopRule:
         self._exempt_labels = exempt_labels
         self._uses_validation = uses_validation
         self._metric, self._value = stop.get_target()
+        self._best_score, self._stale_count = -math.inf, 0  # the versions since that score
+
+    def track_plateau(self, evaluation: Evaluation, is_reset: bool) -> bool:
+        """Take the next version's `evaluation`, and return whether it completes a plateau."""
+        if self._stop.plateau_versions is None:
+            return False
+        metric = self._stop.plateau_metric or "macro_recall"
+        value = self._select_split(evaluation).get_columns()[metric]
+        score = -value if metric == "loss" else value
+        is_improved = score > self._best_score + (self._stop.plateau_min_improvement or 0)
+        self._best_score = score if is_improved else self._best_score
+        self._stale_count = 0 if is_improved or is_reset else self._stale_count + 1
+        return self._stale_count >= self._stop.plateau_versions
+
+    def can_complete_plateau(self) -> bool:
+        """Return whether the next call of `track_plateau` can."""
+        return self._stale_count + 1 >= (self._stop.plateau_versions or math.inf)
 
     def has_target_value(self, evaluation: Evaluation) -> bool:
         return (

@@ -217,6 +217,7 @@ def summarize_job(
         "drain_version_count": len(versions) - len(trained),
         "final_digest": trained[-1]["digest"] if trained else None,
         "final_time_s": trained[-1]["time_s"] if trained else None,
+        "final_training_loss": trained[-1]["training_loss"] if trained else None,
         "final_clip_count": sum(version["clip_count"] for version in trained),
         **{f"final_{name}": columns.get(name) for name in SUMMARIZED_METRICS},
         **{

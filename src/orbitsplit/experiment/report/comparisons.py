@@ -12,7 +12,13 @@ from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult
 T_QUANTILES = (12.706, 4.303, 3.182, 2.776, 2.571, 2.447, 2.365, 2.306, 2.262, 2.228)
 ROUND_TOLERANCE = 0.05
 _FLOOR_KEYS = ("min_class_recall", "class_recall_versions", "exempt_classes")
-_LIMIT_KEYS = ("max_versions", "max_time_s")
+_LIMIT_KEYS = (
+    "max_versions",
+    "max_time_s",
+    "plateau_versions",
+    "plateau_metric",
+    "plateau_min_improvement",
+)
 _NO_VALUE = "not every job has a value"
 
 

@@ -22,6 +22,7 @@ from orbitsplit.experiment.report.job_overview import (
     list_result_facts,
 )
 from orbitsplit.experiment.report.learning_charts import (
+    plot_loss_by_time,
     plot_recall_by_bytes,
     plot_recall_by_species,
     plot_recall_by_time,
@@ -141,6 +142,8 @@ def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, An
                 measures["target_version"],
             )
         )
+    if any(row.get("training_loss") is not None for row in metrics):
+        charts.append(plot_loss_by_time(metrics))
     if "relays" in measures and (end_s := get_end_time_s(run)):
         charts.append(plot_timeline(list_timeline_entries(run, end_s), region_names, end_s))
     if metrics and list_class_recalls(metrics[-1]):

@@ -1,4 +1,4 @@
-"""A job's recall against time, against bytes, and by species."""
+"""A job's recall against time, against bytes, and by species, and its losses."""
 
 from typing import Any
 
@@ -94,6 +94,36 @@ def plot_recall_by_time(
     if target.value:
         caption += f" {target.label} must meet the target at two successive versions."
     return Chart("recall_by_time", target.format_title("simulated time"), caption, figure, rows)
+
+
+def plot_loss_by_time(metrics: Metrics) -> Chart:
+    curves = {
+        "training_loss": ("Training", BLUE),
+        "validation_loss": ("Validation", GREEN),
+        "loss": ("Test", ORANGE),
+    }
+    columns = [column for column in curves if column in metrics[0]]
+    rows = [{key: row[key] for key in ("version", "time_s", *columns)} for row in metrics]
+    figure = create_figure(2.7)
+    axes = figure.subplots()
+    times, time_label = select_time_axis(metrics)
+    entries: list[tuple[Artist, str]] = []
+    for column in columns:
+        label, color = curves[column]
+        values = np.array([row[column] for row in rows], dtype=float)
+        size = 3 if len(rows) <= 100 else 0
+        entries.append((axes.plot(times, values, "o-", markersize=size, color=color)[0], label))
+    entries += draw_forks(
+        axes, {version: times[version] for version in list_fork_versions(metrics)}
+    )
+    axes.set(xlabel=time_label, ylabel="Mean loss of a clip", xlim=(0, None))
+    axes.grid(axis="y")
+    add_legend(figure, entries)
+    caption = (
+        "The training loss is what the relays minimised, on their own few species and with any "
+        "logit adjustment. It is therefore not comparable with the version's other losses."
+    )
+    return Chart("loss_by_time", "Loss against simulated time", caption, figure, rows)
 
 
 def plot_recall_by_bytes(byte_counts: Metrics, metrics: Metrics, target: Target) -> Chart:

@@ -91,6 +91,7 @@ class Update:
     defect: str | None
     checksums: tuple[int, ...]
     relay_state: bytes = b""  # that an acknowledgement promotes; empty if it is unchanged
+    loss: float | None = None  # the mean over the round's clips
 
 
 class Merger:

@@ -34,15 +34,15 @@ def convert_batch(clips: FloatArray, targets: FloatArray) -> tuple[torch.Tensor,
 @torch.enable_grad()
 def differentiate_loss(
     instance: PluginInstance, logits: FloatArray, targets: FloatArray, context: RoundContext
-) -> FloatArray:
-    """Return the gradient of the user's loss by `logits`."""
+) -> tuple[FloatArray, float]:
+    """Return the gradient of the user's loss by `logits`, and that loss."""
     leaf = torch.tensor(logits, requires_grad=True)
 
-    def convert_loss(loss: Any) -> FloatArray:
+    def convert_loss(loss: Any) -> tuple[FloatArray, float]:
         if not (isinstance(loss, torch.Tensor) and loss.ndim == 0 and loss.requires_grad):
             found = f"has shape {tuple(loss.shape)}" if hasattr(loss, "shape") else f"is {loss!r}"
             raise TypeError(f"the result {found}, expected a scalar tensor that depends on logits")
-        return torch.autograd.grad(loss, leaf)[0].contiguous().numpy()
+        return torch.autograd.grad(loss, leaf)[0].contiguous().numpy(), loss.item()
 
     return instance.call_method(
         "compute_loss", convert_loss, leaf.clone(), torch.tensor(targets), context

@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -17,7 +17,8 @@ from orbitsplit.learning.training.losses import (
     expand_labels,
 )
 from orbitsplit.learning.training.node_algorithm import start_algorithm
-from orbitsplit.learning.training.sessions import BatchSampler, ModelHalf, TrainingSetup
+from orbitsplit.learning.training.schedules import compute_learning_rate
+from orbitsplit.learning.training.sessions import BatchSampler, TrainingSetup
 from orbitsplit.scenario.sections.learning import Training
 
 
@@ -27,6 +28,7 @@ def iterate_central_versions(
     seed: int,
     start_file: bytes | None = None,
     start_version: int = 0,
+    record_loss: Callable[[float], None] = lambda _: None,
 ) -> Iterator[bytes]:
     """Yield the files of the versions after `start_file`, or after version 0, without end.
 
@@ -34,6 +36,7 @@ def iterate_central_versions(
     merged batch, so it uses as many clips as a round in which every relay contributes. The
     server optimiser steps after each relay's share. The user's algorithm can only have an
     augmentation and a loss. journal/central-baseline.md has the reasons.
+    `record_loss` gets each version's mean training loss before that version is yielded.
     """
     setup, partition = learner.setup, learner.partition
     settings, chains = setup.settings, (setup.model.front, setup.model.back)
@@ -51,7 +54,7 @@ def iterate_central_versions(
     tensors = learner.version_format.parse_version(start_file or learner.initial_version)
     node_tensors = add_remainders(tensors, setup.model.exact_names)
     front, back = (
-        ModelHalf(chain, chain.layout.flatten_tensors(node_tensors), settings, half_seed)
+        setup.create_half(chain, chain.layout.flatten_tensors(node_tensors), half_seed)
         for chain, half_seed in zip(chains, (front_seed, back_seed), strict=True)
     )
     batch_size = settings.sensors_per_round * settings.batch_size
@@ -63,6 +66,9 @@ def iterate_central_versions(
     server = _ServerOptimizer(learner, views, relay_count)
     algorithm_seeds = random.Random(sampler_seed)
     for version in itertools.count(start_version):
+        learning_rate, loss_sum = compute_learning_rate(settings, version), 0.0
+        front.optimizer.learning_rate = back.optimizer.learning_rate = learning_rate
+        setup = setup.replace_learning_rate(learning_rate)
         with np.errstate(all="ignore"):
             for relay in range(relay_count):
                 position = (relay, version, settings.steps_per_round)
@@ -77,13 +83,17 @@ def iterate_central_versions(
                         targets = expand_labels(labels, setup.class_count)
                         images, targets = node.augment_batch(images, targets)
                     logits = back.forward(front.forward(images))
-                    gradient = (
+                    gradient, loss = (
                         node.compute_logit_gradient(logits + offsets, targets, batch_size)
                         if node
                         else compute_logit_gradient(logits, labels, offsets, batch_size)
                     )
                     front.backward(back.backward(gradient, True), False)
+                    front.finish_step(back.gradient_norm)
+                    back.finish_step(front.gradient_norm)
+                    loss_sum += loss
                 server.apply_change()
+        record_loss(loss_sum / count_version_clips(settings, relay_count))
         for name in views.keys() & tensors.keys():
             value, is_float32 = get_exact_value(views, name), tensors[name].dtype == np.float32
             tensors[name] = value.copy() if is_float32 else restore_precision(value, tensors[name])

@@ -41,9 +41,14 @@ def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
             return None
         offsets = slices[stage.weight_name].start, slices[stage.bias_name].start
         layers.append((isinstance(stage, ConvStage), stage.kernel.shape, *offsets))
-    if not layers or not is_plain_sgd(settings) or chain.parameter_count < chain.layout.value_count:
+    has_plain_steps = is_plain_sgd(settings) and settings.max_gradient_norm is None
+    if not (layers and has_plain_steps) or chain.parameter_count < chain.layout.value_count:
         return None
     return tuple(layers), chain.layout.value_count, settings.learning_rate
+
+
+def replace_learning_rate(chain: FusedChain, learning_rate: float) -> FusedChain:
+    return *chain[:2], learning_rate
 
 
 def describe_loss(
@@ -61,9 +66,12 @@ def step_back(
     weights: Buffer | FloatArray,
     inputs: list[Any],
     labels: bytes,
-) -> None:
-    """Step on the mean loss, and overwrite each sensor's `inputs` with its own loss's gradient."""
-    native.step_back(chain, loss, weights, inputs, labels)
+) -> float:
+    """Step on the mean loss, and return the sum of the clips' losses.
+
+    Overwrite each sensor's `inputs` with its own loss's gradient.
+    """
+    return float(native.step_back(chain, loss, weights, inputs, labels))
 
 
 class FusedFronts:
@@ -155,8 +163,9 @@ def plan_back(
 class FusedBack:
     """The operations of `BackSession`. Gradients always overwrite their activations."""
 
-    def __init__(self, plan: BackPlan, version_file: Buffer) -> None:
-        self._plan = plan
+    def __init__(self, plan: BackPlan, version_file: Buffer, learning_rate: float) -> None:
+        self._plan, self._chain = plan, replace_learning_rate(plan.chain, learning_rate)
+        self._loss_sum, self._clip_count = 0.0, 0
         file = version_file
         if file[: len(plan.file_header)] != plan.file_header:
             file = format_tensors(parse_tensors(file))
@@ -166,7 +175,9 @@ class FusedBack:
         self._weights = native.gather_segments(self._base, plan.back_segments)
 
     def step_in_place(self, activations: list[memoryview], labels: bytes) -> None:
-        step_back(self._plan.chain, self._plan.loss, self._weights, activations, labels)
+        loss = self._plan.loss
+        self._loss_sum += step_back(self._chain, loss, self._weights, activations, labels)
+        self._clip_count += len(labels) // loss[0]
 
     def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
         """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""
@@ -178,4 +189,5 @@ class FusedBack:
         payload, defect, checksums = native.encode_change(
             self._base, halves, plan.scale, view_bytes(generate_coefficients(plan.value_count))
         )
-        return Update(payload, _DEFECTS[defect], checksums)
+        loss = self._loss_sum / max(self._clip_count, 1)
+        return Update(payload, _DEFECTS[defect], checksums, loss=loss)

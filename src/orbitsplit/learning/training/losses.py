@@ -73,31 +73,36 @@ def _compute_offsets(
 
 def compute_logit_gradient(
     logits: FloatArray, labels: Array, offsets: FloatArray, divisor: int
-) -> FloatArray:
-    """Return the gradient of the summed cross-entropy of `logits + offsets`, over `divisor`."""
+) -> tuple[FloatArray, float]:
+    """Return the gradient of the summed cross-entropy of `logits + offsets` over `divisor`, and that sum."""
     gradient = logits + offsets
     if is_multilabel(labels):
         return compute_target_gradient(gradient, decode_labels(labels, len(offsets)), True, divisor)
-    _apply_softmax(gradient, divisor)
-    gradient[np.arange(len(labels)), labels] -= 1 / divisor
-    return gradient
+    label_indices = np.arange(len(labels)), labels
+    loss = -_apply_softmax(gradient, divisor)[label_indices].sum(dtype=np.float64)
+    gradient[label_indices] -= 1 / divisor
+    return gradient, float(loss)
 
 
 def compute_target_gradient(
     logits: FloatArray, targets: Array, has_several_labels: bool, divisor: int
-) -> FloatArray:
+) -> tuple[FloatArray, float]:
     """Like `compute_logit_gradient`, for N x classes of `targets`. It overwrites `logits`."""
     if has_several_labels:
+        losses = np.maximum(logits, 0) + np.log1p(np.exp(-np.abs(logits))) - logits * targets
         logits[...] = (1 / (1 + np.exp(-np.clip(logits, -40, 40))) - targets) / divisor
     else:
-        _apply_softmax(logits, divisor)
+        losses = -_apply_softmax(logits, divisor) * targets
         logits[...] = logits * targets.sum(axis=1, keepdims=True) - targets / divisor
-    return logits
+    return logits, float(losses.sum(dtype=np.float64))
 
 
-def _apply_softmax(logits: FloatArray, divisor: int) -> None:
-    logits -= logits.max(axis=1, keepdims=True)
+def _apply_softmax(logits: FloatArray, divisor: int) -> FloatArray:
+    """Replace `logits` by their softmax over `divisor`, and return their log-softmax."""
+    shifted: FloatArray = logits - logits.max(axis=1, keepdims=True)
     # Smaller probabilities would become subnormal numbers in the backward pass, which are slow.
-    np.maximum(logits, -40, out=logits)
-    np.exp(logits, out=logits)
-    logits /= logits.sum(axis=1, keepdims=True) * divisor
+    np.exp(np.maximum(shifted, -40, out=logits), out=logits)
+    sums = logits.sum(axis=1, keepdims=True)
+    logits /= sums * divisor
+    shifted -= np.log(sums)
+    return shifted

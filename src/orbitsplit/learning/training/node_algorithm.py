@@ -94,15 +94,15 @@ class NodeAlgorithm:
 
     def compute_logit_gradient(
         self, logits: FloatArray, targets: FloatArray, batch_size: int
-    ) -> FloatArray:
-        """Return the gradient of the sum of the mean losses of batches of `batch_size` clips."""
+    ) -> tuple[FloatArray, float]:
+        """Like `losses.compute_logit_gradient`, for batches of `batch_size` clips."""
         if "compute_loss" not in self._methods:
             has_several_labels = is_multilabel(self._setup.labels)
             return compute_target_gradient(logits, targets, has_several_labels, batch_size)
         from orbitsplit.learning.plugins.batches import differentiate_loss
 
-        gradient = differentiate_loss(self._instance, logits, targets, self._context)
-        return gradient * np.float32(len(targets) // batch_size)
+        gradient, loss = differentiate_loss(self._instance, logits, targets, self._context)
+        return gradient * np.float32(len(targets) // batch_size), loss * len(targets)
 
     def correct_gradient(self, chain: Chain, gradient: FloatArray, parameters: FloatArray) -> None:
         """Replace `gradient` of the `parameters` of `chain`, tensor by tensor."""

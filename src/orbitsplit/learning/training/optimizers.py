@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Collection
 
 import numpy as np
@@ -27,42 +28,46 @@ class Optimizer:
 
     def __init__(self, settings: Training, parameters: FloatArray, layout: Layout) -> None:
         self._settings, self._slices = settings, layout.slices
-        self._step_counts = dict.fromkeys(layout.slices, 0)
+        self.learning_rate = settings.learning_rate
+        self._step_count = 0
+        self._skipped_counts: Counter[str] = Counter()  # the steps without a gradient, by tensor
         self._uses_kernel = is_plain_sgd(settings) and kernels.is_available()
         if settings.proximal_coefficient:
             self._base_parameters = parameters.copy()
-        if settings.momentum or settings.optimizer == "adam":
+        if settings.momentum or settings.optimizer != "sgd":
             self._first_moment = np.zeros_like(parameters)
-        if settings.optimizer == "adam":
+        if settings.optimizer != "sgd":
             self._second_moment = np.zeros_like(parameters)
 
     def apply_gradient(
         self,
         parameters: FloatArray,
         gradient: FloatArray,
-        divisor: int,
+        scale: float,
         unused_names: Collection[str],
     ) -> None:
-        """Update `parameters` by `gradient` over `divisor`. `gradient` may be overwritten.
+        """Update `parameters` by `scale` times `gradient`, which may be overwritten.
 
         The tensors `unused_names` have no gradient, so they and their state stay unchanged.
         """
         for step_count, part in self._advance_step_counts(unused_names):
             if self._uses_kernel:
-                rate = self._settings.learning_rate
-                kernels.apply_sgd(parameters[part], gradient[part], 1 / divisor, rate)
+                kernels.apply_sgd(parameters[part], gradient[part], scale, self.learning_rate)
             else:
-                self._apply_general_step(
-                    parameters[part], gradient[part], divisor, part, step_count
-                )
+                self._apply_general_step(parameters[part], gradient[part], scale, part, step_count)
 
     def _advance_step_counts(self, unused_names: Collection[str]) -> list[tuple[int, slice]]:
         """Return each run of stepping tensors with one step count, as that count and a slice."""
-        counts, runs = self._step_counts, []
-        for name in counts:
-            counts[name] += name not in unused_names
+        self._step_count += 1
+        if not (unused_names or self._skipped_counts):
+            return [(self._step_count, slice(None))]
+        self._skipped_counts.update(unused_names)
+        runs = []
         for count, group in itertools.groupby(
-            counts, lambda name: 0 if name in unused_names else counts[name]
+            self._slices,
+            lambda name: (
+                0 if name in unused_names else self._step_count - self._skipped_counts[name]
+            ),
         ):
             slices = [self._slices[name] for name in group]
             if count:
@@ -71,23 +76,25 @@ class Optimizer:
 
     @np.errstate(all="ignore")
     def _apply_general_step(
-        self, parameters: FloatArray, gradient: FloatArray, divisor: int, part: slice, count: int
+        self, parameters: FloatArray, gradient: FloatArray, scale: float, part: slice, count: int
     ) -> None:
         """Take step number `count` of `parameters`, which are `part` of the vector."""
         settings = self._settings
-        gradient *= 1 / divisor
-        if settings.weight_decay:
+        gradient *= scale
+        if settings.weight_decay and settings.optimizer != "adamw":
             gradient += settings.weight_decay * parameters
         if settings.proximal_coefficient:
             gradient += settings.proximal_coefficient * (parameters - self._base_parameters[part])
-        if settings.optimizer == "adam":
+        if settings.weight_decay and settings.optimizer == "adamw":
+            parameters *= 1 - self.learning_rate * settings.weight_decay
+        if settings.optimizer != "sgd":
             gradient = self._compute_adam_direction(gradient, part, count)
         elif settings.momentum:
             moment = self._first_moment[part]
             moment *= settings.momentum
             moment += gradient
             gradient[:] = moment
-        gradient *= settings.learning_rate
+        gradient *= self.learning_rate
         parameters -= gradient
 
     def _compute_adam_direction(self, gradient: FloatArray, part: slice, count: int) -> FloatArray:

@@ -136,7 +136,9 @@ class PluginBackSession(BackSession):
         if self._algorithm and "correct_gradient" in plugins.methods:
             self._correct_gradient = self._algorithm.correct_gradient
 
-    def _compute_logit_gradient(self, logits: FloatArray, labels: bytes) -> FloatArray:
+    def _compute_logit_gradient(
+        self, logits: FloatArray, labels: bytes
+    ) -> tuple[FloatArray, float]:
         setup, plugins, node = self._setup, self._plugins, self._algorithm
         if node is None or plugins.methods.isdisjoint(("augment_batch", "compute_loss")):
             return super()._compute_logit_gradient(logits, labels)

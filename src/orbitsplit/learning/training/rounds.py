@@ -1,10 +1,11 @@
 """The arithmetic of a round, on the memory that a relay shares with its sensors.
 
-Each sensor of a round has one buffer: a header for its labels, then its tensor. The buffer carries all
+Each sensor of a round has one buffer: a header for its labels and a norm, then its tensor. The buffer carries all
 of that sensor's messages in turn, and each side overwrites it with its reply.
 """
 
 import functools
+import struct
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
@@ -14,28 +15,43 @@ from orbitsplit.data.clip_array import ClipArray
 from orbitsplit.learning.layout import Array, Buffer
 from orbitsplit.learning.learner import Learner, Update
 from orbitsplit.learning.plugins.recordings import declare_earlier_rounds
-from orbitsplit.learning.training.fused import FusedBack, FusedFronts
+from orbitsplit.learning.training.fused import (
+    FusedBack,
+    FusedChain,
+    FusedFronts,
+    replace_learning_rate,
+)
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.learning.training.sessions import BatchSampler, FrontSession
 from orbitsplit.units import round_up
 
 BUFFER_ALIGNMENT = 64
+_NORM = struct.Struct("<f")
 SensorBuffers = Mapping[int, memoryview]  # by sensor
 
 
 class BufferLayout:
     def __init__(self, learner: Learner) -> None:
-        label_byte_count = learner.label_byte_count
-        self.header_byte_count = start = round_up(label_byte_count + 1, BUFFER_ALIGNMENT)
+        label_byte_count, norm_byte_count = learner.label_byte_count, learner.norm_byte_count
+        start = round_up(label_byte_count + _NORM.size + 1, BUFFER_ALIGNMENT)
+        self.header_byte_count = start
         self.gradient_flag_index = (
             start - 1
         )  # of a byte that the relay clears if it has no gradient
+        self.has_norm = norm_byte_count > 0
         self.labels = slice(0, label_byte_count)
-        self.activations = slice(start, start + learner.activation_byte_count)
-        self.front = slice(start, start + learner.front_byte_count)
+        self.activations = slice(start, start + learner.activation_byte_count - norm_byte_count)
+        self.front = slice(start, start + learner.front_byte_count - norm_byte_count)
         self.invitation = slice(start, start + learner.invitation_byte_count)
         end = max(self.activations.stop, self.invitation.stop)
         self.byte_count = round_up(end, BUFFER_ALIGNMENT)
+
+    def read_norm(self, buffer: memoryview) -> float:
+        """Return that of the gradient of the sender's parameters, which only clipping needs."""
+        return float(_NORM.unpack_from(buffer, self.labels.stop)[0]) if self.has_norm else 0.0
+
+    def write_norm(self, buffer: memoryview, norm: float) -> None:
+        _NORM.pack_into(buffer, self.labels.stop, norm)
 
 
 class StagedFronts:
@@ -53,9 +69,11 @@ class StagedFronts:
         return sessions
 
     def step_fronts(self, pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:
+        layout = self._layout
         for session, buffer in pairs:
-            has_gradient = buffer[self._layout.gradient_flag_index]
-            session.backward(buffer[self._layout.activations] if has_gradient else None)
+            gradient = buffer[layout.activations] if buffer[layout.gradient_flag_index] else None
+            session.backward(gradient, layout.read_norm(buffer))
+            layout.write_norm(buffer, session.get_gradient_norm())
             if is_last:
                 buffer[self._layout.front] = session.get_weights()
             else:
@@ -69,13 +87,14 @@ class StagedFronts:
 class GatheringFronts:
     """`FusedFronts` for clips in their stored type. Each sensor converts those that it will draw."""
 
-    def __init__(self, learner: Learner, layout: BufferLayout, plan: RoundPlan | None) -> None:
-        self._learner, self._layout = learner, layout
+    def __init__(
+        self, learner: Learner, chain: FusedChain, layout: BufferLayout, plan: RoundPlan | None
+    ) -> None:
+        self._learner, self._chain, self._layout = learner, chain, layout
         self._draw_count = len(plan.steps) * learner.batch_size if plan else None
 
     def start_fronts(self, starts: list[tuple[Array, int, memoryview]]) -> list[Any]:
         learner, fronts = self._learner, []
-        assert learner.fused_front
         images, labels = learner.train_clips
         for clip_indices, seed, buffer in starts:
             # The sampler permutes positions, whatever indices they hold.
@@ -84,7 +103,7 @@ class GatheringFronts:
                 positions = BatchSampler(positions, seed).draw_batch(self._draw_count)
             rows[positions], indices = np.arange(len(positions)), clip_indices[positions]
             sizes = learner.batch_size, self._layout.header_byte_count
-            trainer = FusedFronts(learner.fused_front, images[indices], labels[indices], *sizes)
+            trainer = FusedFronts(self._chain, images[indices], labels[indices], *sizes)
             fronts += trainer.start_fronts([(rows, seed, buffer)])
         return fronts
 
@@ -95,7 +114,7 @@ class SensorRounds:
     """The front layers of a round's sensors."""
 
     def __init__(self, learner: Learner, plan: RoundPlan | None = None) -> None:
-        """Only the user's algorithm needs the `plan`."""
+        """Only the user's algorithm and a learning-rate schedule need the `plan`."""
         self._learner, self._plan = learner, plan
         self._fronts: dict[int, Any] = {}
 
@@ -104,12 +123,11 @@ class SensorRounds:
         learner, layout = self._learner, BufferLayout(self._learner)
         if learner.fused_front is None:
             return StagedFronts(learner, layout, self._plan)
+        chain = replace_learning_rate(learner.fused_front, learner.get_learning_rate(self._plan))
         images, labels = learner.train_clips
         if isinstance(images, ClipArray):
-            return GatheringFronts(learner, layout, self._plan)
-        return FusedFronts(
-            learner.fused_front, images, labels, learner.batch_size, layout.header_byte_count
-        )
+            return GatheringFronts(learner, chain, layout, self._plan)
+        return FusedFronts(chain, images, labels, learner.batch_size, layout.header_byte_count)
 
     def start_fronts(self, seeds: Mapping[int, int], buffers: SensorBuffers) -> None:
         """Replace the front layers in the buffer of each sensor of `seeds` by its first activations."""
@@ -142,7 +160,7 @@ class RelayRound:
         self._layout = layout = BufferLayout(learner)
         self._buffers = buffers
         self._session = (
-            FusedBack(learner.back_plan, version_file)
+            FusedBack(learner.back_plan, version_file, learner.get_learning_rate(plan))
             if learner.back_plan
             else learner.start_back(version_file, seed, plan)
         )
@@ -158,6 +176,7 @@ class RelayRound:
                 b"".join([buffers[sensor][layout.labels] for sensor in sensors]),
             )
             return
+        self._clip_last_step(sensors)
         batches = [
             (sensor, buffers[sensor][layout.activations], buffers[sensor][layout.labels].tobytes())
             for sensor in sensors
@@ -169,9 +188,12 @@ class RelayRound:
                 activations[:] = bytes(len(activations))
             elif gradient is not activations:
                 activations[:] = gradient
+        for sensor in sensors if layout.has_norm else ():
+            layout.write_norm(buffers[sensor], self._session.gradient_norms[sensor])
 
     def finish_round(self, clip_counts: Mapping[int, int], has_fronts: bool) -> Update:
         """Return the model's change. Without `has_fronts`, the front layers are unchanged."""
+        self._clip_last_step(clip_counts if has_fronts else ())
         base, front = self._session.front, self._layout.front
         return self._session.finish_round(
             [
@@ -179,6 +201,14 @@ class RelayRound:
                 for sensor, clip_count in clip_counts.items()
             ]
         )
+
+    def _clip_last_step(self, sensors: Iterable[int]) -> None:
+        """The replies of `sensors` carry their fronts' norms, so clipping adds no round trip."""
+        if self._layout.has_norm and not isinstance(self._session, FusedBack):
+            read_norm = self._layout.read_norm
+            self._session.clip_steps(
+                {sensor: read_norm(self._buffers[sensor]) for sensor in sensors}
+            )
 
 
 def measure_memory(learner: Learner, plan: RoundPlan) -> int:

@@ -7,12 +7,15 @@ its reply in it. One buffer then carries all steps of a sensor, and nothing is c
 """
 
 import array
+import dataclasses
 import functools
+import math
 import random
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from orbitsplit.data.clip_array import Images
@@ -30,17 +33,14 @@ from orbitsplit.learning.layout import (
 from orbitsplit.learning.merge.buffers import remove_average_lag, remove_statistics_lag
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
-from orbitsplit.learning.models.stages import Batch, Chain, SplitModel
+from orbitsplit.learning.models.stages import Chain, SplitModel
 from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
+from orbitsplit.learning.training.halves import SEED_INCREMENT, GradientCorrection, ModelHalf
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
-from orbitsplit.learning.training.optimizers import Optimizer
 from orbitsplit.scenario.sections.learning import Training
 
-_SEED_INCREMENT = 0x9E3779B97F4A7C15
 _WORD_MASK = 2**64 - 1
-# It takes a chain, the gradient of its parameters, which it overwrites, and those parameters.
-GradientCorrection = Callable[[Chain, FloatArray, FloatArray], None]
 Terms = Sequence[tuple[Array, int]]  # each node's weights and clip count
 
 
@@ -69,41 +69,14 @@ class TrainingSetup:
             self.labels, self.settings.batch_size, self.logit_adjustment, self.logit_smoothing
         )
 
+    def replace_learning_rate(self, learning_rate: float) -> "TrainingSetup":
+        if learning_rate == self.settings.learning_rate:
+            return self
+        settings = msgspec.structs.replace(self.settings, learning_rate=learning_rate)
+        return dataclasses.replace(self, settings=settings)
 
-class ModelHalf:
-    """A chain with its own `weights` and optimiser."""
-
-    def __init__(self, chain: Chain, weights: FloatArray, settings: Training, seed: int) -> None:
-        self.weights = weights
-        self._chain = chain
-        self._tensors = chain.layout.view_tensors(weights)
-        self._optimizer = Optimizer(
-            settings, weights[: chain.parameter_count], chain.parameter_layout
-        )
-        self._seed = seed
-        self._contexts: list[Any] = []
-        self.correct_gradient: GradientCorrection | None = None
-
-    def forward(self, inputs: Batch, output_buffer: FloatArray | None = None) -> FloatArray:
-        """Return the output, possibly in `output_buffer`. `inputs` must stay unchanged until `backward`."""
-        self._seed = (self._seed + _SEED_INCREMENT) % 2**63
-        output, self._contexts = self._chain.forward(
-            inputs, self._tensors, self._seed, output_buffer
-        )
-        return output
-
-    def backward(self, gradient: Batch | None, needs_input_gradient: bool, divisor: int = 1) -> Any:
-        """Step on the parameters' gradient over `divisor`, and return the input's gradient."""
-        unused_names: set[str] = set()
-        parameter_gradient, input_gradient = self._chain.backward(
-            self._contexts, gradient, needs_input_gradient, divisor, unused_names
-        )
-        parameters = self.weights[: self._chain.parameter_count]
-        if self.correct_gradient:
-            parameter_gradient, divisor = parameter_gradient / np.float32(divisor), 1
-            self.correct_gradient(self._chain, parameter_gradient, parameters)
-        self._optimizer.apply_gradient(parameters, parameter_gradient, divisor, unused_names)
-        return input_gradient
+    def create_half(self, chain: Chain, weights: FloatArray, seed: int) -> ModelHalf:
+        return ModelHalf(chain, weights, self.settings, seed, self.merger.aliases)
 
 
 class BatchSampler:
@@ -125,7 +98,7 @@ class BatchSampler:
 
     def _draw_clip(self) -> int:
         clips, position = self._clip_indices, self._position
-        value = self._random_state = (self._random_state + _SEED_INCREMENT) & _WORD_MASK
+        value = self._random_state = (self._random_state + SEED_INCREMENT) & _WORD_MASK
         value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & _WORD_MASK
         value = (value ^ value >> 27) * 0x94D049BB133111EB & _WORD_MASK
         other = position + (value ^ value >> 31) % (len(clips) - position)
@@ -140,7 +113,7 @@ class FrontSession:
     def __init__(self, setup: TrainingSetup, front: Buffer, clip_indices: Array, seed: int) -> None:
         self._setup, self._codec = setup, setup.codec
         weights = np.frombuffer(front, np.float32).copy()
-        self._half = ModelHalf(setup.model.front, weights, setup.settings, seed)
+        self._half = setup.create_half(setup.model.front, weights, seed)
         self._sampler = BatchSampler(clip_indices, seed)
         self._output_buffer: FloatArray | None = None  # the last gradient's memory
 
@@ -154,11 +127,19 @@ class FrontSession:
             encoded = memoryview(encoded).toreadonly()
         return encoded, labels.tobytes()
 
-    def backward(self, gradient: Buffer | None) -> None:
-        """Take one optimiser step, given the gradient of the last activations if they have one."""
+    def backward(self, gradient: Buffer | None, back_norm: float = 0.0) -> None:
+        """Take one optimiser step, given the gradient of the last activations if they have one.
+
+        Only clipping needs `back_norm`, that of the gradient of the back's parameters.
+        """
         values = None if gradient is None else self._codec.decode_values(gradient)
         self._half.backward(values, needs_input_gradient=False)
+        self._half.finish_step(back_norm)
         self._output_buffer = values if values is not None and values.flags.writeable else None
+
+    def get_gradient_norm(self) -> float:
+        """Return that of the last step before it was clipped, or 0 without clipping."""
+        return self._half.gradient_norm
 
     def get_weights(self) -> Buffer:
         """Return the front's vector, as `BackSession.finish_round` expects it."""
@@ -184,6 +165,11 @@ class BackSession:
         self._generator = random.Random(seed)
         self._halves: dict[int | None, ModelHalf] = {}  # by sensor in SplitFed V1
         self._step_count = self._batch_count = 0
+        self._loss_sum = 0.0
+        self._last_sensors: dict[ModelHalf, list[int]] = {}  # of each half's last step
+        self.gradient_norms: dict[
+            int, float
+        ] = {}  # by sensor, of the back's last step on its batch
         self.front: Buffer = view_bytes(self._base_front)
         self.invitation: Buffer = self.front  # what a `FrontSession` starts from
 
@@ -206,9 +192,16 @@ class BackSession:
         }
         return [gradients[index] for index in range(len(batches))]
 
+    def clip_steps(self, front_norms: Mapping[int, float]) -> None:
+        """Complete the last `step`, with the gradient's norm of each sensor that has replied."""
+        for half, sensors in self._last_sensors.items():
+            squares = [front_norms[sensor] ** 2 for sensor in sensors if sensor in front_norms]
+            half.finish_step(math.sqrt(sum(squares) / max(len(squares), 1)))
+
     @np.errstate(all="ignore")
     def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
         """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""
+        self.clip_steps({})
         model, large_buffers = self._setup.model, self._setup.merger.large_buffers
         front_terms = [(np.frombuffer(front, np.float32), count) for _, front, count in fronts]
         if self._setup.settings.scheme == "splitfed_v1":
@@ -225,7 +218,8 @@ class BackSession:
             back_step_count = self._batch_count if is_sequential else self._step_count
             self._remove_lag(model.front, self._base_front, front_changes, self._step_count)
             self._remove_lag(model.back, self._base_back, back_changes, back_step_count)
-        return self._encode_changes(front_changes | back_changes)
+        loss = self._loss_sum / max(self._batch_count * self._setup.settings.batch_size, 1)
+        return dataclasses.replace(self._encode_changes(front_changes | back_changes), loss=loss)
 
     def _remove_lag(
         self, chain: Chain, base: FloatArray, changes: Tensors, step_count: int
@@ -270,9 +264,7 @@ class BackSession:
     def _get_half(self, sensor: int | None) -> ModelHalf:
         if sensor not in self._halves:
             setup, seed = self._setup, self._generator.getrandbits(63)
-            self._halves[sensor] = ModelHalf(
-                setup.model.back, self._base_back.copy(), setup.settings, seed
-            )
+            self._halves[sensor] = setup.create_half(setup.model.back, self._base_back.copy(), seed)
             self._halves[sensor].correct_gradient = self._correct_gradient
         return self._halves[sensor]
 
@@ -285,9 +277,14 @@ class BackSession:
         is_writable = all(values.flags.writeable for values in inputs)
         if self._allows_fused_step and setup.fused_back and setup.fused_loss:
             gradient = inputs if is_writable else [values.copy() for values in inputs]
-            fused.step_back(setup.fused_back, setup.fused_loss, half.weights, gradient, labels)
+            self._loss_sum += fused.step_back(
+                setup.fused_back, setup.fused_loss, half.weights, gradient, labels
+            )
         else:
             gradient = self._step_stages(half, inputs, labels)
+        if setup.settings.max_gradient_norm:
+            self._last_sensors[half] = sensors = [batch[0] for batch in batches]
+            self.gradient_norms |= dict.fromkeys(sensors, half.gradient_norm)
         if gradient is None:
             return [None] * len(batches)
         if gradient is inputs and isinstance(self._codec, Float32ActivationCodec):
@@ -299,10 +296,13 @@ class BackSession:
     def _step_stages(self, half: ModelHalf, inputs: list[FloatArray], labels: bytes) -> Any:
         # Backpropagating the sum of the sensors' mean losses gives each sensor its own gradient
         # without rescaling the activations' gradient; the back then divides by the sensor count.
-        logit_gradient = self._compute_logit_gradient(half.forward(inputs), labels)
+        logit_gradient, loss_sum = self._compute_logit_gradient(half.forward(inputs), labels)
+        self._loss_sum += loss_sum
         return half.backward(logit_gradient, needs_input_gradient=True, divisor=len(inputs))
 
-    def _compute_logit_gradient(self, logits: FloatArray, labels: bytes) -> FloatArray:
+    def _compute_logit_gradient(
+        self, logits: FloatArray, labels: bytes
+    ) -> tuple[FloatArray, float]:
         setup, items = self._setup, np.frombuffer(labels, self._setup.labels.dtype)
         offsets = compute_logit_offsets(
             items, setup.class_count, setup.logit_adjustment, setup.logit_smoothing

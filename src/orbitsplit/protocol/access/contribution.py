@@ -28,6 +28,7 @@ class Contribution(Value, frozen=True):
     checksums: tuple[int, ...]
     base_closed_us: int
     relay_state: bytes = b""
+    loss: float | None = None  # for the observer alone
 
 
 def create_contribution(relay: int, base: AdoptedVersion, result: TrainingResult) -> Contribution:
@@ -40,7 +41,9 @@ def create_contribution(relay: int, base: AdoptedVersion, result: TrainingResult
         result.clip_count,
         update.defect,
     )
-    return Contribution(header, update.checksums, base.info.closed_us, update.relay_state)
+    return Contribution(
+        header, update.checksums, base.info.closed_us, update.relay_state, update.loss
+    )
 
 
 def encode_contribution(contribution: Contribution, payload: bytes) -> dict[str, bytes]:

@@ -64,6 +64,22 @@ class Stop(Section):
     exempt_classes: Annotated[
         tuple[str, ...], Meta(description="Names of the classes that `min_class_recall` ignores.")
     ] = ()
+    plateau_versions: Annotated[
+        PositiveInteger | None,
+        Meta(
+            description="Training stops once this many successive versions have not improved `plateau_metric`. Absent: no such stop."
+        ),
+    ] = None
+    plateau_metric: Annotated[
+        str | None,
+        Meta(description="`loss`, or any `target_metric`. Absent: `macro_recall`."),
+    ] = None
+    plateau_min_improvement: Annotated[
+        Annotated[float, Meta(ge=0)] | None,
+        Meta(
+            description="A version improves if it beats the last improving one by more than this. Absent: 0."
+        ),
+    ] = None
     max_versions: Annotated[
         int, Meta(ge=1, description="Training stops when this version commits.")
     ] = 100
@@ -81,11 +97,14 @@ class Stop(Section):
     def __post_init__(self) -> None:
         if (self.target_metric is None) != (self.target_value is None):
             raise ValueError("target_metric and target_value must be set together")
-        if self.target_metric is not None and not _METRIC_NAME.fullmatch(self.target_metric):
-            raise ValueError(
-                f"target_metric = {self.target_metric!r} must be accuracy, macro_recall, "
-                "macro_average_precision, macro_auroc, or one class's metric, such as auroc_3"
-            )
+        for key, other_names in (("target_metric", ()), ("plateau_metric", ("loss",))):
+            name = getattr(self, key)
+            if name not in (None, *other_names) and not _METRIC_NAME.fullmatch(name):
+                raise ValueError(
+                    f"{key} = {name!r} must be {', '.join([*other_names, 'accuracy'])}, "
+                    "macro_recall, macro_average_precision, macro_auroc, or one class's metric, "
+                    "such as auroc_3"
+                )
 
     def get_target(self) -> tuple[str, float]:
         """Return a column of `metrics.csv` and its target, which is 0 if there is none."""

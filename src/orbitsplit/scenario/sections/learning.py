@@ -5,7 +5,13 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from orbitsplit.scenario.sections.base import Arguments, PositiveFloat, Section
+from orbitsplit.scenario.sections.base import (
+    Arguments,
+    PositiveFloat,
+    PositiveFraction,
+    PositiveInteger,
+    Section,
+)
 
 LayerWidth = Annotated[int, Meta(ge=1, le=65536)]
 DecayRate = Annotated[float, Meta(ge=0, lt=1)]
@@ -113,19 +119,47 @@ class Training(Section):
     ] = 4
     batch_size: Annotated[int, Meta(ge=1, le=65536, description="Clips per sensor and step.")] = 8
     optimizer: Annotated[
-        Literal["sgd", "adam"],
+        Literal["sgd", "adam", "adamw"],
         Meta(description="The optimiser of sensors and relays. Its state is reset every round."),
     ] = "sgd"
     learning_rate: Annotated[
         float, Meta(gt=0, le=1e30, description="Learning rate of sensors and relays.")
     ] = 0.05
+    learning_rate_schedule: Annotated[
+        Literal["constant", "step", "cosine", "linear"] | None,
+        Meta(
+            description="How that rate [follows a round's base version](learning.md#recipes), after any warm-up. Absent: constant."
+        ),
+    ] = None
+    schedule_versions: Annotated[
+        PositiveInteger | None,
+        Meta(
+            description="Required by a schedule: the versions between two reductions of `step`, or until `cosine` or `linear` ends."
+        ),
+    ] = None
+    schedule_factor: Annotated[
+        PositiveFraction | None,
+        Meta(
+            description="The factor of each reduction of `step`, or the final fraction of `learning_rate`. Absent: 0.1 for `step`, otherwise 0."
+        ),
+    ] = None
+    warmup_versions: Annotated[
+        Annotated[int, Meta(ge=0)] | None,
+        Meta(description="The rate first rises linearly for this many versions."),
+    ] = None
+    max_gradient_norm: Annotated[
+        Annotated[float, Meta(gt=0, le=1e30)] | None,
+        Meta(
+            description="Each step's gradient is [clipped](learning.md#recipes) to this L2 norm over both halves. Absent: no clipping."
+        ),
+    ] = None
     momentum: Annotated[DecayRate, Meta(description="Momentum of `sgd`.")] = 0.0
     weight_decay: Annotated[
         float,
         Meta(
             ge=0,
             le=1e6,
-            description="This multiple of a weight is added to its gradient.",
+            description="This multiple of a weight is added to its gradient. `adamw` instead subtracts it, times the learning rate, from the weight.",
         ),
     ] = 0.0
     proximal_coefficient: Annotated[
@@ -199,8 +233,18 @@ class Training(Section):
     update_codec_arguments: Arguments = None
 
     def __post_init__(self) -> None:
-        if self.optimizer == "adam" and self.momentum:
-            raise ValueError(f"momentum = {self.momentum} requires optimizer = 'sgd', not 'adam'")
+        if self.optimizer != "sgd" and self.momentum:
+            raise ValueError(
+                f"momentum = {self.momentum} requires optimizer = 'sgd', not {self.optimizer!r}"
+            )
+        if self.has_decay() and self.schedule_versions is None:
+            raise ValueError(
+                f"learning_rate_schedule = {self.learning_rate_schedule!r} requires "
+                "schedule_versions, the length of its period in versions"
+            )
+
+    def has_decay(self) -> bool:
+        return self.learning_rate_schedule not in (None, "constant")
 
     def has_plugins(self) -> bool:
         return bool(

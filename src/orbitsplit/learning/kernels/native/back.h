@@ -5,6 +5,7 @@ typedef struct {
     Index label_bytes, batch_size;
     double adjustment, smoothing, absent_count;
     float *offsets;
+    double sum; /* Of the samples' cross-entropies. */
 } Loss;
 
 static Index get_label(const Loss *loss, Index sample) {
@@ -30,15 +31,27 @@ static bool compute_logit_offsets(const Loss *loss, Index sample_count, Index cl
     return true;
 }
 
-static bool train_back(const Chain *chain, const Loss *loss, Value *const *inputs) {
+/* Replace one sample's logits by their gradient. */
+static void differentiate_loss(Loss *loss, float *logits, Index class_count, Index label) {
+    const float *offsets = loss->offsets;
+    Index top = 0;
+    for (Index index = 1; index < class_count; index++)
+        top = logits[index] + offsets[index] > logits[top] + offsets[top] ? index : top;
+    /* The label's own probability has a lower bound, and the largest one is exact. */
+    loss->sum += (logits[top] + offsets[top]) - (logits[label] + offsets[label]);
+    selected_table->compute_softmax(logits, offsets, 1, class_count, loss->batch_size);
+    loss->sum -= logf(logits[top] * loss->batch_size);
+    logits[label] -= 1.0f / loss->batch_size;
+}
+
+static bool train_back(const Chain *chain, Loss *loss, Value *const *inputs) {
     const Layer *last = get_last_layer(chain);
     if (!compute_logit_offsets(loss, chain->sample_count, last->output_count) ||
         !forward_chain(chain, (const Value *const *)inputs))
         return false;
-    selected_table->compute_softmax((float *)last->gradients[0], loss->offsets, chain->sample_count,
-                                    last->output_count, loss->batch_size);
     for (Index sample = 0; sample < chain->sample_count; sample++)
-        last->gradients[sample][get_label(loss, sample)] -= 1.0f / loss->batch_size;
+        differentiate_loss(loss, (float *)last->gradients[sample], last->output_count,
+                           get_label(loss, sample));
     return backward_chain(chain, inputs, (double)loss->batch_size / chain->sample_count);
 }
 
@@ -47,9 +60,10 @@ static void take_back_memory(Allocator *allocator, Chain *chain, Loss *loss) {
     take_layer_memory(allocator, chain, false);
 }
 
+/* Return the sum of the samples' losses. */
 static PyObject *step_back(PyObject *module, PyObject *arguments) {
     Chain chain = {.sample_count = -1};
-    Loss loss;
+    Loss loss = {0};
     PyObject *weights, *batch, *labels;
     Acquisition *list = NULL;
     Value *const *inputs = NULL;
@@ -78,5 +92,7 @@ static PyObject *step_back(PyObject *module, PyObject *arguments) {
         free(allocation);
     }
     PyMem_Free(chain.layers);
-    return finish_call(list, has_succeeded);
+    PyObject *result = finish_call(list, has_succeeded);
+    Py_XDECREF(result);
+    return result ? PyFloat_FromDouble(loss.sum) : NULL;
 }
