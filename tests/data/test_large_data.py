@@ -186,3 +186,12 @@ def test_imported_directory_has_the_arrays_of_the_archive(tmp_path):
     assert sorted(os.listdir(tmp_path)) == ["audio", "calls", "calls.npz"]
     with pytest.raises(InputError, match="never overwritten"):
         import_audio(source, tmp_path / "calls")
+
+
+def test_drawn_clips_are_prefetched(tmp_path, keep_stored_type, monkeypatch):
+    write_arrays(tmp_path)
+    keep_stored_type()
+    images, ranges = load_directory(tmp_path).train_images, []
+    monkeypatch.setattr(images.source, "madvise", lambda _, *pair: ranges.append(pair))
+    images[[40, -1]]
+    assert [start + length for start, length in ranges] == [128 + 144 * 41, 128 + 144 * 320]

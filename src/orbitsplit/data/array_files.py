@@ -1,8 +1,5 @@
 """Reads a data set's arrays from an `.npz` file, or maps them from a directory of `.npy` files."""
 
-import mmap
-import os
-import weakref
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Sequence
@@ -12,7 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.data.mapped_file import map_array
+from orbitsplit.errors import InputError
 from orbitsplit.tables.names import find_intended_column, ignore_similar_names, normalize_column
 
 MAX_ARCHIVE_BYTE_COUNT = 32 * 2**30
@@ -47,7 +45,7 @@ def read_arrays(
     if path.is_dir():
         file_names = [file.name for file in sorted(path.glob("[!.]*.npy"))]
         selected = _select_files(file_names, required, optional, is_strict)
-        return {name: _read_array(name, _map_array, path / file) for name, file in selected.items()}
+        return {name: _read_array(name, map_array, path / file) for name, file in selected.items()}
     try:
         archive = zipfile.ZipFile(path)
     except _READ_ERRORS as error:
@@ -70,36 +68,6 @@ def read_arrays(
                 ".npy files has none"
             )
         return {name: _read_array(name, read_member, file) for name, file in selected.items()}
-
-
-def find_source_check(array: NDArray[Any]) -> Callable[[], None]:
-    """Return a function that raises JobError once the file that `array` maps has been written."""
-    return array.base.check_file if isinstance(array.base, _MappedFile) else lambda: None
-
-
-class _MappedFile(mmap.mmap):
-    """A file that is replaced by a rename, or deleted, keeps its content here."""
-
-    def watch_file(self, path: Path, descriptor: int) -> None:
-        self._path, self._descriptor = path, os.dup(descriptor)
-        weakref.finalize(self, os.close, self._descriptor)
-        self._stamp = self._read_stamp()
-
-    def check_file(self) -> None:
-        if self._read_stamp() != self._stamp:
-            raise JobError(f"the input {self._path} was written while it was in use; restore it")
-
-    def _read_stamp(self) -> tuple[int, int]:
-        status = os.fstat(self._descriptor)
-        return status.st_size, status.st_mtime_ns
-
-
-def _map_array(path: Path) -> NDArray[Any]:
-    layout = np.lib.format.open_memmap(path, "r")  # It checks the header against the file's size.
-    with path.open("rb") as stream:
-        mapping = _MappedFile(stream.fileno(), 0, access=mmap.ACCESS_READ)
-        mapping.watch_file(path, stream.fileno())
-    return np.ndarray(layout.shape, layout.dtype, mapping, layout.offset, layout.strides)
 
 
 def _select_files(

@@ -3,16 +3,16 @@
 import dataclasses
 import itertools
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.data.mapped_file import MappedFile
 from orbitsplit.threads import map_in_threads
 
-_CHUNK_VALUE_COUNT = 2**18
+_CHUNK_VALUE_COUNT = 2**20  # With fewer, threads contend for the GIL.
 
 
 class Statistics(NamedTuple):
@@ -31,7 +31,7 @@ class ClipArray:
     stored: NDArray[Any]  # N x C x H x W, or a transposed view
     mean: float = 0.0
     deviation: float = 1.0
-    check_source: Callable[[], None] = lambda: None  # raises if a mapped file has changed
+    source: MappedFile | None = None  # whose rows are the clips
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -42,6 +42,8 @@ class ClipArray:
 
     def __getitem__(self, indices: slice | list[int] | NDArray[Any]) -> NDArray[np.float32]:
         self.check_source()  # Reading a truncated mapping would kill the process.
+        if self.source is not None and not isinstance(indices, slice):
+            self.source.prefetch_rows(np.asarray(indices, np.int64) % len(self))
         values = self.stored[indices]
         with np.errstate(over="ignore"):
             images = values.astype(np.float32, "C", copy=isinstance(indices, slice))
@@ -50,11 +52,15 @@ class ClipArray:
             standardize_images(images, self.mean, self.deviation)
         return images
 
+    def check_source(self) -> None:
+        if self.source is not None:
+            self.source.check_file()
+
     def transpose(self, *axes: int) -> "ClipArray":
         return dataclasses.replace(self, stored=self.stored.transpose(axes))
 
     def list_chunks(self) -> list[slice]:
-        """Return runs of clips whose values fit in a core's cache."""
+        """Return runs of clips that one thread converts at a time."""
         step = max(_CHUNK_VALUE_COUNT // math.prod(self.shape[1:]), 1)
         return [slice(start, start + step) for start in range(0, len(self), step)]
 
@@ -69,18 +75,25 @@ class ClipArray:
         return images
 
     def compute_statistics(self) -> Statistics:
-        """Read the clips once. The sums are float64, in an order that no thread count changes."""
+        """Read the unscaled clips once. The sums are float64, in an order that no thread count changes."""
 
         def summarize_chunk(chunk: slice) -> tuple[float, ...]:
-            values = self[chunk].reshape(-1)
-            differences = values.astype(np.float64)
-            total = differences.sum()
-            differences -= total / values.size
-            square_sum = np.square(differences, out=differences).sum()
+            self.check_source()
+            is_exact = self.stored.dtype.kind in "ui" and self.stored.itemsize <= 2
+            values: NDArray[Any] = (self.stored if is_exact else self)[chunk].reshape(-1)
+            if is_exact:  # These sums need no copy, and take a third of the time.
+                total = int(np.einsum("i->", values, dtype=np.int64))
+                product = int(np.einsum("i,i", values, values, dtype=np.int64))
+                square_sum = (values.size * product - total**2) / values.size
+            else:
+                differences = values.astype(np.float64)
+                total = differences.sum()
+                differences -= total / values.size
+                square_sum = np.square(differences, out=differences).sum()
             return values.size, total, square_sum, values.min(), values.max()
 
         with np.errstate(all="ignore"):
-            rows = np.array(map_in_threads(summarize_chunk, self.list_chunks()))
+            rows = np.array(map_in_threads(summarize_chunk, self.list_chunks()), np.float64)
             counts, totals, square_sums, minima, maxima = rows.T
             mean = totals.sum() / counts.sum()
             square_sum = square_sums.sum() + (counts * np.square(totals / counts - mean)).sum()

@@ -19,11 +19,11 @@ from orbitsplit.data.array_files import (
     SPLITS,
     VALIDATION_ARRAYS,
     Arrays,
-    find_source_check,
     read_arrays,
 )
 from orbitsplit.data.clip_array import ClipArray, Images, Statistics
 from orbitsplit.data.clip_settings import ClipOrigin
+from orbitsplit.data.mapped_file import MappedFile
 from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
 from orbitsplit.records.file_digests import hash_input, read_file_stamp
@@ -258,7 +258,7 @@ def _view_images(arrays: Arrays, split: str) -> ClipArray:
             "as from transpose(0, 3, 1, 2)"
         )
     stored = array if array.ndim == 4 else array[:, None]
-    return ClipArray(stored, check_source=find_source_check(array))
+    return ClipArray(stored, source=array.base if isinstance(array.base, MappedFile) else None)
 
 
 def _is_channels_last(first: int, second: int, last: int) -> bool:
