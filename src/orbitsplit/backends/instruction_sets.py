@@ -1,12 +1,8 @@
 """Limits a new interpreter, and every numerical library in it, to an instruction set."""
 
-import contextlib
-import functools
-import importlib.metadata
 from collections.abc import Mapping
 
-from orbitsplit.backends.processes import read_cpu_name
-from orbitsplit.records.machine import Platform, rank_instruction_set
+from orbitsplit.records.machine import rank_instruction_set
 
 NO_KERNELS = "none"  # in place of an instruction set, if the native kernels were not compiled
 # Each library reads its variable once, when it is loaded. The values are for `portable` and `avx2`.
@@ -54,22 +50,6 @@ def limit_environment(environment: Mapping[str, str], requested: str) -> dict[st
         result |= {name: values[rank_instruction_set(limit)] for name, values in _LIMITS.items()}
         result[_NUMPY_VARIABLE] = " ".join(_list_wider_numpy_features(limit))
     return result
-
-
-def describe_platform(requested: str = "") -> Platform:
-    instruction_set = limit_instruction_set(get_own_instruction_set(), requested)
-    return Platform(instruction_set, read_cpu_name(), _describe_libraries())
-
-
-@functools.cache
-def _describe_libraries() -> str:
-    from orbitsplit.backends.build_identity import NATIVE_DIGEST
-
-    versions = []
-    for name in ("numpy", "torch"):  # The built-in model trains without PyTorch.
-        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
-            versions.append(f"{name} {importlib.metadata.version(name)}")
-    return ", ".join([*versions, f"kernels {NATIVE_DIGEST[:8]}"])
 
 
 def _list_wider_numpy_features(limit: str) -> list[str]:

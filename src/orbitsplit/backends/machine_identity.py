@@ -2,10 +2,7 @@
 
 import hashlib
 
-from orbitsplit.backends.build_identity import BUILD_DIGEST
-from orbitsplit.backends.instruction_sets import (
-    describe_platform,
-)
+from orbitsplit.backends.build_identity import BUILD_DIGEST, describe_platform
 from orbitsplit.learning.learner import Learner
 from orbitsplit.records.machine import MachineIdentity
 from orbitsplit.simulation.world import World

@@ -14,7 +14,6 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.backends.instruction_sets import (
-    describe_platform,
     find_limit,
     limit_environment,
 )
@@ -96,6 +95,9 @@ class LocalExecutor:
         self._start_server()
 
     def select_platform(self, task: Task) -> Platform:
+        # It imports NumPy, which would delay the start of the fork server.
+        from orbitsplit.backends.build_identity import describe_platform
+
         return describe_platform(task.instruction_set)
 
     def has_capacity(self, task: Task) -> bool:

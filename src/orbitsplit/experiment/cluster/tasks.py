@@ -24,13 +24,13 @@ from orbitsplit.backends.build_identity import (
     SOURCE_DIGEST,
     compute_build_digest,
     compute_source_digest,
+    describe_platform,
 )
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.archive import Archive, divide_files, pack_files, unpack_files
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, POOL_LIST_NAME, PoolAccess
 from orbitsplit.backends.cluster.tls import TlsSettings
 from orbitsplit.backends.instruction_sets import (
-    describe_platform,
     limit_instruction_set,
 )
 from orbitsplit.backends.processes import read_cpu_name

@@ -1,7 +1,5 @@
 """A job's `run.json` and `summary.json`."""
 
-import contextlib
-import importlib.metadata
 import itertools
 import platform
 from collections import Counter
@@ -10,7 +8,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from orbitsplit.backends.build_identity import BUILD_DIGEST
+from orbitsplit.backends.build_identity import BUILD_DIGEST, read_package_versions
 from orbitsplit.backends.descriptions import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.data.preprocessing import describe_preprocessing
@@ -45,10 +43,6 @@ RECORDED_PACKAGES = ("orbitsplit", "torch", "numpy", "sgp4", "msgspec", "safeten
 
 
 def describe_provenance(world: World) -> dict[str, Any]:
-    packages = {}
-    for package in RECORDED_PACKAGES:
-        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
-            packages[package] = importlib.metadata.version(package)
     # A file may have changed since the world was built from it.
     hashes = {
         key: get_checked_digest(key) or hash_input(path)
@@ -56,7 +50,7 @@ def describe_provenance(world: World) -> dict[str, Any]:
     }
     return {
         "python": platform.python_version(),
-        "packages": packages,
+        "packages": read_package_versions(*RECORDED_PACKAGES),
         "cpu": read_cpu_name(),
         "build": BUILD_DIGEST,
         "input_sha256": hashes,
