@@ -134,12 +134,7 @@ def test_key_that_every_row_of_a_file_replaces_is_an_error(
         load_scenario(complete, {key: value})
 
 
-LACKS_STATIONS = pytest.mark.xfail(
-    strict=True, raises=InputError, reason="stations are not modelled"
-)
-
-
-@pytest.mark.parametrize("has_stations", [False, pytest.param(True, marks=LACKS_STATIONS)])
+@pytest.mark.parametrize("has_stations", [False, True])
 def test_frozen_scenarios_load(shared_directory, has_stations):
     paths = sorted((shared_directory / "scenarios").glob("*.toml"))
     paths = [path for path in paths if path.name.startswith("ground") == has_stations]

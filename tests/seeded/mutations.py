@@ -105,8 +105,8 @@ MUTATIONS = {
     ),
     "lower_base_is_refused": (
         "protocol/aggregation/ledger.py",
-        "            return None\n        elif header.payload_digest",
-        "            reason = DUPLICATE\n        elif header.payload_digest",
+        "        return None\n    elif header.payload_digest",
+        "        reason = DUPLICATE\n    elif header.payload_digest",
     ),
     "outcome_ignores_payload_digest": (
         "protocol/aggregation/ledger.py",

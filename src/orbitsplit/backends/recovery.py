@@ -28,6 +28,7 @@ from orbitsplit.records.layout import (
     NODE_DIRECTORY,
     UNPACKED_COPY_FILE,
     find_record_root,
+    list_core_directories,
 )
 from orbitsplit.records.partial_versions import (
     Buffer,
@@ -88,7 +89,7 @@ def install_frozen_part(
     """
     if not frozen_part:
         return
-    directories = (run_directory / NODE_DIRECTORY).glob("satellite-*")
+    directories = list_core_directories(run_directory)
     paths = sorted(
         (directory / FROZEN_PART_FILE for directory in directories),
         key=lambda path: (
@@ -137,7 +138,7 @@ def extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
     """Write the nodes' disks in the run's only checkpoint to `nodes/` of `directory`."""
     files = LogFiles(run_directory, open_limit=0)
     (directory / NODE_DIRECTORY).mkdir()
-    patterns = (f"{CHECKPOINT_DIRECTORY}/*/{kind}-*" for kind in ("satellite", "relay"))
+    patterns = (f"{CHECKPOINT_DIRECTORY}/*/{kind}-*" for kind in ("satellite", "server", "relay"))
     for path in (path for pattern in patterns for path in run_directory.glob(pattern)):
         reader = StateReader(files, f"{CHECKPOINT_DIRECTORY}/{path.parent.name}", {})
         with contextlib.suppress(JobError):  # Other disks have copies of a damaged one's versions.
@@ -163,9 +164,9 @@ def _write_versions(run_directory: Path, output_directory: Path) -> int:
 
 
 def _find_frozen_part(run_directory: Path, version: StoredVersion) -> bytes:
-    for path in sorted(run_directory.glob(f"{NODE_DIRECTORY}/satellite-*/{FROZEN_PART_FILE}")):
+    for directory in list_core_directories(run_directory):
         with contextlib.suppress(OSError):
-            frozen_part = path.read_bytes()
+            frozen_part = (directory / FROZEN_PART_FILE).read_bytes()
             if hash_blob(complete_version(version.file, frozen_part)) == version.info.digest:
                 return frozen_part
     raise JobError(f"no satellite's disk holds an intact copy of {FROZEN_PART_FILE}")
@@ -181,7 +182,7 @@ def _find_archived(disks: list[Reader], number: int) -> StoredVersion | None:
 
 
 def _list_directories(run_directory: Path) -> list[Path]:
-    return list(filter(find_disk_file, sorted(run_directory.glob(f"{NODE_DIRECTORY}/satellite-*"))))
+    return list(filter(find_disk_file, list_core_directories(run_directory)))
 
 
 def _read_value(directory: Path, key: str) -> bytes | None:

@@ -25,9 +25,9 @@ from orbitsplit.contacts.rows import (
     Rows,
     compute_region_passes,
     order_contacts,
-    select_crosslinks,
     select_ground_contacts,
     select_overlapping,
+    select_packet_links,
     select_rows,
 )
 from orbitsplit.contacts.sources import ContactSource, compute_cache_key
@@ -58,7 +58,7 @@ class Block:
             arrays.append(np.frombuffer(buffer, dtype, row_count, offset))
             offset += arrays[-1].nbytes
         self.contacts: Rows = arrays[0]  # Sorted by source, destination and start.
-        self.crosslinks: Rows = arrays[1]  # Sorted by start.
+        self.crosslinks: Rows = arrays[1]  # Those of `select_packet_links`, sorted by start.
         self.region_pass_rows: Rows = arrays[2]  # Sorted by start.
         self._buffer = view = memoryview(buffer)
         # Unlike NumPy, a memoryview needs little code for one lookup, which often finds cold caches.
@@ -90,6 +90,15 @@ class Block:
             contacts = self._by_source[source] = self._read_contacts(start, stop)
         return contacts
 
+    def list_contacts_below(self, source: int, destination_limit: int) -> list[Contact]:
+        """Return the contacts of `source` to lower nodes than `destination_limit`."""
+        contacts = self._by_link.get((source, -destination_limit))
+        if contacts is None:
+            start, stop = self._source_offsets[source : source + 2]
+            stop = bisect.bisect_left(self._destinations, destination_limit, start, stop)
+            contacts = self._by_link[source, -destination_limit] = self._read_contacts(start, stop)
+        return contacts
+
     def list_link_contacts(self, source: int, destination: int) -> list[Contact]:
         contacts = self._by_link.get((source, destination))
         if contacts is None:
@@ -113,10 +122,12 @@ class Block:
         return self._region_passes
 
 
-def retain_entry(cache: dict[int, _Entry], index: int, entry: _Entry) -> _Entry:
-    """Insert and return `entry`, and evict the oldest entry beyond `RETAINED_BLOCK_COUNT`."""
+def retain_entry(
+    cache: dict[int, _Entry], index: int, entry: _Entry, max_count: int = RETAINED_BLOCK_COUNT
+) -> _Entry:
+    """Insert and return `entry`, and evict the oldest entry beyond `max_count`."""
     cache[index] = entry
-    if len(cache) > RETAINED_BLOCK_COUNT:
+    if len(cache) > max_count:
         del cache[next(iter(cache))]
     return entry
 
@@ -134,11 +145,11 @@ class BlockStore:
         digest = compute_cache_key(
             CACHE_FORMAT_VERSION, source.digest, source.node_table.relays, region_index
         )
-        self._directory = cache_directory and cache_directory / f"contacts-{digest[:32]}"
+        self.directory = cache_directory and cache_directory / f"contacts-{digest[:32]}"
 
     def is_shared(self) -> bool:
         """Return whether other processes find the blocks that this one computes."""
-        return self._directory is not None
+        return self.directory is not None
 
     def get_block(self, index: int) -> Block:
         block = self._blocks.pop(index, None) or self._map_block(index) or self._build_block(index)
@@ -150,7 +161,7 @@ class BlockStore:
         The cost of crosslinks is quadratic in the satellite count, so they are computed only if a
         cache directory shares the block with other processes.
         """
-        if self._directory is not None or index in self._blocks:
+        if self.directory is not None or index in self._blocks:
             contacts = self.get_block(index).contacts
             return select_ground_contacts(contacts, self.source.node_table)
         if index in self._ground_contacts:
@@ -160,21 +171,21 @@ class BlockStore:
         return retain_entry(self._ground_contacts, index, contacts)
 
     def _map_block(self, index: int) -> Block | None:
-        if self._directory is None:
+        if self.directory is None:
             return None
         try:
-            with open(f"{self._directory}/{index}.bin", "rb", buffering=0) as stream:
+            with open(f"{self.directory}/{index}.bin", "rb", buffering=0) as stream:
                 return self._open_block(mmap.mmap(stream.fileno(), 0, prot=mmap.PROT_READ))
         except (OSError, ValueError):
             return None
 
     def _build_block(self, index: int) -> Block:
         data = self._encode_block(index * BLOCK_US, (index + 1) * BLOCK_US)
-        if self._directory is not None:
+        if self.directory is not None:
             # A full or read-only cache costs only time: each process then computes the block.
             with contextlib.suppress(OSError):
-                self._directory.mkdir(parents=True, exist_ok=True)
-                write_atomically(self._directory / f"{index}.bin", data, sync=True)
+                self.directory.mkdir(parents=True, exist_ok=True)
+                write_atomically(self.directory / f"{index}.bin", data, sync=True)
         return self._map_block(index) or self._open_block(data)
 
     def _open_block(self, buffer: bytes | mmap.mmap) -> Block:
@@ -187,7 +198,7 @@ class BlockStore:
         passes = compute_region_passes(contacts, node_table, self._region_index)
         contacts = select_overlapping(contacts, start_us, end_us)
         contacts = select_rows(contacts, order_contacts(contacts))
-        crosslinks = select_crosslinks(contacts, node_table)
+        crosslinks = select_packet_links(contacts, node_table)
         adjacency = encode_adjacency(crosslinks, len(node_table.routers), start_us, end_us)
         crosslinks = select_rows(crosslinks, np.argsort(crosslinks["start_us"], kind="stable"))
         passes = select_overlapping(passes, start_us, end_us)

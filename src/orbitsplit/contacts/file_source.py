@@ -1,6 +1,7 @@
 """Maps the nodes of a contact plan file to the scenario's satellites and relays."""
 
 import logging
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -8,17 +9,21 @@ import numpy as np
 from orbitsplit.contacts.readers import PlanFile, read_plan
 from orbitsplit.contacts.rows import Rows, join_adjacent, select_rows, select_uplinks
 from orbitsplit.contacts.sources import DELAY_BIN_US, TableSource
+from orbitsplit.contacts.stations import add_station_network
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.ground import MAX_STATION_COUNT, Station
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
 from orbitsplit.tables.names import ignore_similar_names
 
 _logger = logging.getLogger(__name__)
 
 
-def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
+def load_table_source(
+    scenario: Scenario, relays: Relays, stations: Sequence[Station] = ()
+) -> TableSource:
     """Read the plan of a constellation whose kind is `contact_plan`."""
     settings = scenario.constellation
     path = Path(str(settings.path))
@@ -29,22 +34,25 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
             f"{path}, {plan.node_locations[0]}: node {plan.nodes[0].number} is a bare number, but "
             "other nodes are named satellite-N or relay-N; use one form"
         )
+    station_count = _count_stations(path, plan, scenario, len(stations))
     if plan.nodes[0].tier:
-        node_table, numbers = _map_named_nodes(path, plan, relays)
+        node_table, numbers = _map_named_nodes(path, plan, relays, station_count)
     elif settings.relay_nodes:
-        node_table, numbers = _map_listed_nodes(path, plan, settings, relays)
+        node_table, numbers = _map_listed_nodes(path, plan, scenario, relays)
     else:
-        node_table, numbers = _map_consecutive_nodes(path, plan, settings, relays)
+        node_table, numbers = _map_consecutive_nodes(path, plan, settings, relays, station_count)
     contacts = plan.contacts.copy()
     for name in ("source", "destination"):
         contacts[name] = np.array(numbers)[contacts[name]]
     has_satellite = node_table.is_satellite(contacts["source"])
     has_satellite |= node_table.is_satellite(contacts["destination"])
-    if not has_satellite.all():
-        _logger.warning(
-            "%s: %d contacts between two relays are ignored", path, np.count_nonzero(~has_satellite)
-        )
-    contacts = select_rows(contacts, has_satellite)
+    # The scenario's terrestrial links replace those that `export-contacts` has written.
+    has_server = node_table.is_server(contacts["source"])
+    has_server |= node_table.is_server(contacts["destination"])
+    if ignored_count := np.count_nonzero(~has_satellite & ~has_server):
+        subject = "two relays or stations" if station_count else "two relays"
+        _logger.warning("%s: %d contacts between %s are ignored", path, ignored_count, subject)
+    contacts = select_rows(contacts, has_satellite & ~has_server)
     delay_bins = contacts["delay_us"] // DELAY_BIN_US
     contacts = join_adjacent(contacts, (contacts["kbit_s"], delay_bins))
     if scenario.runtime.strict_inputs:
@@ -53,15 +61,50 @@ def load_table_source(scenario: Scenario, relays: Relays) -> TableSource:
                 f"constellation.relay_nodes = {list(settings.relay_nodes)} has no effect with "
                 f"{path}, which names its relays; remove it"
             )
-        if not (plan.nodes[0].tier or settings.relay_nodes):
+        if not (plan.nodes[0].tier or settings.relay_nodes or station_count):
             _check_first_relay(path, contacts, node_table)
+    if station_count:
+        contacts = add_station_network(contacts, node_table, scenario.links, stations)
     satellite_count = node_table.satellite_count
     plane_count = min(settings.plane_count, satellite_count)
     plane_index = np.arange(satellite_count) * plane_count // satellite_count
     return TableSource(contacts, node_table, plane_index)
 
 
-def _create_node_table(path: Path, satellite_count: int, relays: Relays) -> NodeTable:
+def _count_stations(path: Path, plan: PlanFile, scenario: Scenario, entry_count: int) -> int:
+    """`entry_count` stations are in `[ground]`. The plan may name or list them instead."""
+    listed = scenario.ground.station_nodes
+    if listed and (plan.nodes[0].tier or not scenario.constellation.relay_nodes):
+        raise InputError(
+            f"ground.station_nodes = {list(listed)} needs constellation.relay_nodes, and a plan "
+            "with numbered nodes"
+        )
+    named = [node for node in plan.nodes if node.tier in ("station", "server")]
+    if scenario.round.aggregator_site != "ground":
+        if named:
+            raise InputError(
+                f"{path}: {named[0].tier}-{named[0].number} requires "
+                'round.aggregator_site = "ground"'
+            )
+        return 0
+    count = max((node.number + 1 for node in named if node.tier == "station"), default=len(listed))
+    if entry_count and (count > entry_count or (listed and count != entry_count)):
+        raise InputError(f"{path}: the plan has {count} stations, but [ground] has {entry_count}")
+    if scenario.constellation.relay_nodes and not plan.nodes[0].tier and not listed:
+        raise InputError("constellation.relay_nodes needs ground.station_nodes for the stations")
+    if not 0 < (count := entry_count or count) <= MAX_STATION_COUNT:
+        raise InputError(
+            f'{path}: the plan has {count} stations; round.aggregator_site = "ground" needs 1 to '
+            f"{MAX_STATION_COUNT}, named station-N or listed in ground.station_nodes"
+        )
+    return count
+
+
+def _create_node_table(
+    path: Path, satellite_count: int, relays: Relays, station_count: int
+) -> NodeTable:
+    if station_count and 0 < satellite_count <= MAX_SATELLITE_COUNT:  # No satellite is a replica.
+        return relays.create_node_table(satellite_count, station_count)
     if not REPLICA_COUNT <= satellite_count <= MAX_SATELLITE_COUNT:
         raise InputError(
             f"{path}: the plan has {satellite_count} satellites; {REPLICA_COUNT} replicas need at "
@@ -95,7 +138,9 @@ def _check_first_relay(path: Path, contacts: Rows, node_table: NodeTable) -> Non
         )
 
 
-def _map_named_nodes(path: Path, plan: PlanFile, relays: Relays) -> tuple[NodeTable, list[int]]:
+def _map_named_nodes(
+    path: Path, plan: PlanFile, relays: Relays, station_count: int
+) -> tuple[NodeTable, list[int]]:
     satellite_count = max((n.number + 1 for n in plan.nodes if n.tier == "satellite"), default=0)
     for node, location in zip(plan.nodes, plan.node_locations, strict=True):
         if node.tier == "relay" and node.number >= relays.count:
@@ -103,42 +148,50 @@ def _map_named_nodes(path: Path, plan: PlanFile, relays: Relays) -> tuple[NodeTa
                 f"{path}, {location}: relay-{node.number} does not exist; the fleet has "
                 f"{relays.count} relays, numbered from 0"
             )
-    node_table = _create_node_table(path, satellite_count, relays)
+    node_table = _create_node_table(path, satellite_count, relays, station_count)
     return node_table, [node_table.parse_name(f"{n.tier}-{n.number}") for n in plan.nodes]
 
 
 def _map_listed_nodes(
-    path: Path, plan: PlanFile, settings: Constellation, relays: Relays
+    path: Path, plan: PlanFile, scenario: Scenario, relays: Relays
 ) -> tuple[NodeTable, list[int]]:
+    settings, station_nodes = scenario.constellation, scenario.ground.station_nodes
+    if shared := sorted(set(station_nodes).intersection(settings.relay_nodes)):
+        raise InputError(
+            f"ground.station_nodes and constellation.relay_nodes both have {shared[0]}"
+        )
     if len(settings.relay_nodes) != relays.count:
         raise InputError(
             f"constellation.relay_nodes has {len(settings.relay_nodes)} nodes, but the fleet has "
             f"{relays.count} relays"
         )
     numbers = {node.number for node in plan.nodes}
-    if missing := sorted(set(settings.relay_nodes) - numbers):
-        raise InputError(
-            f"{path}: constellation.relay_nodes has {missing[0]}, which has no contact"
-        )
-    satellites = sorted(numbers - set(settings.relay_nodes))
-    node_table = _create_node_table(path, len(satellites), relays)
+    for key, listed in (
+        ("constellation.relay_nodes", settings.relay_nodes),
+        ("ground.station_nodes", station_nodes),
+    ):
+        if missing := sorted(set(listed) - numbers):
+            raise InputError(f"{path}: {key} has {missing[0]}, which has no contact")
+    satellites = sorted(numbers.difference(settings.relay_nodes, station_nodes))
+    node_table = _create_node_table(path, len(satellites), relays, len(station_nodes))
     mapping = dict(zip(satellites, node_table.satellites, strict=True))
     mapping |= zip(settings.relay_nodes, node_table.relays, strict=True)
+    mapping |= zip(station_nodes, node_table.stations, strict=True)
     return node_table, [mapping[node.number] for node in plan.nodes]
 
 
 def _map_consecutive_nodes(
-    path: Path, plan: PlanFile, settings: Constellation, relays: Relays
+    path: Path, plan: PlanFile, settings: Constellation, relays: Relays, station_count: int
 ) -> tuple[NodeTable, list[int]]:
     satellite_count = settings.satellite_count
-    node_table = _create_node_table(path, satellite_count, relays)
+    node_table = _create_node_table(path, satellite_count, relays, station_count)
     nodes = node_table.disk_nodes
     for node, location in zip(plan.nodes, plan.node_locations, strict=True):
         if not 1 <= node.number <= len(nodes):
             raise InputError(
                 f"{path}, {location}: node {node.number} is neither a satellite (1 to "
                 f"constellation.satellite_count = {satellite_count}) nor a relay "
-                f"({satellite_count + 1} to {len(nodes)}); for other "
+                f"({len(node_table.routers) + 1} to {len(nodes)}); for other "
                 "numberings, list the relays in constellation.relay_nodes"
             )
     return node_table, [nodes[node.number - 1] for node in plan.nodes]

@@ -14,6 +14,7 @@ from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbitsplit.contacts import graph
 from orbitsplit.contacts.blocks import BLOCK_US, Block, BlockStore, retain_entry
@@ -27,9 +28,9 @@ from orbitsplit.contacts.rows import (
     join_adjacent,
     mark_adjacent,
     merge_overlapping,
-    select_crosslinks,
     select_ground_contacts,
     select_overlapping,
+    select_packet_links,
     select_rows,
     select_uplinks,
 )
@@ -42,8 +43,10 @@ from orbitsplit.contacts.sources import (
 from orbitsplit.contacts.writers import write_plan
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
+from orbitsplit.fleet.stations import load_stations
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.network import Links
 from orbitsplit.units import SECOND_US
 
 __all__ = ["Contact", "ContactPlan", "RegionPass", "build_contact_plan"]
@@ -104,7 +107,12 @@ class ContactPlan:
     def get_end_us(self) -> int | None:
         """Return the end of a plan file's last contact, or None if the plan has no end."""
         source = self.blocks.source
-        return int(source.contacts["end_us"].max()) if isinstance(source, TableSource) else None
+        if not isinstance(source, TableSource):
+            return None
+        rows, is_server = source.contacts, self.node_table.is_server
+        return int(
+            rows["end_us"][~is_server(rows["source"]) & ~is_server(rows["destination"])].max()
+        )
 
     def get_coverage_end_us(self) -> int | None:
         """Return the end of a plan file's last uplink, or None if the plan has no end."""
@@ -135,6 +143,13 @@ class ContactPlan:
         rows = self.blocks.get_block(end_us // BLOCK_US).list_link_contacts(source, destination)
         index = bisect.bisect_left(rows, end_us, key=lambda row: row.start_us)
         return rows[index] if index < len(rows) and rows[index].start_us == end_us else None
+
+    def extend_link(self, row: Contact) -> Contact:
+        """Return `row` with its next row, at the lower rate, if a plan file continues it."""
+        following = self.find_adjacent_contact(row.source, row.destination, row.end_us)
+        if following is None:
+            return row
+        return replace(row, end_us=following.end_us, kbit_s=min(row.kbit_s, following.kbit_s))
 
     def get_pass(
         self, source: int, destination: int, time_us: int, byte_count: int
@@ -215,12 +230,12 @@ class ContactPlan:
         return min(starts_us, default=(time_us // BLOCK_US + 1) * BLOCK_US)
 
     def list_neighbors(self, satellite: int, time_us: int) -> list[int]:
-        """Return the satellites to which `satellite` has an open crosslink, in ascending order."""
-        neighbors, routers = [], self.node_table.routers
+        """Return the core nodes to which `satellite` has an open crosslink, in ascending order."""
+        neighbors, core_nodes = [], self.node_table.core_nodes
         for contact in self._get_block(time_us).list_contacts(satellite):
-            if contact.destination not in routers:
+            if contact.destination >= core_nodes.stop:
                 break
-            if contact.start_us <= time_us < contact.end_us:
+            if contact.start_us <= time_us < contact.end_us and contact.destination in core_nodes:
                 neighbors.append(contact.destination)
         return neighbors
 
@@ -274,6 +289,8 @@ class ContactPlan:
         """Return when the contact really closes: its start if it never opens."""
         if not self._failure_fraction and not self._early_end_fraction:
             return contact.end_us
+        if any(map(self.node_table.is_server, (contact.source, contact.destination))):
+            return contact.end_us  # A terrestrial link is not a scheduled contact.
         identity = struct.pack(
             "<3q", *sorted((contact.source, contact.destination)), contact.start_us
         )
@@ -330,13 +347,14 @@ class ContactPlan:
         if self._table is None:
             return math.inf
         rows, window_us = (
-            select_crosslinks(self._table.contacts, self.node_table),
+            select_packet_links(self._table.contacts, self.node_table),
             self.pass_window_us,
         )
 
         def compute_median_kbit_s(time_us: int) -> float:
             rates = select_overlapping(rows, time_us, time_us + 1)["kbit_s"]
-            return float(np.median(rates)) if len(rates) >= self._router_count else math.inf
+            is_connectable = len(rates) >= len(self.node_table.packet_routers)
+            return float(np.median(rates)) if is_connectable else math.inf
 
         changes_us = np.union1d(rows["start_us"], rows["end_us"])
         return min(
@@ -347,12 +365,25 @@ class ContactPlan:
             default=math.inf,
         )
 
+    def find_slowest_carrier_kbit_s(self, links: Links) -> float:
+        """Return the lowest rate from a satellite to another carrier."""
+        if self._table is None:
+            crosslink_kbit_s = (
+                math.inf if links.crosslink_topology == "none" else links.crosslink_kbit_s
+            )
+            return min(links.station_downlink_kbit_s, crosslink_kbit_s)
+        rows, node_table = self._table.contacts, self.node_table
+        is_upward = node_table.is_satellite(rows["source"]) & node_table.is_router(
+            rows["destination"]
+        )
+        return float(rows["kbit_s"][is_upward].min(initial=links.terrestrial_kbit_s))
+
     def _find_hop_diameter(self) -> int:
         """Return the initial hop diameter, unless a plan file has a much larger one later."""
         diameter = self.initial_hop_diameter
         if self._table is None:
             return diameter
-        rows, count = select_crosslinks(self._table.contacts, self.node_table), self._router_count
+        rows, count = select_packet_links(self._table.contacts, self.node_table), self._router_count
         changes_us = np.union1d(rows["start_us"], rows["end_us"])
         later_diameter = max(
             (
@@ -401,9 +432,9 @@ def build_contact_plan(
     scenario: Scenario, relays: Relays, cache_directory: Path | None = None
 ) -> ContactPlan:
     """Build the scenario's plan. Jobs that share `cache_directory` share computed blocks."""
-    links = scenario.links
+    links, stations = scenario.links, load_stations(scenario)
     is_table = scenario.constellation.kind == "contact_plan"
-    source = load_table_source(scenario, relays) if is_table else OrbitSource(scenario, relays)
+    source = (load_table_source if is_table else OrbitSource)(scenario, relays, stations)
     blocks = BlockStore(source, relays.region_index, cache_directory)
     durations_us = _list_pass_durations(blocks)
     if len(durations_us) == 0 and not links.always_connected:

@@ -36,11 +36,12 @@ MAX_TIME_S = 4e9
 MAX_DELAY_S = 1e6
 MIN_KBIT_S = 0.001
 
+_TIERS = ("satellite", "station", "server", "relay")
 _SYNONYMS = {"delay_s": "delay|owlt|latency|light(time|s)|propagation"}
 
 
 class PlanNode(NamedTuple):
-    """A node as the file names it. `tier` is "satellite", "relay", or "" for a bare number."""
+    """A node as the file names it. `tier` is one of `_TIERS`, or "" for a bare number."""
 
     tier: str
     number: int
@@ -136,14 +137,14 @@ def _read_csv(path: Path) -> PlanFile:
     node_by_label: dict[str, PlanNode] = {}
     for column in ("source", "destination"):
         for label in dict.fromkeys(table[column].tolist()):
-            for tier in ("satellite", "relay"):
+            for tier in _TIERS:
                 if (number := parse_node_name(label, tier)) is not None:
                     node_by_label[label] = PlanNode("" if label[0].isdigit() else tier, number)
             if label not in node_by_label:
                 line = table.get_line(int((table[column] == label).argmax()))
                 raise InputError(
                     f"{path}, line {line}: {column} = {label[:80]!r} must be satellite-N, "
-                    "relay-N or a node number"
+                    "relay-N, station-N or a node number"
                 )
     nodes = sorted(set(node_by_label.values()))
     index_by_label = {label: bisect.bisect_left(nodes, n) for label, n in node_by_label.items()}

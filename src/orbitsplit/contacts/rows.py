@@ -181,6 +181,12 @@ def select_crosslinks(contacts: Rows, node_table: NodeTable) -> Rows:
     )
 
 
+def select_packet_links(contacts: Rows, node_table: NodeTable) -> Rows:
+    """Return the crosslinks that carry routed packets: with a ground core, the terrestrial ones."""
+    is_router = node_table.is_packet_router
+    return select_rows(contacts, is_router(contacts["source"]) & is_router(contacts["destination"]))
+
+
 def select_uplinks(contacts: Rows, node_table: NodeTable) -> Rows:
     return select_rows(contacts, node_table.is_relay(contacts["source"]))
 

@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 import numpy as np
@@ -22,6 +22,7 @@ from orbitsplit.contacts.rows import (
     select_uplinks,
     subtract_contacts,
 )
+from orbitsplit.contacts.stations import StationPasses, create_terrestrial_contacts
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.fleet.relays import Relays
@@ -37,6 +38,8 @@ from orbitsplit.orbits.visibility import (
 )
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.ground import Station
+from orbitsplit.scenario.sections.world import Constellation
 from orbitsplit.units import SECOND_US
 
 LIGHT_SPEED_KM_US = 0.299792458
@@ -79,26 +82,44 @@ def compute_cache_key(*values: object) -> str:
 class OrbitSource:
     """Contacts from geometry. They start and end on whole seconds."""
 
-    def __init__(self, scenario: Scenario, relays: Relays) -> None:
+    def __init__(
+        self, scenario: Scenario, relays: Relays, stations: Sequence[Station] = ()
+    ) -> None:
         settings, links = scenario.get_constellation(), scenario.links
         self._settings, self._links, self._relays = settings, links, relays
         self._pairs = None
-        if links.crosslink_topology == "grid":
+        if (topology := links.crosslink_topology) == "none":
+            self._pairs = np.empty((2, 0), np.int64)
+        elif topology != "range":
             if settings.kind == "tle":
                 raise InputError(
-                    'links.crosslink_topology = "grid" needs the planes of a Walker '
+                    f'links.crosslink_topology = "{topology}" needs the planes of a Walker '
                     'constellation; use "range" with constellation.kind = "tle"'
                 )
-            self._pairs = list_grid_pairs(settings)
+            self._pairs = list_grid_pairs(settings, links_planes=topology == "grid")
         self._orbits = orbits = build_orbits(settings)
-        self.node_table = relays.create_node_table(orbits.satellite_count)
+        self.node_table = relays.create_node_table(orbits.satellite_count, len(stations))
         _check_pair_count(orbits.satellite_count, relays.count, self._pairs is None)
         self.plane_index = orbits.plane_index
         period_s = DAY_S / np.array([element.revolutions_per_day for element in orbits.elements])
-        angle = compute_horizon_angle(orbits.apogee_radius_km, settings.min_elevation_deg)
-        # The factor allows for the Earth's rotation and for the extent of a region.
-        longest_pass_s = min(1.5 * (period_s * angle).max() / math.pi, MAX_PASS_LOOKAROUND_S)
-        self._pass_lookaround_s = math.ceil(max(longest_pass_s, settings.min_pass_s))
+
+        def compute_lookaround_s(site: Constellation | Station) -> int:
+            angle = compute_horizon_angle(orbits.apogee_radius_km, site.min_elevation_deg)
+            # The factor allows for the Earth's rotation and for the extent of a region.
+            longest_pass_s = min(1.5 * (period_s * angle).max() / math.pi, MAX_PASS_LOOKAROUND_S)
+            return math.ceil(max(float(longest_pass_s), site.min_pass_s))
+
+        self._pass_lookaround_s = compute_lookaround_s(settings)
+        self._station_passes = StationPasses(
+            orbits, stations, max(map(compute_lookaround_s, stations), default=0)
+        )
+        station_settings = (
+            stations,
+            links.station_uplink_kbit_s,
+            links.station_downlink_kbit_s,
+            links.terrestrial_kbit_s,
+            links.terrestrial_latency_s,
+        )
         self.digest = compute_cache_key(
             (sgp4.__version__, np.__version__, orbits.elements, orbits.start_utc),
             (settings.min_elevation_deg, settings.min_pass_s),
@@ -107,6 +128,7 @@ class OrbitSource:
             relays.uplink_kbit_s,
             relays.downlink_kbit_s,
             *relays.motion.iterate_arrays(),
+            *(station_settings if stations else ()),
         )
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
@@ -118,9 +140,23 @@ class OrbitSource:
             *_widen_range(start_us, end_us, LOOKAROUND_S),
         )
         rate = self._links.crosslink_kbit_s
-        return concatenate_contacts(
-            [ground_contacts, *_create_both_directions(crosslinks, rate, rate)]
+        parts = [ground_contacts, *_create_both_directions(crosslinks, rate, rate)]
+        if self.node_table.has_ground_core:
+            parts += self._compute_station_contacts(*_widen_range(start_us, end_us, LOOKAROUND_S))
+        return concatenate_contacts(parts)
+
+    def _compute_station_contacts(self, start_s: int, end_s: int) -> list[Rows]:
+        links, node_table = self._links, self.node_table
+        passes = self._station_passes.list_passes(start_s, end_s)
+        directions = _create_both_directions(
+            passes._replace(first=passes.first + node_table.stations.start),
+            links.station_uplink_kbit_s,
+            links.station_downlink_kbit_s,
         )
+        return [
+            merge_overlapping(concatenate_contacts(directions)),  # the parts of a very long pass
+            create_terrestrial_contacts(node_table, links, start_s * SECOND_US, end_s * SECOND_US),
+        ]
 
     def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
         settings, relays = self._settings, self._relays

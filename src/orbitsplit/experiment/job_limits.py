@@ -103,7 +103,7 @@ def check_replica_set(world: World) -> None:
     )
     raise InputError(
         f"no {REPLICA_COUNT} satellites can reach each other over crosslinks at the start, so no "
-        f"round can be replicated; {remedy}"
+        f"round can be replicated; {remedy}, or add ground stations (docs/ground.md)"
     )
 
 

@@ -71,7 +71,9 @@ def _measure_run(run: Run, verdict: Mapping[str, Any] | None) -> dict[str, Any]:
         "contributions": _measure_contributions(rows, checked["P5"]),
         "steps": _measure_steps(rows),
         "commit_gaps": checked["P4"],
-        "takeovers": list_takeovers(event_rows, run.info["pass_window_s"]),
+        "takeovers": list_takeovers(
+            event_rows, run.info["pass_window_s"], run.node_table.format_name
+        ),
         "sensor_energy": _estimate_energy(run, rows, sensor_traffic, stop_s),
         "regions": _summarize_regions(relays, run.info["region_names"]),
         "relays": relays,

@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from operator import attrgetter
 from typing import Any, NamedTuple
 
@@ -32,7 +32,11 @@ def list_terms(event_rows: Sequence[Row], pass_window_s: float) -> list[Term]:
     ]
 
 
-def list_takeovers(event_rows: Sequence[Row], pass_window_s: float) -> list[dict[str, Any]]:
+def list_takeovers(
+    event_rows: Sequence[Row],
+    pass_window_s: float,
+    format_name: Callable[[int], str] = "satellite-{}".format,
+) -> list[dict[str, Any]]:
     """Return each term that began by takeover, given the rows of `events.log` in time order.
 
     `latency_s` runs from the fault that ended the previous term to the new term's first quorum
@@ -42,7 +46,7 @@ def list_takeovers(event_rows: Sequence[Row], pass_window_s: float) -> list[dict
     return [
         {
             "time_s": to_seconds(start.time_us),
-            "satellite": f"satellite-{start.satellite}",
+            "satellite": format_name(start.satellite),
             "latency_s": to_seconds(start.time_us - causes[0].time_us) if causes else None,
         }
         for (start, *_), causes in zip(

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import RATE_SYNONYMS
+from orbitsplit.fleet.columns import ALTITUDE_SYNONYMS, RATE_SYNONYMS
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.fleet.gps_fixes import check_relay_positions, log_missing_fixes, mark_missing_fixes
 from orbitsplit.fleet.motion import Trajectory
@@ -32,15 +32,8 @@ _LIMITS = {
     "landed": (0, 1),
     **dict.fromkeys(RATE_COLUMNS, (0.001, 1e12)),
 }
-# Loggers add a source, a datum or a unit to an abbreviation, as in `gps_alt` and `Ele (m a.s.l.)`.
-_ALTITUDE_QUALIFIERS = (
-    "(gps|gnss|rtk|baro(metric)?|press(ure)?|geo(m|metric)?|ellipsoid(al)?|abs(olute)?|rel(ative)?"
-    "|pos(ition)?|location|coord|point|raw|dem|ground|site|station|relay|balloon|drone|osd"
-    r"|a?msl|asl|agl|hae|wgs|above|mean|sea|level|in|k?m|met(er|re)s?|ft|feet|\d){0,8}"
-)
 _SYNONYMS = {
-    "altitude_m": "altitud|height|^elevation(?!deg|mask|angle)|flightlevel|h(ö|oe)he|altura|"
-    f"^{_ALTITUDE_QUALIFIERS}(alti?|ele|elev|elevation|hg?t|[hz]|a?msl|asl|agl|hae){_ALTITUDE_QUALIFIERS}$",
+    "altitude_m": ALTITUDE_SYNONYMS,
     "sensor_count": "sensors(?![a-z])|sensorsper|sensor(count|num)|^(n|num)?sensor$|clients|^count$",
     "sensor_kbit_s": f"^(?!.*(up|down)).*({RATE_SYNONYMS})",
     "relay_uplink_kbit_s": f"up(link|load)|^up.*({RATE_SYNONYMS})",

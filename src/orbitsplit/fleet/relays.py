@@ -46,8 +46,8 @@ class Relays:
     sensor_kbit_s: FloatArray
     motion: Motion
 
-    def create_node_table(self, satellite_count: int) -> NodeTable:
-        return NodeTable(satellite_count, self.count, int(self.sensor_count.sum()))
+    def create_node_table(self, satellite_count: int, station_count: int = 0) -> NodeTable:
+        return NodeTable(satellite_count, self.count, int(self.sensor_count.sum()), station_count)
 
 
 def build_relays(scenario: Scenario) -> Relays:

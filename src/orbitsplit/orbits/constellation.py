@@ -165,11 +165,12 @@ def build_orbits(settings: Constellation) -> Orbits:
     return orbits
 
 
-def list_grid_pairs(settings: Constellation) -> IntArray:
+def list_grid_pairs(settings: Constellation, links_planes: bool = True) -> IntArray:
     """Return the pairs of `links.crosslink_topology = "grid"`, of shape (2, pair).
 
     Each satellite links to the next in its plane, and to the nearest in phase in the next plane.
     The seam of a star has no links, because its two planes move in opposite directions.
+    Without `links_planes`, the pairs are those of `"intra_plane"`.
     """
     plane_count = settings.plane_count
     plane_size = settings.satellite_count // plane_count
@@ -181,6 +182,8 @@ def list_grid_pairs(settings: Constellation) -> IntArray:
     adjacent = next_plane * plane_size + (index_in_plane + shift) % plane_size
     if settings.kind == "walker_star" or plane_count <= 2:
         adjacent = np.where(next_plane == 0, satellites, adjacent)
+    if not links_planes:
+        adjacent = satellites
     pairs = np.sort([np.tile(satellites, 2), np.concatenate([fore, adjacent])], axis=0)
     return np.unique(pairs[:, pairs[0] != pairs[1]], axis=1)
 

@@ -12,6 +12,7 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
+from orbitsplit.contacts.carrier_routes import CarrierRoutes
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.partition import Partition
@@ -20,6 +21,7 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.learning.learner import Learner
 from orbitsplit.protocol.consensus.record import VersionInfo
+from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.protocol.messages import LinkMessage, TrafficKind
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.protocol.policies import Policies
@@ -48,6 +50,12 @@ class Environment:
     # How often each rare branch ran in this process. Fault campaigns require every one.
     branch_counts: Counter[str] = field(default_factory=Counter)
     phases: tuple["Environment", ...] = ()  # of a fork: one for each of `scenario.list_phases`
+    carrier_routes: CarrierRoutes | None = None  # with a ground core
+
+    def get_routes(self) -> CarrierRoutes:
+        if self.carrier_routes is None:
+            raise InvariantError("a job without stations has no carriers")
+        return self.carrier_routes
 
     def get_phase(self, base_version: int) -> "Environment":
         """Return the settings, learner and durations of the training on `base_version`."""

@@ -413,6 +413,88 @@ class ManifestReply(Message, frozen=True):
     merged: Outcome | None
 
 
+# Carriers (`custody/`). Only the status is routed. The others cross one link.
+
+
+class RoundStatus(Message, frozen=True):
+    """The results of a record that a quorum has stored, in a write that began at `confirmed_us`."""
+
+    confirmed_us: int
+    latest: VersionInfo
+    next_version_us: int  # no later version is scheduled before this time
+    outcomes: bytes  # as in the record: each relay's last one
+    earlier_outcomes: tuple[Outcome, ...]  # of lower bases, which relays have asked about
+
+
+class StatusOffer(Message, frozen=True):
+    status: RoundStatus
+    version: int  # the latest that the sender can supply, or -1
+
+
+class StatusQuery(Message, frozen=True):
+    """Asks for a reply once any condition holds. From a carrier, it asks for a `StatusOffer`."""
+
+    header: ContributionHeader | None  # The status has its outcome.
+    confirmed_us: int  # The status is from this time or later.
+    minimum_version: int  # The carrier can supply it, or a later one.
+
+
+class StatusReply(Message, frozen=True):
+    confirmed_us: int
+    latest_version: int
+    recorded_base_version: int
+    outcome: Outcome | None
+    version: int  # as in `StatusOffer`
+
+
+class CustodyRequest(UploadRequest, frozen=True):
+    deadline_us: int  # for the arrival at a station; another carrier can meet it too
+
+
+class UploadDeferred(Message, frozen=True):
+    """The carrier has no space or volume for the upload before `retry_us`."""
+
+    digest_prefix: bytes
+    retry_us: int
+
+
+class PendingReceipt(Message, frozen=True):
+    """A carrier has stored this range of a payload. That is no acknowledgement."""
+
+    digest_prefix: bytes
+    start: int
+    end: int
+    arrival_us: int  # at a station, as planned
+
+
+BundleKey = tuple[int, int, bytes, int, int]  # relay, base version, digest prefix, offset and size
+
+
+class Bundle(Value, frozen=True):
+    """A part of a payload in a carrier's custody, or without `data` only its header."""
+
+    header: ContributionHeader
+    offset: int
+    data: bytes
+    is_query: bool = False  # The relay asks for the outcome even if a later base has one.
+    visited: tuple[int, ...] = ()  # the carriers since the start of its detour
+
+    def get_key(self) -> BundleKey:
+        header = self.header
+        digest_prefix = header.payload_digest[:DIGEST_PREFIX_BYTE_COUNT]
+        return header.relay, header.base_version, digest_prefix, self.offset, len(self.data)
+
+
+class CustodyTransfer(Message, frozen=True):
+    bundles: tuple[Bundle, ...]
+
+
+class CustodyReceipt(Message, frozen=True):
+    keys: tuple[BundleKey, ...]  # The sender has stored these bundles, or knows their outcomes.
+    returned_keys: tuple[BundleKey, ...]  # It has no space for these before `full_until_us`.
+    full_until_us: int
+
+
 HolderMessage = ArchivePoll | ArchiveQuery | ArchiveCopy | ArchiveMiss | ManifestQuery
 
 
@@ -422,7 +504,7 @@ SatelliteMessage = (
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | WitnessRequest | WitnessReply | TermEnded | Nomination
     | BlobPart | BlobQuery | LinkTest | LinkTestReply | RateTest | RateProbe | Resignation
-    | Handoff | HolderMessage | ArchiveStatus | ManifestReply
+    | Handoff | HolderMessage | ArchiveStatus | ManifestReply | RoundStatus
 )  # fmt: skip
 
 
@@ -464,7 +546,11 @@ RelayMessage = (
     | BootQuery
 )  # fmt: skip
 GatewayMessage = VersionPart | UploadGrant | SlowGateway | Reply
-LinkMessage = RelayMessage | GatewayMessage | Packet
+CarrierMessage = (
+    StatusOffer | StatusQuery | StatusReply | CustodyRequest | UploadDeferred | PendingReceipt
+    | CustodyTransfer | CustodyReceipt
+)  # fmt: skip
+LinkMessage = RelayMessage | GatewayMessage | Packet | CarrierMessage
 
 FRAME_OVERHEAD_BYTES = 24
 MIN_BULK_BYTES = 1 << 16  # From this size on, MessagePack gives bytes a length field of 4 bytes.
@@ -478,8 +564,10 @@ def map_bulk(message: Any, convert: Callable[[bytes], bytes]) -> Any:
     if kind is Packet:
         if message.byte_count >= MIN_BULK_BYTES:
             return replace(message, body=map_bulk(message.body, convert))
-    elif kind is UploadPart or kind is VersionPart or kind is BlobPart:
+    elif kind is UploadPart or kind is VersionPart or kind is BlobPart or kind is Bundle:
         return replace(message, data=convert(message.data))
+    elif kind is CustodyTransfer:
+        return CustodyTransfer(tuple(map_bulk(bundle, convert) for bundle in message.bundles))
     elif kind is Write:
         return replace(message, blobs={key: convert(blob) for key, blob in message.blobs.items()})
     elif kind is ArchivePoll:

@@ -213,7 +213,7 @@ class Network:
 
     def _count_slow_links(self, margin_us: int | None = None) -> int:
         backlog = self._context.device.get_link_backlog()
-        routers = self._plan.node_table.routers
+        routers = self._plan.node_table.packet_routers
         return sum(self._is_slow(node, margin_us) for node in backlog if node in routers)
 
     def _is_slow(self, neighbor: int, margin_us: int | None = None) -> bool:

@@ -345,7 +345,7 @@ class Relay:
         """End the training or the upload if a version that the relay has seen makes it stale."""
         context, base, upload = self._context, self._training_base, self.upload
         known_version = max(self._download.version, self._held.info.number if self._held else -1)
-        oldest_base = known_version - context.environment.scenario.round.max_staleness_versions
+        oldest_base = known_version - context.environment.scenario.round.get_max_staleness()
         if base and base.info.number < oldest_base and context.now_us >= self.abandon_us:
             context.count_branch("stale_training_abandoned")
             context.effects.ends_training = self._is_training_abandoned = True
@@ -356,7 +356,7 @@ class Relay:
     def _estimate_stale_us(self, upload: Upload) -> int:
         """Return when `upload` becomes stale if every round has its full duration."""
         environment, closed_us = self._context.environment, upload.contribution.base_closed_us
-        round_count = environment.scenario.round.max_staleness_versions + 1
+        round_count = environment.scenario.round.get_max_staleness() + 1
         return closed_us + round_count * environment.timing.round_us
 
     def _is_busy(self) -> bool:
@@ -487,7 +487,7 @@ class Relay:
         self._training_base, self._training_started_us = base, self._context.now_us
         self._is_training_abandoned = False
         environment = self._context.environment
-        fresh_us = environment.scenario.round.max_staleness_versions * environment.timing.round_us
+        fresh_us = environment.scenario.round.get_max_staleness() * environment.timing.round_us
         self.abandon_us = max(base.info.closed_us + fresh_us, self._next_version_us)
         self._report_activity()
         # By this time, an attempt that finds no sensor has ended.

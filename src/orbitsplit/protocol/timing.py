@@ -148,6 +148,11 @@ def get_max_latency_us(scenario: Scenario, tier: str) -> int:
     return to_microseconds(max(latencies_s, default=0.0))
 
 
+def compute_receipt_us(scenario: Scenario, timing: Timing) -> int:
+    """Return the time from an upload's last byte until its carrier's receipt has arrived."""
+    return timing.poll_us + timing.link_timeout_us + 2 * get_max_latency_us(scenario, "relay")
+
+
 def _get_crosslink_late_delay_us(scenario: Scenario) -> int:
     entries = [entry for entry in scenario.links.impairments if entry.tier == "crosslink"]
     delays_s = [entry.late_delay_s for entry in entries if entry.late_fraction]

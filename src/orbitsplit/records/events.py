@@ -248,6 +248,13 @@ class DiskListed(Row, tag=42):
     digests: list[bytes]
 
 
+class BufferChanged(Row, tag=48):
+    """The payload bytes on a carrier's disk, after a transaction or at a boot."""
+
+    satellite: int  # or a station
+    byte_count: int
+
+
 class TransmissionLost(Row, tag=45):
     """A ground link lost a message or a chunk, whose bytes took from `time_us` to `end_us`."""
 

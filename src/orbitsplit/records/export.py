@@ -60,6 +60,7 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.ColdStarted: "cold_started",
     events.LogsInterrupted: "logs_interrupted",
     events.TrainingStopped: "training_stopped",
+    events.BufferChanged: "buffer_changed",
     events.DiskChanged: "disk_changed",
     events.DiskListed: "disk_listed",
     events.TransmissionLost: "transmission_lost",
@@ -112,7 +113,11 @@ def _read_entries(
     elif availability:
         entries = _export_availability(run)
     elif fleet:
-        disk_rows = sorted(run.read_disk_changes(), key=attrgetter("satellite"))
+        disk_types = (events.DiskChanged, events.DiskListed, events.BufferChanged)
+        disk_rows = sorted(
+            (row for row in run.read_link_rows() if isinstance(row, disk_types)),
+            key=attrgetter("satellite"),
+        )
         lost_rows = sorted(
             (row for row in run.read_link_rows() if isinstance(row, events.TransmissionLost)),
             key=attrgetter("source_node", "destination_node"),
@@ -227,7 +232,7 @@ class _RowFormatter:
     """Converts rows to the public names: nodes by name, times in seconds, digests in hex."""
 
     def __init__(self, run: Run) -> None:
-        format_satellite = "satellite-{}".format
+        format_satellite = run.node_table.format_name  # or a server
         # Stored field -> (exported key, conversion). Other fields are exported unchanged.
         self._conversions: dict[str, tuple[str, Callable[[Any], object]]] = {
             "digest": ("digest", bytes.hex),

@@ -113,6 +113,12 @@ def find_last_checkpoint(directory: Path) -> str:
     return max(names, default="")
 
 
+def list_core_directories(root: Path) -> list[Path]:
+    """Return the directories of the nodes that can hold versions: the servers, or else the satellites."""
+    directory = root / NODE_DIRECTORY
+    return sorted(directory.glob("server-*")) or sorted(directory.glob("satellite-*"))
+
+
 def find_record_root(run_directory: Path, name: str) -> Path:
     """Return the directory under which a reader finds the path or pattern `name`.
 

@@ -16,7 +16,9 @@ if TYPE_CHECKING:  # Opening a run does not import NumPy.
     import numpy as np
     from numpy.typing import NDArray
 
-_NAME_PATTERN = re.compile(r"(satellite|relay|sensor)-(0|[1-9][0-9]{0,11})")
+_NAME_PATTERN = re.compile(r"(satellite|station|server|relay|sensor)-(0|[1-9][0-9]{0,11})")
+SERVER_COUNT = 5  # of a job with stations
+
 IntOrArray = TypeVar("IntOrArray", int, "NDArray[np.int64]")
 
 
@@ -34,36 +36,62 @@ class NodeTable:
     routers are consecutive from 0 and precede all other nodes.
     """
 
-    def __init__(self, satellite_count: int, relay_count: int, sensor_count: int) -> None:
+    def __init__(
+        self, satellite_count: int, relay_count: int, sensor_count: int, station_count: int = 0
+    ) -> None:
         self.satellite_count = satellite_count
         self.relay_count = relay_count
         self.sensor_count = sensor_count
-        satellites, relays, sensors = allocate_ranges([satellite_count, relay_count, sensor_count])
-        self._tiers = {"satellite": satellites, "relay": relays, "sensor": sensors}
+        self.station_count = station_count
+        self.has_ground_core = station_count > 0
+        server_count = SERVER_COUNT if self.has_ground_core else 0
+        satellites, stations, servers, relays, sensors = allocate_ranges(
+            [satellite_count, station_count, server_count, relay_count, sensor_count]
+        )
+        self._tiers = {
+            "satellite": satellites,
+            "station": stations,
+            "server": servers,
+            "relay": relays,
+            "sensor": sensors,
+        }
         self._first_relay, self._first_sensor = relays.start, sensors.start
 
         self.satellites = satellites  # have orbits, and are the relays' gateways
+        self.stations = stations
+        self.servers = servers
         self.relays = relays
         self.sensors = sensors
-        self.routers = satellites  # forward packets to each other, over crosslinks
-        self.core_nodes = satellites  # can be the aggregator, a replica or an archive holder
-        self.disk_nodes = (*satellites, *relays)  # have a driver, a disk and contacts, ascending
+        # A link between two routers is a crosslink, also if it has a station or server at one end.
+        self.routers = range(servers.stop) if servers else satellites
+        self.core_nodes = servers or satellites  # can be the aggregator, a replica or a holder
+        # They send routed packets to each other. The other routers are linked only hop by hop.
+        self.packet_routers = range(stations.start, servers.stop) if servers else satellites
+        self.carriers = range(stations.stop if servers else 0)  # store and forward
+        self.disk_nodes = (*self.routers, *relays)  # have a driver, a disk and contacts, ascending
         # The lengths of arrays that are indexed by any disk node, and by any node.
         self.disk_node_limit, self.node_limit = relays.stop, sensors.stop
 
         # Unlike `in` on a range, these take constant time for a NumPy integer too.
         self.is_satellite = _create_predicate(self.satellites)
+        self.is_station = _create_predicate(self.stations)
+        self.is_server = _create_predicate(self.servers)
+        self.is_packet_router = _create_predicate(self.packet_routers)
         self.is_relay = _create_predicate(self.relays)
         self.is_sensor = _create_predicate(self.sensors)
         self.is_router = _create_predicate(self.routers)
         self.is_core_node = _create_predicate(self.core_nodes)
         self.is_cell_node = _create_predicate(range(relays.start, sensors.stop))
 
-    def __reduce__(self) -> tuple[type[NodeTable], tuple[int, int, int]]:
-        return NodeTable, (self.satellite_count, self.relay_count, self.sensor_count)
+    def __reduce__(self) -> tuple[type[NodeTable], tuple[int, int, int, int]]:
+        counts = (self.satellite_count, self.relay_count, self.sensor_count, self.station_count)
+        return NodeTable, counts
 
     def __repr__(self) -> str:
-        return ", ".join(f"{len(nodes)} {tier}s" for tier, nodes in self._tiers.items())
+        return ", ".join(f"{len(nodes)} {tier}s" for tier, nodes in self._tiers.items() if nodes)
+
+    def get_core_tier(self) -> str:
+        return "server" if self.has_ground_core else "satellite"
 
     def list_nodes(self) -> list[int]:
         return [*self.disk_nodes, *self.sensors]
@@ -111,7 +139,10 @@ class NodeTable:
     def parse_name(self, name: str) -> int:
         match = _NAME_PATTERN.fullmatch(name)
         if match is None:
-            raise InputError(f"{name!r} is not a node name: use satellite-N, relay-N or sensor-N")
+            patterns = [f"{tier}-N" for tier, nodes in self._tiers.items() if nodes]
+            raise InputError(
+                f"{name!r} is not a node name: use {', '.join(patterns[:-1])} or {patterns[-1]}"
+            )
         nodes, index = self._tiers[match[1]], int(match[2])
         if index >= len(nodes):
             raise InputError(f"{name!r} does not exist: the {match[1]} count is {len(nodes)}")

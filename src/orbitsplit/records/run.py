@@ -130,8 +130,12 @@ class Run:
 
     @cached_property
     def node_table(self) -> NodeTable:
+        info = self.info
         return NodeTable(
-            self.info["satellite_count"], self.info["relay_count"], self.info["sensor_count"]
+            info["satellite_count"],
+            info["relay_count"],
+            info["sensor_count"],
+            len(info.get("station_names", ())),
         )
 
     @property

@@ -176,6 +176,7 @@ def _list_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     yield from _list_fleet_exclusions(scenario)
     yield from _list_file_exclusions(scenario)
     yield from _list_link_exclusions(scenario)
+    yield from _list_ground_exclusions(scenario)
     yield from _list_control_exclusions(scenario)
     if scenario.training.scheme == "central":
         yield from _list_central_exclusions(scenario)
@@ -346,6 +347,28 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     for index, impairment in enumerate(links.impairments):
         if not impairment.late_fraction:
             yield Exclusion(f"links.impairments.{index}", "late_delay_s", "late_fraction", True)
+
+
+def _list_ground_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    station_rates = "station_uplink_kbit_s station_downlink_kbit_s"
+    if scenario.round.aggregator_site == "ground":
+        yield Exclusion("round", "handoff successor_factory successor_arguments", "aggregator_site")
+    else:
+        names = f"{station_rates} terrestrial_kbit_s terrestrial_latency_s"
+        yield Exclusion("links", names, "round.aggregator_site", True)
+        yield Exclusion("constellation", "buffer_bytes", "round.aggregator_site", True)
+    if scenario.ground.stations_path is not None:
+        yield Exclusion("ground", "stations", "stations_path")
+    if scenario.links.crosslink_topology == "none":
+        names = "crosslink_kbit_s crosslink_range_km"
+        yield Exclusion("links", names, "crosslink_topology", True)
+    if scenario.constellation.kind == "contact_plan":
+        yield Exclusion("links", station_rates, "constellation.kind", True)
+        for index in range(len(scenario.ground.stations)):
+            names = "altitude_m min_elevation_deg min_pass_s"
+            yield Exclusion(f"ground.stations.{index}", names, "constellation.kind", True)
+    else:
+        yield Exclusion("ground", "station_nodes", "constellation.kind")
 
 
 def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:

@@ -21,18 +21,17 @@ def explain_insufficient_rate(
     `plan_kbit_s` is the fastest crosslink's rate in a contact plan from a file.
     """
     is_from_file = scenario.constellation.kind == "contact_plan"
-    kbit_s = plan_kbit_s if is_from_file else scenario.links.crosslink_kbit_s
+    is_on_ground = scenario.round.aggregator_site == "ground"
+    kbit_s = plan_kbit_s if is_from_file or is_on_ground else scenario.links.crosslink_kbit_s
     byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count
     window_s = to_seconds(pass_window_us)
     single_kbit_s = byte_count / 125 / window_s
     min_kbit_s = MIN_CROSSING_COUNT * single_kbit_s
     if kbit_s >= min_kbit_s or scenario.training.scheme == "central":
         return None
-    setting = (
-        f"the crosslinks of constellation.path, of at most {kbit_s:g} kbit/s, are"
-        if is_from_file
-        else f"links.crosslink_kbit_s = {kbit_s:g} is"
-    )
+    setting = f"links.{'terrestrial' if is_on_ground else 'crosslink'}_kbit_s = {kbit_s:g} is"
+    if is_from_file and not is_on_ground:
+        setting = f"the crosslinks of constellation.path, of at most {kbit_s:g} kbit/s, are"
     return (
         f"{setting} too slow for the promises: a version and its open round ({byte_count:,} bytes) "
         f"take {byte_count / 125 / kbit_s:,.0f} s to cross one link, and a pass lasts "

@@ -13,6 +13,7 @@ from orbitsplit.scenario.sections.control import Fault, Recording, Runtime, Stop
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.energy import Energy
 from orbitsplit.scenario.sections.files import Files
+from orbitsplit.scenario.sections.ground import Ground
 from orbitsplit.scenario.sections.learning import Model, Strategy, Training
 from orbitsplit.scenario.sections.network import Admission, Links, Round
 from orbitsplit.scenario.sections.sensors import Mobility, SensorTraits
@@ -51,6 +52,7 @@ class Scenario(Section):
     fleet: Fleet = Fleet()
     sensors: SensorTraits = SensorTraits()
     constellation: Constellation = Constellation()
+    ground: Ground = Ground()
     links: Links = Links()
     data: Data = Data()
     model: Model = Model()
@@ -71,6 +73,20 @@ class Scenario(Section):
         """Return the scenario with `slot_ms`, unless it sets `links.slot_ms` itself."""
         links = msgspec.structs.replace(self.links, slot_ms=self.links.slot_ms or slot_ms)
         return msgspec.structs.replace(self, links=links)
+
+    def resolve_staleness(self, version_count: int) -> "Scenario":
+        """Return the scenario with `version_count` for `round.max_staleness_versions = "auto"`."""
+        if self.round.max_staleness_versions != "auto":
+            return self
+        replace = msgspec.structs.replace
+        forks = tuple(
+            replace(entry, round=replace(entry.round, max_staleness_versions=version_count))
+            if entry.round
+            else entry
+            for entry in self.before_fork
+        )
+        settings = replace(self.round, max_staleness_versions=version_count)
+        return replace(self, round=settings, before_fork=forks)
 
     def list_phases(self) -> list["Scenario"]:
         """Return the scenario before each fork, and then this one."""

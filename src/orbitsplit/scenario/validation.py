@@ -2,6 +2,7 @@
 
 import re
 
+from orbitsplit.records.node_table import SERVER_COUNT
 from orbitsplit.scenario.keys import Key, create_value_error, format_suggestion
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.sections.control import Fault
@@ -13,12 +14,17 @@ _GROUP_TIERS = {
     "replica": "satellite",
     "archive": "satellite",
     "satellites": "satellite",
+    "stations": "station",
+    "servers": "server",
     "relays": "relay",
     "sensors": "sensor",
 }
 _REGION_TIERS = {"region": "relay", "sensors": "sensor"}
-_REQUIRED_TIERS = {"partition": "satellite", "move": "sensor"}
-_INDEXED_TARGET = re.compile(r"(satellite-|relay-|sensor-|plane:)(0|[1-9][0-9]{0,17})")
+_REQUIRED_TIERS = {"partition": ("satellite", "station", "server"), "move": ("sensor",)}
+_INDEXED_TARGET = re.compile(
+    r"(satellite-|station-|server-|relay-|sensor-|plane:)(0|[1-9][0-9]{0,17})"
+)
+_GROUND_SITE = 'round.aggregator_site = "ground"'
 _TARGET_PATTERNS = ("satellite-N", "relay-N", "sensor-N", "plane:N", "region:NAME", "sensors:NAME")
 
 
@@ -31,10 +37,32 @@ def validate_scenario(scenario: Scenario) -> None:
         if impairment.tier == "crosslink":
             raise create_value_error(key, impairment.region, 'tier = "crosslink" has no regions')
         _check_region(scenario, key, impairment.region, impairment.region)
+    _check_ground(scenario)
     for index, fault in enumerate(scenario.faults):
         _check_fault(scenario, ("faults", index), fault)
     for index in range(len(scenario.before_fork)):
         _check_fork(scenario, index)
+
+
+def _check_ground(scenario: Scenario) -> None:
+    ground, site = scenario.ground, scenario.round.aggregator_site
+    site_key = ("round", "aggregator_site")
+    has_stations = bool(ground.stations or ground.stations_path or ground.station_nodes)
+    if site == "ground":
+        if not has_stations and scenario.constellation.format != "csv":  # Its rows can name them.
+            raise create_value_error(
+                site_key, site, "requires [[ground.stations]] or ground.stations_path"
+            )
+    elif has_stations:
+        raise create_value_error(
+            site_key,
+            site,
+            f"a satellite aggregator cannot use ground stations yet; set {_GROUND_SITE}",
+        )
+    elif scenario.round.max_staleness_versions == "auto":
+        raise create_value_error(
+            ("round", "max_staleness_versions"), "auto", f"requires {_GROUND_SITE}"
+        )
 
 
 def _check_fork(scenario: Scenario, index: int) -> None:
@@ -84,6 +112,11 @@ def _check_fault(scenario: Scenario, key: Key, fault: Fault) -> None:
         ("occurrence", fault.occurrence > 1 and fault.trigger is None, "requires a trigger"),
         ("fraction", None not in (fault.count, fault.fraction), "cannot be combined with count"),
         (
+            "trigger",
+            str(fault.trigger).startswith("handoff") and scenario.round.aggregator_site == "ground",
+            f"{_GROUND_SITE} has no handoff",
+        ),
+        (
             "every_s",
             fault.every_s is not None and fault.every_s < slot_s,
             f"must be at least one slot of {slot_s} s (links.slot_ms)",
@@ -95,11 +128,16 @@ def _check_fault(scenario: Scenario, key: Key, fault: Fault) -> None:
     for index, target in enumerate(fault.targets):
         target_key = (*key, "targets", index)
         tier = _parse_target_tier(scenario, target_key, target)
-        required_tier = _REQUIRED_TIERS.get(fault.kind, tier)
-        if tier != required_tier:
+        tiers = _REQUIRED_TIERS.get(fault.kind, (tier,))
+        if tier not in tiers:
             raise create_value_error(
-                target_key, target, f'kind = "{fault.kind}" targets {required_tier}s, not {tier}s'
+                target_key, target, f'kind = "{fault.kind}" targets {tiers[0]}s, not {tier}s'
             )
+        has_ground_core = scenario.round.aggregator_site == "ground"
+        if tier in ("station", "server") and not has_ground_core:
+            raise create_value_error(target_key, target, f"requires {_GROUND_SITE}")
+        if target == "successor" and has_ground_core:
+            raise create_value_error(target_key, target, f"{_GROUND_SITE} has no handoff")
 
 
 def _parse_target_tier(scenario: Scenario, key: Key, target: str) -> str:
@@ -125,7 +163,7 @@ def _parse_target_tier(scenario: Scenario, key: Key, target: str) -> str:
 
 def _count_units(scenario: Scenario) -> dict[str, int]:
     """Return the node and plane counts that no file determines."""
-    counts = {}
+    counts = {"server": SERVER_COUNT}
     constellation, fleet = scenario.constellation, scenario.fleet
     if constellation.path is None:
         counts["satellite"] = constellation.satellite_count

@@ -7,13 +7,22 @@ from orbitsplit.learning.learner import Update
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.access.contribution import create_contribution, encode_contribution
 from orbitsplit.protocol.context import AdoptedVersion, Effects, NodeContext
+from orbitsplit.protocol.custody.buffer import BUNDLE_KEY_PREFIX, count_bundle_bytes
+from orbitsplit.protocol.custody.carrier import Carrier, SatelliteCarrier, Station
+from orbitsplit.protocol.custody.relay import CarriedRelay
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.observations import CopiesMissing, CorruptionDetected, Observation
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.protocol.stored import parse_blob_keys, read_blob
 from orbitsplit.protocol.training.trainer import TrainingResult
-from orbitsplit.records.events import DiskChanged, DiskListed, SensorsDepleted, TrainingComputed
+from orbitsplit.records.events import (
+    BufferChanged,
+    DiskChanged,
+    DiskListed,
+    SensorsDepleted,
+    TrainingComputed,
+)
 from orbitsplit.records.layout import HISTORY_DIRECTORY, LINK_DIRECTORY
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.conditions import Conditions
@@ -30,7 +39,7 @@ def format_history_name(world: World, node: int) -> str:
 
 
 class Driver:
-    machine: Satellite | Relay
+    machine: Satellite | Carrier | Relay
 
     def __init__(
         self, world: World, storage: Storage, links: Links, node: int, boot_us: int
@@ -175,6 +184,37 @@ class SatelliteDriver(Driver):
             return CorruptionDetected(now_us, self.node)
 
 
+class CarrierDriver(Driver):
+    """It logs the disk's payload bytes, so that `verify` need not take the carrier's word."""
+
+    def __init__(
+        self, world: World, conditions: Conditions, storage: Storage, node: int, boot_us: int
+    ) -> None:
+        super().__init__(
+            world, storage, SatelliteLinks(world, conditions, node, boot_us), node, boot_us
+        )
+        self._byte_counts: dict[str, int] = {}  # by key
+        if boot_us:
+            self._log_buffer({key: self.read(key) for key in self.list_keys()})
+        self.machine = (Station if world.node_table.is_station(node) else SatelliteCarrier)(
+            self.context
+        )
+
+    def write_effects(self, effects: Effects) -> None:
+        super().write_effects(effects)
+        if effects.stores:
+            self._log_buffer(effects.stores)
+
+    def _log_buffer(self, stores: Mapping[str, bytes | None]) -> None:
+        for key, value in stores.items():
+            if value is None:
+                self._byte_counts.pop(key, None)
+            elif key.startswith(BUNDLE_KEY_PREFIX):
+                self._byte_counts[key] = count_bundle_bytes(value)
+        byte_count = sum(self._byte_counts.values())
+        self.links.log.append(BufferChanged(self.context.now_us, self.node, byte_count))
+
+
 class RelayDriver(Driver):
     machine: Relay
 
@@ -183,7 +223,8 @@ class RelayDriver(Driver):
     ) -> None:
         super().__init__(world, storage, Links(world, conditions, node), node, boot_us)
         self.cell = Cell(world, conditions, world.node_table.get_relay_index(node), boot_us)
-        self.machine = Relay(self.context, is_provisioned=boot_us == 0)
+        relay_type = CarriedRelay if world.node_table.has_ground_core else Relay
+        self.machine = relay_type(self.context, is_provisioned=boot_us == 0)
         self._result: TrainingResult | None = None
         self._training_base: AdoptedVersion | None = None
         self._association_us = NEVER_US  # when silent sensors are back

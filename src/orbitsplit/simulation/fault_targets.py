@@ -26,6 +26,8 @@ def list_target_nodes(environment: Environment, target: str) -> list[int]:
         return [int(node) for node in np.flatnonzero(environment.plan.plane_index == int(argument))]
     tiers = {
         "satellites": node_table.satellites,
+        "stations": node_table.stations,
+        "servers": node_table.servers,
         "relays": node_table.relays,
         "sensors": node_table.sensors,
     }

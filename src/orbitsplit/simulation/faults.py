@@ -6,6 +6,8 @@ import random
 from dataclasses import dataclass
 from fractions import Fraction
 
+from msgspec.structs import replace
+
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.policies import create_generator, draw_sample
 from orbitsplit.records.events import FaultFired, HandoffArrived, HandoffStarted
@@ -165,18 +167,30 @@ class FaultSchedule:
                 self._postpone_fault(entry, now_us)
                 continue
             end_us = now_us + self._to_slot(fault.duration_s) if fault.duration_s else NEVER_US
-            fired.append(
-                FaultFired(
-                    now_us,
-                    state.row_index,
-                    fault.kind,
-                    nodes,
-                    fault.disk,
-                    now_us if fault.kind == "move" else end_us,
-                    fault.rate_factor,
-                )
+            row = FaultFired(
+                now_us,
+                state.row_index,
+                fault.kind,
+                nodes,
+                fault.disk,
+                now_us if fault.kind == "move" else end_us,
+                fault.rate_factor,
             )
+            fired += self._replace_servers(row) if fault.kind == "crash" else [row]
         return fired
+
+    def _replace_servers(self, row: FaultFired) -> list[FaultFired]:
+        """Split off the servers of a crash without an end. Empty ones replace them after W."""
+        servers = list(filter(self._world.node_table.is_server, row.nodes))
+        if row.end_us != NEVER_US or not servers:
+            return [row]
+        end_us = row.time_us + round_up(self._world.timing.pass_window_us, self._slot_us)
+        others = [node for node in row.nodes if node not in servers]
+        rows = [
+            replace(row, nodes=others),
+            replace(row, nodes=servers, disk="empty", end_us=end_us),
+        ]
+        return [item for item in rows if item.nodes]
 
     def _add_state(self, fault: Fault, first_version: int | None) -> FaultState:
         world, index = self._world, len(self._states)

@@ -17,7 +17,13 @@ from orbitsplit.simulation import control
 from orbitsplit.simulation.cell import Deliveries, Replies
 from orbitsplit.simulation.conditions import RUNNING, Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog, NodeRanges
-from orbitsplit.simulation.drivers import Driver, RelayDriver, SatelliteDriver, format_history_name
+from orbitsplit.simulation.drivers import (
+    CarrierDriver,
+    Driver,
+    RelayDriver,
+    SatelliteDriver,
+    format_history_name,
+)
 from orbitsplit.simulation.history import close_contributions
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.sensor_group import SensorGroup, format_group_name
@@ -224,7 +230,11 @@ class Host:
         world, installed = self._world, self._installed
         members = {member.satellite for member in installed.record.members} if installed else ()
         for node in self._select_nodes(nodes):
-            if world.node_table.is_satellite(node):
+            if node in world.node_table.carriers:
+                self.drivers[node] = CarrierDriver(
+                    world, self.conditions, self._storage, node, time_us
+                )
+            elif world.node_table.is_core_node(node):
                 write = installed if node in members else None
                 self.drivers[node] = SatelliteDriver(
                     world, self.conditions, self._storage, node, time_us, write

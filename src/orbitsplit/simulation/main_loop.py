@@ -93,7 +93,7 @@ class Simulation:
         self._occurrence_counts: dict[int, int] = {}  # by fault index, since the last commit
         self._depletion = DepletionMonitor(world)
         self._death_counts: dict[int, int] = {}
-        self._losses = TrainingLosses(world.scenario.round.max_staleness_versions)
+        self._losses = TrainingLosses(world.scenario.round.get_max_staleness())
 
     def start(self, start_us: int, past_events: list[Row]) -> None:
         """Boot the fleet. `start_us` is above 0 for a resumed job, which has `past_events`."""

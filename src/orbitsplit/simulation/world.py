@@ -18,6 +18,7 @@ from orbitsplit.learning.plugins.datasets import load_job_dataset
 from orbitsplit.protocol.aggregation.commit_rules import check_buffer_size
 from orbitsplit.protocol.aggregation.long_rounds import lengthen_rounds
 from orbitsplit.protocol.context import Environment
+from orbitsplit.protocol.custody.forecast import build_carrier_routes, derive_staleness_limit
 from orbitsplit.protocol.policies import load_policies
 from orbitsplit.protocol.timing import choose_slot_ms, derive_timing
 from orbitsplit.protocol.training.batteries import check_battery_capacity
@@ -40,6 +41,8 @@ class World(Environment):
     def prepare_until(self, time_us: int) -> None:
         """Compute the contacts and moves that nodes will look up until some time after `time_us`."""
         self.plan.prepare_until(self.get_plan_horizon_us(time_us))
+        if self.carrier_routes:
+            self.carrier_routes.prepare_until(self.get_plan_horizon_us(time_us))
         self.mobility.prepare_until(time_us + self.timing.round_us + self.timing.max_training_us)
 
 
@@ -64,6 +67,7 @@ def build_world(
     if scenario.training.sensor_step_s is None:
         sensors = build_sensors(scenario, relays, learner.sensor_step_s)
     timing = derive_timing(scenario, plan, sensors, relays.count, learner)
+    routes = build_carrier_routes(scenario, plan, timing, learner)
     world = World(
         scenario=scenario,
         timing=timing,
@@ -77,13 +81,27 @@ def build_world(
         learner=learner,
         policies=policies,
         dataset=dataset,
+        carrier_routes=routes,
     )
+    if scenario.round.max_staleness_versions == "auto":
+        world = _resolve_staleness(world, create_learner)
     check_fault_targets(world)
     check_buffer_size(world)
     world = replace(world, timing=lengthen_rounds(world))
     world = _add_phases(world) if scenario.before_fork else world
     check_battery_capacity(world)
     return world
+
+
+def _resolve_staleness(
+    world: World, create_learner: Callable[[Scenario, Dataset, Partition], Learner]
+) -> World:
+    """The limit depends on the model's sizes and times, and the merge's weights on the limit."""
+    first = _add_phases(world).phases[0] if world.scenario.before_fork else world
+    scenario = world.scenario.resolve_staleness(derive_staleness_limit(first))
+    with check_optional_arguments(scenario.runtime.strict_inputs):
+        learner = create_learner(scenario, world.dataset, world.partition)
+    return replace(world, scenario=scenario, learner=learner)
 
 
 def _add_phases(world: World) -> World:

@@ -26,6 +26,7 @@ from orbitsplit.records.watermark import find_short_logs
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.budgets import check_budgets
+from orbitsplit.verify.carriers.checker import check_carriers
 from orbitsplit.verify.copies import check_copies
 from orbitsplit.verify.depletions import check_depletions
 from orbitsplit.verify.handoffs import check_handoffs
@@ -112,9 +113,12 @@ def _judge_run(run: Run, path: str, runs_code: bool) -> Verdict:
         check_progress(records, checks["P4"])
         check_outcomes(records, checks["P5"])
         steps.check_outcomes(checks["P5"])
-        check_handoffs(records, checks["F1"])
         check_budgets(records, checks["F2"])
-        check_inclusion_waits(records, checks["F2"])
+        if records.node_table.has_ground_core:
+            check_carriers(records, checks)
+        else:
+            check_handoffs(records, checks["F1"])
+            check_inclusion_waits(records, checks["F2"])
         check_depletions(records, checks["P4"], checks["F2"])
         steps.check_gradients(checks["F3"])
         quantities = compute_quantities(records)

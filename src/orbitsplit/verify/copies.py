@@ -121,20 +121,21 @@ def _find_holders(
     `recover` reads the archives and the highest record, so a record's copy counts only while the
     highest record names that version.
     """
+    nodes = records.node_table.core_nodes
     contents = [
         read_disk_content(directory, {} if satellite in crashed else entries)
-        for satellite, directory in enumerate(_list_directories(records))
+        for satellite, directory in zip(nodes, _list_directories(records), strict=True)
     ]
     highest = max(contents, key=attrgetter("position"))
     recorded_numbers = {
         entry.number for entry in highest.recorded_entries if entry == entries.get(entry.number)
     }
-    for satellite, content in enumerate(contents):
+    for satellite, content in zip(nodes, contents, strict=True):
         for number in content.archived_numbers | (content.recorded_numbers & recorded_numbers):
             holders[number].add(satellite)
     return [
         satellite
-        for satellite, content in enumerate(contents)
+        for satellite, content in zip(nodes, contents, strict=True)
         if content.is_damaged and satellite not in crashed
     ]
 
@@ -152,7 +153,7 @@ def _check_frozen_part(records: RunRecords, crashed: Collection[int], check: Che
         return
     paths = [
         directory / FROZEN_PART_FILE
-        for satellite, directory in enumerate(directories)
+        for satellite, directory in zip(records.node_table.core_nodes, directories, strict=True)
         if satellite not in crashed
     ]
     copy_count = sum(

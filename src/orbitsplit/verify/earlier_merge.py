@@ -100,7 +100,7 @@ class _Revision1Merger(EarlierMerger):
         return build_earlier_strategy(settings, revision=1)
 
     def _rebuild_history(self, version: int, load_version: Callable[[int], Tensors]) -> Tensors:
-        first_version = max(version - self._scenario.round.max_staleness_versions, 0)
+        first_version = max(version - self._scenario.round.get_max_staleness(), 0)
         numbers = range(first_version, version + 1) if self._buffer_names else ()
         history = BufferHistory({})
         for number, pair in enumerate(

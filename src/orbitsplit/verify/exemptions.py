@@ -88,7 +88,9 @@ def _sample_partitions(
             for satellites in (live, quorum_side)
         )
         is_separated = not quorum_side or (
-            served_count < covered_count and 2 * served_count < relay_count
+            not records.node_table.has_ground_core
+            and served_count < covered_count
+            and 2 * served_count < relay_count
         )
         yield time_us, next_us, sorted(live - quorum_side), is_separated
 
@@ -100,7 +102,7 @@ def _find_unexempted_side(
     live, quorum_side = set().union(*components), find_quorum_side(records, components, time_us)
     if len(components) <= 1:
         return quorum_side
-    planned = _split_satellites(crosslinks, time_us, set(records.node_table.routers))
+    planned = _split_satellites(crosslinks, time_us, set(records.node_table.packet_routers))
     if planned_side := find_quorum_side(records, planned, time_us):
         return quorum_side and quorum_side | (live - planned_side)
     return find_quorum_side(records, [live], time_us)
@@ -113,7 +115,7 @@ def list_components(
     faults = records.faults
     remaining = {
         satellite
-        for satellite in records.node_table.routers
+        for satellite in records.node_table.packet_routers
         if satellite not in omitted and not faults.is_silent(satellite, time_us, time_us)
     }
     for fault in faults.faults:

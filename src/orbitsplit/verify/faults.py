@@ -34,7 +34,7 @@ class FaultTimeline:
     ) -> None:
         self.faults = faults
         self.cold_starts_us = [row.time_us for row in cold_starts]
-        self._satellites = node_table.satellites
+        self._satellites = node_table.core_nodes  # Servers take the place of satellites.
         self._faults_by_node: defaultdict[int, list[FaultFired]] = defaultdict(list)
         for fault in faults:
             for node in fault.nodes:

@@ -44,7 +44,7 @@ def count_attempt_versions(scenario: Scenario, relay_count: int) -> int:
     if settings.commit_rule != "buffer":
         return 1
     group_count = math.ceil(relay_count / (settings.buffer_size * ATTEMPT_COUNT))
-    return group_count * (settings.max_staleness_versions + 2)
+    return group_count * (settings.get_max_staleness() + 2)
 
 
 class InclusionBound:
@@ -76,7 +76,7 @@ class InclusionBound:
             REPLY_COUNT * (tick_us + costs.round_trip_us + costs.quorum_write_us)
         )
         # P4 lets every round last W. It may force the commits that make a longer attempt stale.
-        round_count = min(scenario.round.max_staleness_versions + 1, MAX_ATTEMPT_WINDOW_COUNT)
+        round_count = min(scenario.round.get_max_staleness() + 1, MAX_ATTEMPT_WINDOW_COUNT)
         self.max_attempt_s = to_seconds(round_count * pass_window_us)
         step_us = pass_window_us // SAMPLES_PER_PASS_WINDOW + 1
         self._samples_s = np.arange(0, horizon_us, step_us) / SECOND_US

@@ -193,7 +193,7 @@ def _check_duplicate_work(records: RunRecords, check: Check) -> None:
 def _check_entries(
     records: RunRecords, check: Check, manifest: Manifest, versions_by_id: dict[str, int]
 ) -> None:
-    version, max_staleness = manifest.version, records.scenario.round.max_staleness_versions
+    version, max_staleness = manifest.version, records.scenario.round.get_max_staleness()
     if not manifest.contributions:
         check.add_violation(f"version {version} holds no contribution")
     settings, count = records.scenario.round, len(manifest.contributions)

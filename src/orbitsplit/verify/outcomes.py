@@ -205,7 +205,7 @@ class _ReasonChecker:
         match row.reason:
             case "stale":
                 latest_version = records.find_latest_version(row.time_us)
-                limit = records.scenario.round.max_staleness_versions
+                limit = records.scenario.round.get_max_staleness()
                 # In a job that has not finished, later versions may not be stored yet.
                 is_known = records.is_finished or latest_version < records.latest_version
                 if is_known and latest_version - row.base_version <= limit:

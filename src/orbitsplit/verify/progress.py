@@ -30,11 +30,12 @@ def check_progress(records: RunRecords, check: Check) -> None:
         if start_us := records.facts.contacts_start_us:
             check.omissions.append(f"deadlines {describe_earlier_contacts(start_us)}")
         check_pass_window(records, check, contacts)
-        rules = _RuleChecker(records, contacts, check)
-        rules.check_commit_gaps()
-        rules.check_open_rounds()
-        rules.check_deliveries()
-        rules.report_results()
+        if not records.node_table.has_ground_core:  # `carriers/` has those rules.
+            rules = _RuleChecker(records, contacts, check)
+            rules.check_commit_gaps()
+            rules.check_open_rounds()
+            rules.check_deliveries()
+            rules.report_results()
     else:
         report_missing_contacts(records, check, "commit gaps")
     if records.is_finished and not records.get_rows(events.TrainingStopped):

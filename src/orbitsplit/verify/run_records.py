@@ -68,6 +68,8 @@ class RunFacts(msgspec.Struct):
     parameter_aliases: dict[str, str] = {}
     planned_pass_counts: dict[Annotated[str, msgspec.Meta(pattern=r"^\d+\.\d+$")], Count] = {}
     region_names: list[str] = []
+    station_antenna_counts: list[int | None] = []
+    max_staleness_versions: Annotated[int, msgspec.Meta(ge=0)] = 0  # the value of "auto"
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
     contacts_start_us: int = 0  # Before it, an earlier release may have had other contacts and W.
 
@@ -101,6 +103,7 @@ class RunRecords:
         # Not `load_scenario`: the job's input files need not exist where it is verified.
         settings = resolve_files((), run.settings, run.path.absolute())
         scenario = _convert_file(run, SCENARIO_FILE, settings, Scenario)
+        scenario = scenario.resolve_staleness(self.facts.max_staleness_versions)
         self.scenario = scenario.resolve_slot(min(self.facts.slot_ms, DEFAULT_SLOT_MS))
         self.format_history = read_format_history(run.info)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)
@@ -163,6 +166,8 @@ class RunRecords:
     def crosslink_kbit_s(self) -> float:
         """The median rate of the real crosslinks. A contact plan can override the scenario's."""
         contacts, node_table = self.contacts, self.node_table
+        if node_table.has_ground_core:
+            return self.scenario.links.terrestrial_kbit_s
         rates = contacts.select_crosslinks(node_table).kbit_s if contacts else np.empty(0)
         rates = rates[rates > 0]
         return float(np.median(rates)) if len(rates) else self.scenario.links.crosslink_kbit_s
@@ -383,6 +388,7 @@ class RunRecords:
         store = RowStore(divert_disk_rows())
         self.transmissions = collect_transmissions(store.get_table(events.Transmission))
         self.lost_rows = store.get_rows(events.TransmissionLost)
+        self.buffer_rows = store.get_rows(events.BufferChanged)
         self.disk_rows = sorted(disk_rows, key=attrgetter("time_us"))
 
     def _read_manifests(self) -> None:

@@ -158,7 +158,7 @@ class ClusterDisks:
     def _merge_disk(self, source: Path, is_current: bool) -> None:
         target = self._nodes_directory / source.name
         migrate_sqlite_file(source)  # A DISK_FILE in `target` would hide it.
-        if source.name.startswith("satellite-"):
+        if source.name.startswith(("satellite-", "server-")):
             self._add_archive(source)
             if (*_rank_disk(source), is_current) > (*_rank_disk(target), False):
                 self._copy_archive(target, source)

@@ -85,7 +85,7 @@ class VersionChain:
 
     def __init__(self, world: World, submit_round: Callable[[RoundRequest, bytes], None]) -> None:
         self._merger = world.learner.merger
-        self._max_staleness = world.scenario.round.max_staleness_versions
+        self._max_staleness = world.scenario.round.get_max_staleness()
         self._submit_round = submit_round
         self.is_useful = True  # until the dry run is wrong or too slow
         self._committed_number = self._expected_number = -1

@@ -12,7 +12,7 @@ from orbitsplit.records.disk_reader import open_disk
 from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.file_digests import hash_if_readable
 from orbitsplit.records.files import write_atomically
-from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root
+from orbitsplit.records.layout import NODE_DIRECTORY, find_record_root, list_core_directories
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
 from orbitsplit.simulation.version_files import format_manifest
@@ -58,7 +58,7 @@ def _find_replacements(run: Run, stored: Mapping[int, bytes]) -> list[StoredVers
 def _count_votes(root: Path) -> dict[int, Counter[StoredVersion]]:
     """A record can hold an unconfirmed version. An archive cannot, so it counts as a quorum."""
     votes: dict[int, Counter[StoredVersion]] = defaultdict(Counter)
-    for directory in sorted(root.glob(f"{NODE_DIRECTORY}/satellite-*")):
+    for directory in list_core_directories(root):
         with open_disk(directory) as disk:
             record = read_record(disk.read)
             weights = dict.fromkeys(record.round.versions if record else (), 1)

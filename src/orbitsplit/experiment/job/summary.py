@@ -20,6 +20,7 @@ from orbitsplit.experiment.training_period import (
     list_depletions,
     summarize_depletions,
 )
+from orbitsplit.fleet.stations import load_stations
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.timing import compute_step_durations, describe_round_limit
 from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
@@ -32,6 +33,7 @@ from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario import list_input_files
 from orbitsplit.scenario.forks import list_forks
 from orbitsplit.scenario.schema import convert_to_toml
+from orbitsplit.scenario.sections.ground import Station
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_seconds
@@ -69,6 +71,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "satellite_count": world.node_table.satellite_count,
         "relay_count": world.node_table.relay_count,
         "sensor_count": world.node_table.sensor_count,
+        **describe_stations(world),
         "region_names": list(relays.region_names),
         "relay_regions": relays.region_index.tolist(),
         "relay_sensor_counts": relays.sensor_count.tolist(),
@@ -106,6 +109,23 @@ def describe_run(world: World) -> dict[str, Any]:
         "update_byte_count": learner.max_update_byte_count,
         "version_byte_count": learner.version_byte_count,
         "provenance": describe_provenance(world),
+    }
+
+
+def describe_stations(world: World) -> dict[str, Any]:
+    """Return nothing for a job without stations. A plan file's stations may have no entries."""
+    node_table, stations = world.node_table, load_stations(world.scenario)
+    if not node_table.has_ground_core:
+        return {}
+    stations = stations or tuple(
+        Station(name=node_table.format_name(node)) for node in node_table.stations
+    )
+    return {
+        "station_names": [station.name for station in stations],
+        "station_latitudes_deg": [station.latitude_deg for station in stations],
+        "station_longitudes_deg": [station.longitude_deg for station in stations],
+        "station_antenna_counts": [station.antenna_count for station in stations],
+        "max_staleness_versions": world.scenario.round.get_max_staleness(),
     }
 
 

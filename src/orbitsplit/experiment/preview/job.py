@@ -94,7 +94,7 @@ def _summarize_regions(world: World, cycles: RelayCycles) -> list[dict[str, Any]
 
 def _summarize_waits(world: World, cycles: RelayCycles) -> dict[str, Any]:
     round_s, waits_s = to_seconds(estimate_shortest_round_us(world)), cycles.longest_wait_s
-    max_staleness = world.scenario.round.max_staleness_versions
+    max_staleness = world.scenario.round.get_max_staleness()
     slowest = int(waits_s.argmax())
     is_served = math.isfinite(waits_s[slowest])
     return {

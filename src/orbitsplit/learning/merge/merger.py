@@ -161,7 +161,7 @@ class Merger:
         self.payload_byte_count = self.codec.byte_count  # with the user's codec, an upper bound
 
         # A round holds at most one contribution for each relay and admissible base version.
-        max_staleness = scenario.round.max_staleness_versions
+        max_staleness = scenario.round.get_max_staleness()
         self.max_weight = MAX_TOTAL_WEIGHT // (relay_count * (max_staleness + 1))
         if self.max_weight == 0:
             raise InputError(
@@ -361,7 +361,7 @@ class Merger:
             if self._buffer_names:
                 fraction = self._compute_buffer_fraction(new_state, len(entries))
                 self._update_buffers(tensors, change, history, entries, version, fraction)
-                max_staleness = self._scenario.round.max_staleness_versions
+                max_staleness = self._scenario.round.get_max_staleness()
                 new_state |= history.export_tensors(version - max_staleness)
             state_file = format_tensors(new_state)
         except HiddenStateError:

@@ -4,13 +4,14 @@ import heapq
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from operator import attrgetter
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.context import Environment, NodeContext
 from orbitsplit.protocol.invariants import check_invariant
-from orbitsplit.units import NEVER_US, compute_transmission_us
+from orbitsplit.protocol.policies import AdmissionRequest, Policies, rank_option
+from orbitsplit.units import NEVER_US, compute_transmission_us, to_seconds
 
 MIN_KBIT_S = 1e-6
 Request = TypeVar("Request", m.DownloadRequest, m.UploadRequest)
@@ -24,6 +25,24 @@ class WaitingRelay(Generic[Request]):
     kbit_s: float = field(compare=False)
     pass_end_us: int = field(compare=False)
     rank: tuple[float, int] = (0.0, 0)
+
+
+def rank_relay(
+    environment: Environment, policies: Policies, relay: WaitingRelay[Any], version_byte_count: int
+) -> tuple[float, int]:
+    """Return the sort key of `relay` under the admission policy."""
+    request, index = relay.request, environment.node_table.get_relay_index(relay.node)
+    is_upload = isinstance(request, m.UploadRequest)
+    option = AdmissionRequest(
+        index,
+        int(environment.relays.region_index[index]),
+        "upload" if is_upload else "download",
+        to_seconds(relay.arrived_us),
+        to_seconds(request.last_served_us),
+        relay.kbit_s,
+        (request.header.byte_count if is_upload else version_byte_count) - request.offset,
+    )
+    return rank_option(policies.admission, option)
 
 
 @dataclass(slots=True)

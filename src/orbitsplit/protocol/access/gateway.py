@@ -21,7 +21,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.budget import Booking, Budget, Request, WaitingRelay
+from orbitsplit.protocol.access.budget import Booking, Budget, Request, WaitingRelay, rank_relay
 from orbitsplit.protocol.access.download_server import DownloadServer
 from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.access.urgency import (
@@ -32,9 +32,9 @@ from orbitsplit.protocol.access.urgency import (
 from orbitsplit.protocol.access.version_cache import VersionCache
 from orbitsplit.protocol.consensus.record import Outcome
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.policies import AdmissionRequest, Policies, rank_option
+from orbitsplit.protocol.policies import Policies
 from orbitsplit.protocol.timing import get_max_latency_us
-from orbitsplit.units import compute_transmission_us, to_seconds
+from orbitsplit.units import compute_transmission_us
 
 MAX_REPEAT_COUNT = 2  # of lost messages to a relay, until it is heard from
 
@@ -189,23 +189,8 @@ class Gateway:
         return self._environment.get_phase(self._known_version).policies
 
     def _update_rank(self, relay: WaitingRelay[Any]) -> None:
-        request, index = relay.request, self._environment.node_table.get_relay_index(relay.node)
-        is_upload = isinstance(request, m.UploadRequest)
-        byte_count = (
-            request.header.byte_count
-            if isinstance(request, m.UploadRequest)
-            else self._downlink.byte_count
-        )
-        option = AdmissionRequest(
-            index,
-            int(self._environment.relays.region_index[index]),
-            "upload" if is_upload else "download",
-            to_seconds(relay.arrived_us),
-            to_seconds(request.last_served_us),
-            relay.kbit_s,
-            byte_count - request.offset,
-        )
-        relay.rank = rank_option(self._get_policies().admission, option)
+        byte_count = self._downlink.byte_count
+        relay.rank = rank_relay(self._environment, self._get_policies(), relay, byte_count)
 
     def _serve_relays(self) -> None:
         context, cache, now_us = self._context, self._cache, self._context.now_us

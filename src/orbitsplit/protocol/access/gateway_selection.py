@@ -145,14 +145,17 @@ class GatewaySelector:
     def _rank_contact(self, contact: Contact, inferior: list[Contact]) -> tuple[int, ...]:
         """Rendezvous hashing spreads a region's relays over the satellites that answer."""
         context, satellite = self._context, contact.destination
-        key = zlib.crc32(b"%d/%d" % (self._relay, satellite))
         return (
             self.backoff.count_timeouts(satellite) < 2,
             contact.end_us - context.now_us > context.timing.tick_us,
             not self._is_slow(satellite),
             contact not in inferior,
-            key * 2654435761 % 2**32,
+            rank_by_hash(self._relay, satellite),
         )
+
+
+def rank_by_hash(relay: int, satellite: int) -> int:
+    return zlib.crc32(b"%d/%d" % (relay, satellite)) * 2654435761 % 2**32
 
 
 def _compute_transfer_us(budget: Budget[Request], contact: Contact) -> int:

@@ -87,7 +87,7 @@ class Turns:
         if self._first_version is None:
             self._first_version, self._download_us = version, self._context.now_us
             self._store_state()
-        max_staleness = self._context.environment.scenario.round.max_staleness_versions
+        max_staleness = self._context.environment.scenario.round.get_max_staleness()
         return version - self._first_version > max_staleness
 
     def record_outcome(self, base_version: int, is_stale: bool) -> None:
@@ -111,7 +111,7 @@ class Turns:
             self._min_stale_count = MIN_STALE_COUNT
             self._is_estimate_short &= reserved_us is not None
         elif reserved_us is not None:
-            max_staleness = context.environment.scenario.round.max_staleness_versions
+            max_staleness = context.environment.scenario.round.get_max_staleness()
             window_count = min(max_staleness + 1, MAX_RESERVATION_WINDOW_COUNT)
             is_too_slow = (
                 context.now_us > reserved_us + window_count * context.timing.pass_window_us
@@ -136,7 +136,7 @@ class Turns:
         if self._stale_count < self._min_stale_count or is_awaited:
             return None
         duration_us = min(
-            (settings.max_staleness_versions + 1) * timing.max_round_us,
+            (settings.get_max_staleness() + 1) * timing.max_round_us,
             MAX_RESERVATION_WINDOW_COUNT * timing.pass_window_us,
         )
         horizon_us = context.now_us + duration_us

@@ -42,6 +42,11 @@ class Upload:
             self.reporting_gateway = satellite
         return start < end
 
+    def rewind_to(self, offset: int) -> None:
+        """Count all bytes from `offset` on as unsent."""
+        self.start, self._end = offset, self.header.byte_count
+        self._finish_us.clear()
+
     def mark_pending(self) -> None:
         self.start, self.is_pending = self._end, True
 

@@ -69,7 +69,7 @@ class VersionCache:
         return number == self.latest or (number in self.versions and self.is_complete(number))
 
     def is_stale(self, base_version: int) -> bool:
-        max_staleness = self._context.environment.scenario.round.max_staleness_versions
+        max_staleness = self._context.environment.scenario.round.get_max_staleness()
         return self.latest - base_version > max_staleness
 
     def can_serve(self, request: m.DownloadRequest) -> bool:

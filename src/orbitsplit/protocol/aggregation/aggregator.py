@@ -181,7 +181,8 @@ class Aggregator:
             self.round.responder.supply_gateways(confirmed.round.versions[-1], self.round.activity)
             self._probe_link_rates()
         has_new_holders = leader.record.archive != archive.archive
-        if self._can_write_at_tick() and (self.round.is_dirty or has_new_holders):
+        is_status_due = self.round.status is not None and self.round.status.is_due()
+        if self._can_write_at_tick() and (self.round.is_dirty or has_new_holders or is_status_due):
             self._write_changes()
         else:
             leader.replicator.send_heartbeat()
@@ -200,7 +201,7 @@ class Aggregator:
     def _probe_link_rates(self) -> None:
         """Probe at each poll of an overdue round, but only at each tick of a long idle time."""
         context = self._context
-        if self.round.is_empty_and_overdue(context.now_us):
+        if self.round.is_empty_and_overdue(context.now_us) and not self.round.status:
             self.leader.stall_detector.send_rate_probes()
             earlier_us = (
                 context.now_us - FREQUENT_PROBE_WINDOW_COUNT * context.timing.pass_window_us
@@ -436,7 +437,7 @@ class Aggregator:
         leader.announce_write(previous)
         if previous is None:
             self._probe_link_rates()
-        self.round.publish_record(leader.record, leader.replicator.blobs)
+        self.round.publish_record(leader.record, leader.replicator.blobs, leader.write_started_us)
 
     def _report_write(self, record: Record) -> None:
         latest = record.round.versions[-1]

@@ -142,6 +142,29 @@ class CloseSchedule:
         return self._environment.get_phase(parent.number)
 
 
+class GroundCloseSchedule(CloseSchedule):
+    """The closes of a ground core. They need no forecast, because carriers bridge the gaps."""
+
+    def get_earliest_close_us(self, parent: VersionInfo) -> int:
+        return parent.closed_us + self._get_phase(parent).timing.round_us
+
+    def get_latest_close_us(self, parent: VersionInfo) -> int:
+        return parent.closed_us + self._get_phase(parent).timing.max_round_us
+
+    def is_close_imminent(self, parent: VersionInfo, now_us: int) -> bool:
+        return False
+
+    def record_first_merge(self, parent: VersionInfo, merge_us: int) -> None:
+        """A late round waits a tick for the rest of its first carrier's bundles."""
+        if merge_us > self.get_earliest_close_us(parent):
+            self._late_closes_us = {parent.number: merge_us + self._environment.timing.tick_us}
+
+    def extend_round(
+        self, parent: VersionInfo, now_us: int, merged_count: int, training_count: int
+    ) -> None:
+        """The relays are out of step anyway, so no round waits for their training."""
+
+
 def schedule_close(environment: Environment, closed_us: int) -> int:
     """Return the earliest close of the round that opened at `closed_us`."""
     timing = environment.timing
@@ -327,7 +350,7 @@ def _list_fault_free_conditions(
     """Return what each close must meet so that P4 holds without faults, by importance."""
     timing = environment.timing
     conditions = [_is_next_round_timely(environment, forecast, 0), forecast.is_fetch_timely]
-    if environment.scenario.round.max_staleness_versions == 0:
+    if environment.scenario.round.get_max_staleness() == 0:
         # A relay first finishes its work on the older version, and that work is refused.
         cycle_s = (forecast.merge_s - forecast.close_s).min()
         cycle_us = to_microseconds(min(cycle_s, to_seconds(timing.pass_window_us)))

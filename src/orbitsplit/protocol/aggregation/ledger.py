@@ -40,6 +40,20 @@ def create_first_round(version_file: bytes, state: bytes) -> tuple[RoundState, d
     return RoundState((info,), compute_digest(state), b"", b"", empty, empty), blobs
 
 
+def find_outcome(recorded: Outcome | None, header: ContributionHeader) -> Outcome | None:
+    """Return what its relay's last outcome implies for `header`, or None if that has a later base."""
+    if recorded is None or header.base_version > recorded.base_version:
+        reason = UNKNOWN
+    elif header.base_version < recorded.base_version:
+        return None
+    elif header.payload_digest != recorded.payload_digest:
+        # Staleness is the reason that is found again once a later base has replaced this one.
+        reason = STALE if recorded.reason == STALE else DUPLICATE
+    else:
+        return recorded
+    return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
+
+
 class Ledger:
     def __init__(
         self,
@@ -76,10 +90,13 @@ class Ledger:
         number = self.get_latest().number
         return sum(outcome.version == number for outcome in self._outcomes.values())
 
+    def get_recorded_base(self, relay: int) -> int:
+        recorded = self._outcomes.get(relay)
+        return recorded.base_version if recorded else -1
+
     def needs_payload(self, header: ContributionHeader) -> bool:
         """Return whether only its payload can decide the contribution of `header`."""
-        recorded = self._outcomes.get(header.relay)
-        recorded_base = recorded.base_version if recorded else -1
+        recorded_base = self.get_recorded_base(header.relay)
         is_new = recorded_base < header.base_version <= self.get_latest().number
         return is_new and self._find_header_refusal(header) is None
 
@@ -127,17 +144,7 @@ class Ledger:
 
     def get_outcome(self, header: ContributionHeader) -> Outcome | None:
         """Return None if the outcome of a later base has replaced that of `header`."""
-        recorded = self._outcomes.get(header.relay)
-        if recorded is None or header.base_version > recorded.base_version:
-            reason = UNKNOWN
-        elif header.base_version < recorded.base_version:
-            return None
-        elif header.payload_digest != recorded.payload_digest:
-            # Staleness is the reason that is found again once a later base has replaced this one.
-            reason = STALE if recorded.reason == STALE else DUPLICATE
-        else:
-            return recorded
-        return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
+        return find_outcome(self._outcomes.get(header.relay), header)
 
     def find_recorded_merge(self, header: ContributionHeader) -> Outcome | None:
         """Search the open round and the record's versions for the id of `header`."""
@@ -173,8 +180,7 @@ class Ledger:
     def answer_boot_query(self, query: BootQuery) -> BootReply:
         """Also record the query's reservation, which counts from the version in the reply."""
         self.reservations.apply_query(query, self.get_latest().number + self._max_staleness)
-        recorded = self._outcomes.get(query.relay)
-        base_version = recorded.base_version if recorded else -1
+        base_version = self.get_recorded_base(query.relay)
         return BootReply(query.relay, query.nonce, self.get_latest().number, base_version)
 
     def close_round(self, now_us: int) -> None:

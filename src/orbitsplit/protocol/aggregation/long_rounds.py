@@ -22,6 +22,8 @@ SAMPLES_PER_PASS_WINDOW = 32
 def lengthen_rounds(environment: Environment) -> Timing:
     """Return the timing with the whole `round.duration_s`, if P4 gives no reason to shorten it."""
     timing = environment.timing
+    if environment.node_table.has_ground_core:  # Its status publishes the open round's outcomes.
+        return timing
     duration_us = to_microseconds(environment.scenario.round.duration_s)
     end_us = (EXAMINED_WINDOW_COUNT - 3) * timing.pass_window_us
     if duration_us <= 3 * timing.pass_window_us or (

@@ -17,6 +17,7 @@ from orbitsplit.protocol.archive.index import ArchiveIndex
 from orbitsplit.protocol.archive.outcome_lookup import OutcomeLookup
 from orbitsplit.protocol.consensus.record import Record, VersionInfo
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.custody.status import StatusPublisher
 from orbitsplit.protocol.messages import (
     BootQuery,
     BootReply,
@@ -44,7 +45,9 @@ class Responder:
         schedule: CloseSchedule,
         index: ArchiveIndex,
         versions: VersionSender,
+        status: StatusPublisher | None = None,
     ) -> None:
+        self._status = status
         self._context = context
         self._network = network
         self._ledger = ledger
@@ -92,6 +95,8 @@ class Responder:
 
         The next commit may then be due within one cycle, which has no time for a gateway's query.
         """
+        if self._status:
+            return
         context, timing = self._context, self._context.timing
         plan, now_us = context.environment.plan, context.now_us
         end_us = now_us + timing.tick_us + timing.round_trip_us // 2
@@ -187,6 +192,11 @@ class Responder:
         for gateway, batch in replies.items():
             self._network.send(gateway, Replies(tuple(batch)))
             outcomes += [reply.outcome for reply in batch if isinstance(reply, OutcomeReply)]
+        for outcome in outcomes if self._status else ():
+            if self._status and outcome.base_version < self._ledger.get_recorded_base(
+                outcome.relay
+            ):
+                self._status.add_earlier_outcome(outcome)
         if outcomes:
             acknowledged_count = sum(outcome.version is not None for outcome in outcomes)
             defects = tuple(

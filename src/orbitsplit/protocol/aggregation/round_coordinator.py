@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from orbitsplit.protocol.aggregation.activity import RegionActivity
 from orbitsplit.protocol.aggregation.assembly import UploadAssembler
-from orbitsplit.protocol.aggregation.closing import CloseSchedule
+from orbitsplit.protocol.aggregation.closing import CloseSchedule, GroundCloseSchedule
 from orbitsplit.protocol.aggregation.commit_rules import CommitRule
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.aggregation.responder import Responder
@@ -18,6 +18,7 @@ from orbitsplit.protocol.consensus.election import Campaign
 from orbitsplit.protocol.consensus.leader import TermLeader
 from orbitsplit.protocol.consensus.record import Record
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.custody.status import StatusPublisher
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import BootQuery, Replies, Submission, UploadPart
 from orbitsplit.protocol.network import Network
@@ -37,18 +38,20 @@ class RoundCoordinator:
             leader.record.round,
             campaign.blobs,
             environment.learner.merger,
-            environment.scenario.round.max_staleness_versions,
+            environment.scenario.round.get_max_staleness(),
             environment.relays,
         )
         self.archive = ArchiveIndex(context, network, leader.monitor, leader.record)
-        self.schedule = CloseSchedule(environment)
+        is_on_ground = environment.node_table.has_ground_core
+        self.schedule = (GroundCloseSchedule if is_on_ground else CloseSchedule)(environment)
+        self.status = StatusPublisher(context, network) if is_on_ground else None
         self.commit_rule = CommitRule(context, self.ledger, self.schedule)
         if (handoff := campaign.handoff) and handoff.position == leader.record.get_position():
             self.schedule.inherit_close(self.ledger.get_latest(), handoff.close_us)
         self.activity = RegionActivity(context, handoff.region_expiries_us if handoff else None)
         versions = VersionSender(context, network, leader.monitor, leader.replicator)
         self.responder = Responder(
-            context, network, self.ledger, self.schedule, self.archive, versions
+            context, network, self.ledger, self.schedule, self.archive, versions, self.status
         )
         self._uploads = UploadAssembler(context)
         self.is_dirty = False  # the ledger, or a nonce, needs a write
@@ -80,6 +83,8 @@ class RoundCoordinator:
         Another gateway has a copy. That suffices unless a gap in coverage would delay a repeat.
         """
         context = self._context
+        if self.status:  # Its station has the part on its disk.
+            return False
         if gateway == context.node:
             return not (is_complete and self.ledger.manifest)
         end_us = context.now_us + 2 * context.timing.pass_window_us
@@ -113,7 +118,10 @@ class RoundCoordinator:
 
     def _apply_submission(self, gateway: int, submission: Submission) -> None:
         was_empty = not self.ledger.manifest
-        self.is_dirty |= self.ledger.apply_submission(submission)
+        is_new = self.ledger.apply_submission(submission)
+        self.is_dirty |= is_new
+        if is_new and self.status:
+            self.status.has_news |= submission.header.base_version < self.ledger.get_latest().number
         for satellite in sorted({gateway, *self._uploads.remove_upload(submission.header)}):
             self.responder.add_request(satellite, submission.header)
         if was_empty and self.ledger.manifest:
@@ -178,7 +186,7 @@ class RoundCoordinator:
             archive=archive.archive,
         )
 
-    def publish_record(self, record: Record, blobs: dict[bytes, bytes]) -> None:
+    def publish_record(self, record: Record, blobs: dict[bytes, bytes], started_us: int) -> None:
         """Serve the version, and send the replies, of the `record` that a quorum has stored."""
         responder = self.responder
         previous = responder.confirmed
@@ -191,6 +199,11 @@ class RoundCoordinator:
         responder.release_prepared_replies()
         if not self.is_dirty:
             responder.reply_immediately()
+        if self.status:
+            latest = record.round.versions[-1]
+            is_scheduled = self._context.environment.is_close_scheduled(latest.number)
+            close_us = self.schedule.get_earliest_close_us(latest) if is_scheduled else started_us
+            self.status.publish_record(record, started_us, close_us, self.is_dirty)
 
 
 def _check_succeeding_version(previous: Record, record: Record) -> None:

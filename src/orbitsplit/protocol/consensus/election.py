@@ -194,7 +194,7 @@ class Election:
         context.count_branch("slow_candidate_withdraws")
         network.record_slow_satellite(context.node)
         announcement = SlowSatellites({context.node: network.slow_until_us[context.node]})
-        network.multicast(context.environment.node_table.routers, announcement)
+        network.multicast(context.environment.node_table.packet_routers, announcement)
         self._abandon_campaign()
         if not campaign.prepare.is_pre_vote:
             previous = self._replica.resignation

@@ -60,10 +60,11 @@ class TermLeader:
         )
         self.succession = Succession(context, self.monitor, campaign.handoff)
         self.confirmed: Record | None = None  # the last record of this term that a quorum stored
-        self._uninformed_satellites = set(context.environment.node_table.routers)
-        self.is_writing = self._has_near_quorum = False
+        self._uninformed_satellites = set(context.environment.node_table.packet_routers)
+        self.is_writing = False
+        self._has_near_quorum = context.environment.node_table.has_ground_core
         self.is_awaiting_probe = False  # of a satellite that should become a replica
-        self._write_started_us = self.next_write_us = 0
+        self.write_started_us = self.next_write_us = 0
 
     @property
     def record(self) -> Record:
@@ -80,7 +81,7 @@ class TermLeader:
             record.term == self.term and not self.is_writing,
             f"term {self.term} begins write {record.get_position()} during another, or for another term",
         )
-        self.is_writing, self._write_started_us = True, self._context.now_us
+        self.is_writing, self.write_started_us = True, self._context.now_us
         self.replicator.start_write(record, blobs)
 
     def abandon_write(self) -> None:
@@ -92,7 +93,7 @@ class TermLeader:
 
     def confirm_write(self) -> Record | None:
         """End the write that a quorum has stored. Return the record that was confirmed before it."""
-        record, duration_us = self.record, self._context.now_us - self._write_started_us
+        record, duration_us = self.record, self._context.now_us - self.write_started_us
         previous, self.confirmed, self.is_writing = self.confirmed, record, False
         # Group commit: sums take at most half of the links' time, however large they are.
         self.next_write_us = self._context.now_us + duration_us

@@ -65,7 +65,7 @@ class PeerMonitor:
         """Tell every satellite of those that have been found slow since the last call."""
         if until_us := self._unannounced_slow_us:
             self._unannounced_slow_us = {}
-            routers = self._context.environment.node_table.routers
+            routers = self._context.environment.node_table.packet_routers
             self._network.multicast(routers, SlowSatellites(until_us))
 
     def is_slow(self, satellite: int) -> bool:

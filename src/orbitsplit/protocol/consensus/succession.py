@@ -113,6 +113,8 @@ class Succession:
         """Choose a successor if there is none, or if it is silent or did not take over."""
         context, timing = self._context, self._context.timing
         now_us = context.now_us
+        if context.environment.node_table.has_ground_core:  # A server does not set.
+            return
         if self.successor and now_us >= self._get_offer_expiry_us():
             context.count_branch("successor_did_not_take_over")
             self._monitor.suspect_satellite(self.successor.satellite)

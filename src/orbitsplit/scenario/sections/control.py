@@ -200,7 +200,7 @@ class Fault(Section):
     kind: Annotated[
         Literal["crash", "pause", "partition", "link_outage", "move"],
         Meta(
-            description="`partition` cuts the crosslinks between the targets and all other satellites; `link_outage` cuts or slows the targets' satellite links (a sensor's: its relay link); `move` sends sensors to a neighbouring relay."
+            description="`partition` cuts the crosslinks between the targets and all other satellites, stations and servers; `link_outage` cuts or slows the targets' satellite links (a sensor's: its relay link); `move` sends sensors to a neighbouring relay."
         ),
     ] = "crash"
     at_s: Annotated[
@@ -231,7 +231,7 @@ class Fault(Section):
         tuple[str, ...],
         Meta(
             min_length=1,
-            description="A node's name, `aggregator`, `successor`, `replica` (another one, drawn by the seed), `archive` (a holder of one shard), `plane:N`, `region:NAME` (its relays), `sensors:NAME` (a region's sensors), `satellites`, `relays` or `sensors`.",
+            description="A node's name, `aggregator`, `successor`, `replica` (another one, drawn by the seed), `archive` (a holder of one shard), `plane:N`, `region:NAME` (its relays), `sensors:NAME` (a region's sensors), `satellites`, `stations`, `servers`, `relays` or `sensors`.",
         ),
     ] = ("aggregator",)
     count: Annotated[
@@ -247,7 +247,10 @@ class Fault(Section):
         Meta(description="The disk after a crash; `old` is as it was one round earlier."),
     ] = "intact"
     duration_s: Annotated[
-        PositiveFloat | None, Meta(description="Absent: the fault never ends. A `move` has none.")
+        PositiveFloat | None,
+        Meta(
+            description="Absent: the fault never ends, but an empty server replaces a crashed one after one pass window. A `move` has none."
+        ),
     ] = None
     rate_factor: Annotated[
         float, Meta(ge=0, lt=1, description="A `link_outage` multiplies the rates by this.")

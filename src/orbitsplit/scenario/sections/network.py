@@ -15,6 +15,7 @@ from orbitsplit.scenario.sections.base import (
 MIN_KBIT_S = 1e-6  # Transmission times must fit 64-bit microseconds.
 
 DEFAULT_SLOT_MS = 500
+DEFAULT_MAX_STALENESS = 4
 
 
 class Impairment(Section):
@@ -22,7 +23,9 @@ class Impairment(Section):
 
     tier: Annotated[
         Literal["sensor", "relay", "crosslink"],
-        Meta(description="Sensor-relay, relay-satellite or satellite-satellite links."),
+        Meta(
+            description="Sensor-relay, relay-satellite or satellite-satellite links. `crosslink` includes the links of stations and servers."
+        ),
     ] = "relay"
     region: Annotated[
         str | None,
@@ -81,11 +84,24 @@ class Links(Section):
         Meta(gt=0, description="Longest crosslink. The line must also clear the ground by 80 km."),
     ] = 5000.0
     crosslink_topology: Annotated[
-        Literal["range", "grid"],
+        Literal["range", "grid", "intra_plane", "none"],
         Meta(
-            description="`range` links all satellites in range; `grid` links fore, aft and one in each adjacent plane."
+            description="`range` links all satellites in range; `grid` links fore, aft and one in each adjacent plane; `intra_plane` only fore and aft. `none` needs [ground stations](ground.md)."
         ),
     ] = "range"
+    station_uplink_kbit_s: Annotated[
+        float, Meta(ge=MIN_KBIT_S, description="One ground station to one satellite.")
+    ] = 1000.0
+    station_downlink_kbit_s: Annotated[
+        float, Meta(ge=MIN_KBIT_S, description="One satellite to one ground station.")
+    ] = 10000.0
+    terrestrial_kbit_s: Annotated[
+        float,
+        Meta(ge=MIN_KBIT_S, description="Each link of a server to a server or station, each way."),
+    ] = 100000.0
+    terrestrial_latency_s: Annotated[
+        float, Meta(ge=0, le=60, description="Of each such link, one way.")
+    ] = 0.1
     # It starts a job that would be refused, and is off because such jobs miss deadlines. Turn it on
     # to study that regime (journal/slow-links.md).
     allow_insufficient_rate: Annotated[
@@ -134,6 +150,12 @@ class Links(Section):
 class Round(Section):
     """When a round commits, and who aggregates it."""
 
+    aggregator_site: Annotated[
+        Literal["satellite", "ground"],
+        Meta(
+            description="With `ground`, five servers aggregate, and the satellites [store and forward](ground.md) to the stations."
+        ),
+    ] = "satellite"
     commit_rule: Annotated[
         Literal["timer", "buffer", "all"],
         Meta(
@@ -151,8 +173,11 @@ class Round(Section):
         ),
     ] = 480.0
     max_staleness_versions: Annotated[
-        int, Meta(ge=0, description="A contribution whose base is more versions behind is refused.")
-    ] = 4
+        Annotated[int, Meta(ge=0)] | Literal["auto"],
+        Meta(
+            description="A contribution whose base is more versions behind is refused. With ground stations, `auto` derives it [from the plan](ground.md#staleness)."
+        ),
+    ] = DEFAULT_MAX_STALENESS
     step_timeout_s: Annotated[
         PositiveFloat | None,
         Meta(
@@ -169,6 +194,11 @@ class Round(Section):
         str | None, Meta(description="Returns the user's successor policy.")
     ] = None
     successor_arguments: Arguments = None
+
+    def get_max_staleness(self) -> int:
+        """`auto` counts as the default. The scenario of a world, and of `verify`, has its value."""
+        limit = self.max_staleness_versions
+        return DEFAULT_MAX_STALENESS if limit == "auto" else limit
 
     def get_contribution_count(self, relay_count: int) -> int | None:
         """Return the number of contributions that closes a round, or None with `timer`."""

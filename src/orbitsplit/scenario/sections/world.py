@@ -224,6 +224,13 @@ class Constellation(Section):
             "satellites. Empty: satellites are 1 to `satellite_count`, and the relays follow."
         ),
     ] = ()
+    buffer_bytes: Annotated[
+        int,
+        Meta(
+            ge=1,
+            description="The payloads that one satellite can store as a [carrier](ground.md#carriers). A full buffer delays uploads.",
+        ),
+    ] = 64_000_000
     max_element_age_days: Annotated[
         float,
         Meta(

@@ -1,0 +1,1 @@
+"""Store-and-forward between the relays and a ground core: carriers, and the relay that uses them."""

@@ -1,0 +1,113 @@
+"""The bundles that a carrier stores, in memory and on its disk, and the space that it has booked.
+
+A full buffer accepts nothing more, and evicts nothing. A bundle leaves it when the next carrier
+has stored it, or when a status shows that the core has no use for it.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from orbitsplit.protocol.consensus.record import encode
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.custody.status import StatusReader
+from orbitsplit.protocol.messages import Bundle, BundleKey
+from orbitsplit.units import NEVER_US
+
+BUNDLE_KEY_PREFIX = "bundle/"
+_decode_bundle = msgspec.msgpack.Decoder(Bundle).decode
+_decode_fields = msgspec.msgpack.Decoder(
+    tuple[msgspec.Raw, int, memoryview, bool, msgspec.Raw]
+).decode
+
+
+def count_bundle_bytes(value: bytes) -> int:
+    """Return the size of the data of a bundle as the disk holds it, without a copy."""
+    return len(_decode_fields(value)[2])
+
+
+class Buffer:
+    def __init__(self, context: NodeContext) -> None:
+        environment = context.environment
+        self._context = context
+        is_satellite = environment.node_table.is_satellite(context.node)
+        self._limit = environment.scenario.constellation.buffer_bytes if is_satellite else NEVER_US
+        self.bundles: dict[BundleKey, Bundle] = {}  # in order of arrival
+        self.byte_count = 0  # of their data
+        self._bookings: dict[int, tuple[int, int]] = {}  # by relay: the bytes, and their expiry
+        self._reader: StatusReader | None = None
+        for key in sorted(context.device.list_keys()) if context.now_us else ():
+            if not key.startswith(BUNDLE_KEY_PREFIX):
+                continue
+            if value := context.read(key):
+                self._insert_bundle(_decode_bundle(value))
+            else:
+                context.delete_value(key)
+
+    def count_booked_bytes(self, excluded_relay: int = -1) -> int:
+        now_us, bookings = self._context.now_us, self._bookings
+        self._bookings = {relay: item for relay, item in bookings.items() if now_us < item[1]}
+        return sum(item[0] for relay, item in self._bookings.items() if relay != excluded_relay)
+
+    def has_space(self, relay: int, byte_count: int) -> bool:
+        """Return whether `byte_count` more bytes of `relay` fit beside the others' bookings."""
+        return self.byte_count + self.count_booked_bytes(relay) + byte_count <= self._limit
+
+    def book_space(self, relay: int, byte_count: int, until_us: int) -> None:
+        self._bookings[relay] = (byte_count, until_us)
+
+    def add_bundle(self, bundle: Bundle) -> bool:
+        """Store `bundle`, unless it is here or decided. Return False if there is no space for it."""
+        relay = bundle.header.relay
+        if booking := self._bookings.get(relay):
+            self._bookings[relay] = (max(booking[0] - len(bundle.data), 0), booking[1])
+        needed = self._reduce_bundle(bundle)
+        if needed is None or needed.get_key() in self.bundles:
+            self._context.count_branch("duplicate_bundle_dropped")
+            return True
+        if not self.has_space(relay, len(needed.data)):
+            self._context.count_branch("bundle_without_space")
+            return False
+        self._insert_bundle(needed)
+        self._context.store_value(
+            _format_key(needed.get_key()), encode(replace(needed, visited=()))
+        )
+        return True
+
+    def remove_bundle(self, key: BundleKey) -> None:
+        if bundle := self.bundles.pop(key, None):
+            self.byte_count -= len(bundle.data)
+            self._context.delete_value(_format_key(key))
+
+    def apply_status(self, reader: StatusReader) -> None:
+        self._reader = reader
+        for key, bundle in list(self.bundles.items()):
+            if (needed := self._reduce_bundle(bundle)) is not bundle:
+                self.remove_bundle(key)
+                if needed:
+                    self.add_bundle(needed)
+
+    def _insert_bundle(self, bundle: Bundle) -> None:
+        self.bundles[bundle.get_key()] = bundle
+        self.byte_count += len(bundle.data)
+
+    def _reduce_bundle(self, bundle: Bundle) -> Bundle | None:
+        """Return what the core still needs of `bundle`.
+
+        Only the core refuses a stale contribution, because another copy may have been merged.
+        """
+        reader, header = self._reader, bundle.header
+        if reader is None:
+            return bundle
+        is_replaced = reader.get_recorded_base(header.relay) > header.base_version
+        if reader.find_outcome(header) or (is_replaced and not bundle.is_query):
+            return None
+        max_staleness = self._context.environment.scenario.round.get_max_staleness()
+        if bundle.data and reader.status.latest.number - header.base_version > max_staleness:
+            self._context.count_branch("stale_bundle_reduced")
+            return Bundle(header, 0, b"")
+        return bundle
+
+
+def _format_key(key: BundleKey) -> str:
+    relay, base_version, digest_prefix, offset, byte_count = key
+    return f"{BUNDLE_KEY_PREFIX}{relay}.{base_version}.{digest_prefix.hex()}.{offset}.{byte_count}"

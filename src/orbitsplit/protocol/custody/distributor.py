@@ -1,0 +1,165 @@
+"""Downward: each carrier passes the newest status and version on to every neighbor.
+
+A status is pushed. A version is pulled from one neighbor that has offered it, so it crosses one
+link into each carrier. Both are kept in memory only: a restarted carrier asks its neighbors.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.download import Download
+from orbitsplit.protocol.consensus.record import VersionInfo
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.custody.neighbors import Neighbors
+from orbitsplit.protocol.custody.status import StatusReader
+from orbitsplit.units import NEVER_US, compute_transmission_us
+
+HELD_VERSION_COUNT = 2  # so that a download that spans passes can resume after a commit
+
+
+class Holding(NamedTuple):
+    """What a carrier has."""
+
+    confirmed_us: int = -1  # of its status
+    version: int = -1
+
+
+class Distributor:
+    def __init__(
+        self,
+        context: NodeContext,
+        neighbors: Neighbors,
+        handle_change: Callable[[StatusReader], None],
+    ) -> None:
+        self._context = context
+        self._neighbors = neighbors
+        self._handle_change = handle_change
+        self.reader: StatusReader | None = None
+        self.versions: dict[int, tuple[VersionInfo, bytes]] = {}
+        self.version = -1  # the latest of them
+        self._announced = Holding()  # to `handle_change`
+        self._status_us = 0  # when the status arrived
+        self._holdings: dict[int, Holding] = {}  # of the neighbors, at least
+        self._offers: dict[int, int] = {}  # by neighbor, the version that it has announced
+        self._download = Download()
+        self._source, self._timeout_us = -1, 0  # of the running download
+
+    def query_neighbors(self) -> None:
+        for link in self._neighbors.list_open_links():
+            self._context.send(link.destination, m.StatusQuery(None, 0, 0))
+
+    def forget_neighbor(self, neighbor: int) -> None:
+        """`neighbor` has restarted, or has not received a message."""
+        self._holdings.pop(neighbor, None)
+        self._offers.pop(neighbor, None)
+        if neighbor == self._source:
+            self._timeout_us = 0
+        self._schedule_update()
+
+    def add_status(self, status: m.RoundStatus) -> None:
+        if self.reader is None or status.confirmed_us > self.reader.status.confirmed_us:
+            if self._announced == self._get_holding():
+                self._status_us = self._context.now_us
+            self.reader = StatusReader(status)
+            self._schedule_update()
+
+    def handle_offer(self, neighbor: int, offer: m.StatusOffer) -> None:
+        self._record_holding(neighbor, Holding(offer.status.confirmed_us, offer.version))
+        self._offers[neighbor] = offer.version
+        self.add_status(offer.status)
+        self._schedule_update()
+
+    def add_part(self, part: m.VersionPart) -> None:
+        if part.version <= self.version:
+            return
+        self._download.add_part(part)
+        if version := self._download.take_version():
+            self.version, self._timeout_us = part.version, 0
+            self.versions[part.version] = version[:2]
+            for number in sorted(self.versions)[:-HELD_VERSION_COUNT]:
+                del self.versions[number]
+            self._schedule_update()
+
+    def create_part(self, request: m.DownloadRequest) -> m.VersionPart | None:
+        """Return the rest of the requester's partial version or else the latest, if either suits."""
+        number, offset = request.partial_version, request.offset
+        if number not in self.versions or number < request.minimum_version:
+            number, offset = self.version, 0
+        if number < request.minimum_version or self.reader is None:
+            return None
+        (info, file), status = self.versions[number], self.reader.status
+        next_us = status.next_version_us if number == status.latest.number else info.closed_us
+        return m.VersionPart(
+            number, None if offset else info, len(file), offset, file[offset:], next_us
+        )
+
+    def _get_holding(self) -> Holding:
+        return Holding(self.reader.status.confirmed_us if self.reader else -1, self.version)
+
+    def _record_holding(self, neighbor: int, holding: Holding) -> None:
+        known = self._holdings.get(neighbor, holding)
+        self._holdings[neighbor] = Holding(*map(max, known, holding))
+
+    def _schedule_update(self) -> None:
+        self._context.set_timer(self._update_neighbors, self._context.now_us)
+
+    def _update_neighbors(self) -> None:
+        """A status waits up to a tick for its version, so that one message announces both."""
+        context, reader = self._context, self.reader
+        if reader is None:
+            return
+        wake_us = min(self._fetch_version(), self._neighbors.find_change_us(False))
+        release_us = self._status_us + context.timing.tick_us
+        if self.version < reader.status.latest.number and context.now_us < release_us:
+            wake_us = min(wake_us, release_us)
+        else:
+            self._send_offers(reader)
+        context.set_timer(self._update_neighbors, wake_us)
+
+    def _send_offers(self, reader: StatusReader) -> None:
+        context, own = self._context, self._get_holding()
+        if own != self._announced:
+            self._announced = own
+            self._handle_change(reader)
+        for link in self._neighbors.list_open_links():
+            neighbor = link.destination
+            known = self._holdings.get(neighbor, Holding())
+            if (
+                (known.confirmed_us < own.confirmed_us or known.version < own.version)
+                and context.environment.node_table.is_satellite(neighbor)
+                and not self._neighbors.backoff.is_delayed(neighbor)
+            ):
+                self._record_holding(neighbor, own)
+                context.send(neighbor, m.StatusOffer(reader.status, own.version))
+
+    def _fetch_version(self) -> int:
+        """Ask the neighbor with the latest version for it. Return when to ask another."""
+        context, download = self._context, self._download
+        if context.now_us < self._timeout_us:
+            return self._timeout_us
+        minimum = max(self.version + 1, download.version)
+        links = [
+            link
+            for link in self._neighbors.list_open_links()
+            if self._offers.get(link.destination, -1) >= minimum
+        ]
+        if not links:
+            return NEVER_US
+        link = max(
+            links,
+            key=lambda item: (self._offers[item.destination], item.destination != self._source),
+        )
+        self._source, environment = link.destination, context.environment
+        context.send(
+            self._source, m.DownloadRequest(0, minimum, download.version, download.get_offset())
+        )
+        reverse = environment.plan.get_contact(self._source, context.node, context.now_us) or link
+        transfer_us = compute_transmission_us(
+            environment.learner.version_byte_count, reverse.kbit_s
+        )
+        self._timeout_us = min(
+            context.now_us + 2 * transfer_us + context.timing.tick_us,
+            link.end_us + context.timing.link_timeout_us,
+        )
+        return self._timeout_us

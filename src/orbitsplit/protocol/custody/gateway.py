@@ -1,0 +1,168 @@
+"""A carrier's service to the relays in view: answers from its status, downloads and grants.
+
+Transfers are admitted as by any gateway (`access/budget.py`). An upload is granted only with
+space in the buffer, and with volume on the outgoing contacts that brings it to the core in time.
+"""
+
+from typing import Any
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.budget import Budget, WaitingRelay, rank_relay
+from orbitsplit.protocol.access.download_server import PART_HEADER_BYTE_COUNT
+from orbitsplit.protocol.access.gateway import MAX_REPEAT_COUNT
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.custody.buffer import Buffer
+from orbitsplit.protocol.custody.distributor import Distributor
+from orbitsplit.protocol.custody.forwarder import Forwarder
+from orbitsplit.protocol.timing import compute_receipt_us
+from orbitsplit.units import NEVER_US
+
+
+class CarrierGateway:
+    def __init__(
+        self, context: NodeContext, buffer: Buffer, distributor: Distributor, forwarder: Forwarder
+    ) -> None:
+        self._context = context
+        self._buffer = buffer
+        self._distributor = distributor
+        self._forwarder = forwarder
+        self._uplink: Budget[m.UploadRequest] = Budget(context, is_upload=True)
+        self._downlink: Budget[m.DownloadRequest] = Budget(context, is_upload=False)
+        self._queries: dict[int, m.StatusQuery] = {}  # by node, until the reply or the pass's end
+        self._loss_counts: dict[int, int] = {}  # by node
+
+    def handle_message(self, node: int, message: m.LinkMessage) -> None:
+        self._loss_counts.pop(node, None)
+        match message:
+            case m.StatusQuery():
+                self._queries[node] = message
+                self._answer_query(node)
+            case m.DownloadRequest() if not self._context.device.is_transmitting(node):
+                self._add_request(self._downlink, node, message)
+            case m.CustodyRequest():
+                self._add_request(self._uplink, node, message)
+            case m.CancelRequest():
+                self._uplink.waiting.pop(node, None)
+                self._downlink.waiting.pop(node, None)
+            case m.UploadPart(header=header, offset=start, data=data):
+                size = self._context.environment.get_routes().byte_counts["up"]
+                bundles = [
+                    m.Bundle(header, start + offset, data[offset : offset + size])
+                    for offset in range(0, len(data), size)
+                ]
+                self._store_bundles(node, bundles, start, start + len(data))
+            case m.Submission(header=header):
+                self._store_bundles(node, [m.Bundle(header, 0, b"", True)], 0, header.byte_count)
+
+    def handle_undelivered(self, node: int, message: m.LinkMessage) -> None:
+        """Repeat a lost reply. The relay asks again for a download."""
+        context = self._context
+        loss_count = self._loss_counts[node] = self._loss_counts.get(node, 0) + 1
+        if isinstance(message, m.VersionPart):
+            self._downlink.cancel_booking(node)
+        elif loss_count <= MAX_REPEAT_COUNT and self._has_downlink(node):
+            context.send(node, message)
+
+    def handle_status(self) -> None:
+        for node in list(self._queries):
+            self._answer_query(node)
+        if self._downlink.waiting:
+            self._context.set_timer(self._serve_relays, self._context.now_us)
+
+    def _has_downlink(self, node: int) -> bool:
+        context = self._context
+        return context.environment.plan.get_contact(context.node, node, context.now_us) is not None
+
+    def _answer_query(self, node: int) -> None:
+        context, query, reader = self._context, self._queries[node], self._distributor.reader
+        if not self._has_downlink(node):
+            del self._queries[node]
+            return
+        if reader is None:
+            return
+        status, version = reader.status, self._distributor.version
+        outcome = reader.find_outcome(query.header) if query.header else None
+        if outcome or status.confirmed_us >= query.confirmed_us or version >= query.minimum_version:
+            del self._queries[node]
+            base = reader.get_recorded_base(context.environment.node_table.get_relay_index(node))
+            reply = m.StatusReply(status.confirmed_us, status.latest.number, base, outcome, version)
+            context.send(node, reply)
+
+    def _store_bundles(self, node: int, bundles: list[m.Bundle], start: int, end: int) -> None:
+        """The receipt is sent after the sync. Without space, there is none."""
+        context, buffer = self._context, self._buffer
+        if bundles and all(map(buffer.add_bundle, bundles)):
+            queued_count = buffer.byte_count - len(bundles[-1].data)
+            arrival_us = self._forwarder.estimate_arrival_us(context.now_us, max(queued_count, 0))
+            digest_prefix = bundles[0].header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]
+            context.send(node, m.PendingReceipt(digest_prefix, start, end, arrival_us))
+        self._forwarder.schedule_forwarding()
+
+    def _add_request(self, budget: Budget[Any], node: int, request: Any) -> None:
+        context = self._context
+        if (contact := budget.get_request_pass(node, request)) is None:
+            return
+        end_us = contact.end_us
+        if budget is self._uplink:  # The receipt must reach the relay too.
+            end_us -= compute_receipt_us(context.environment.scenario, context.timing)
+        relay = WaitingRelay(node, request, context.now_us, contact.kbit_s, end_us)
+        if (previous := budget.waiting.get(node)) and previous.pass_end_us == end_us:
+            relay.arrived_us = previous.arrived_us
+        policies = context.environment.get_phase(self._distributor.version).policies
+        relay.rank = rank_relay(context.environment, policies, relay, self._downlink.byte_count)
+        budget.waiting[node] = relay
+        context.set_timer(self._serve_relays, context.now_us)
+
+    def _serve_relays(self) -> None:
+        context = self._context
+        for sender in self._uplink.iterate_waiting():
+            del self._uplink.waiting[sender.node]
+            self._grant_upload(sender)
+        for receiver in self._downlink.iterate_waiting():
+            self._start_download(receiver)
+        for budget in (self._uplink, self._downlink):
+            if budget.waiting and budget.is_full():
+                context.advance_timer(self._serve_relays, budget.get_refill_us())
+
+    def _start_download(self, relay: WaitingRelay[m.DownloadRequest]) -> None:
+        if (part := self._distributor.create_part(relay.request)) is None:
+            return
+        del self._downlink.waiting[relay.node]
+        byte_count = len(part.data) + PART_HEADER_BYTE_COUNT
+        booking = self._downlink.plan_transfer(relay, part.version, byte_count, is_urgent=False)
+        if booking.byte_count:
+            self._downlink.book_transfer(relay.node, booking)
+            self._context.send(relay.node, part, "version")
+
+    def _grant_upload(self, relay: WaitingRelay[Any]) -> None:
+        """An empty buffer takes any upload, because a later carrier would be no less loaded."""
+        context, buffer, request = self._context, self._buffer, relay.request
+        header, timing = request.header, context.timing
+        booking = self._uplink.plan_transfer(
+            relay, header.base_version, header.byte_count - request.offset, is_urgent=False
+        )
+        digest_prefix = header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]
+        queued_count = buffer.byte_count + buffer.count_booked_bytes(header.relay)
+        if not buffer.has_space(header.relay, booking.byte_count):
+            context.count_branch("grant_waits_for_space")
+            context.send(relay.node, m.UploadDeferred(digest_prefix, self.find_space_us()))
+        elif not booking.byte_count or (
+            queued_count
+            and self._forwarder.estimate_arrival_us(booking.end_us, queued_count)
+            > request.deadline_us
+        ):
+            context.count_branch("grant_lacks_volume")
+            context.send(relay.node, m.UploadDeferred(digest_prefix, NEVER_US))
+        else:
+            self._uplink.book_transfer(relay.node, booking)
+            expiry_us = 2 * booking.end_us - context.now_us + timing.tick_us
+            buffer.book_space(header.relay, booking.byte_count, expiry_us)
+            grant = m.UploadGrant(digest_prefix, booking.byte_count, booking.end_us)
+            context.send(relay.node, grant)
+
+    def find_space_us(self) -> int:
+        """Return when the full buffer should have space again."""
+        context = self._context
+        departure = self._forwarder.find_departure(context.now_us)
+        time_us = departure[1] if departure else context.now_us + context.timing.pass_window_us
+        return time_us + context.environment.get_routes().step_us

@@ -1,0 +1,127 @@
+"""A relay's upload to carriers: the request, the grant, and the receipts that make it `pending`.
+
+A receipt is no acknowledgement. If a status from W/2 after the planned arrival lacks the outcome,
+the whole upload begins again.
+"""
+
+from orbitsplit.contacts.plan import Contact
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.upload import Upload
+from orbitsplit.protocol.backoff import Backoff
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.custody.carrier_choice import choose_carrier
+from orbitsplit.protocol.timing import compute_receipt_us
+from orbitsplit.units import NEVER_US
+
+
+class Handover:
+    def __init__(self, context: NodeContext, upload: Upload, backoff: Backoff[int]) -> None:
+        self._context = context
+        self.upload = upload
+        self._backoff = backoff
+        self.is_query = False  # a later base has an outcome, so the core needs only the header
+        self.first_arrival_us = NEVER_US  # the earliest planned one of any attempt
+        self._restart_upload()
+
+    def _restart_upload(self) -> None:
+        self._stored_count = 0  # the first bytes, for which carriers have sent receipts
+        self._arrival_us = 0  # the latest that those receipts name
+        self._deadline_us = 0  # for the arrival
+        self._uplink: Contact | None = None  # whose carrier has the request or the bytes
+        self._is_sending = False
+        self._timeout_us = 0
+        self._deferred_until_us: dict[int, int] = {}  # by satellite
+
+    def get_overdue_us(self) -> int:
+        """Return the time from which a status without the outcome shows that a copy is lost."""
+        if self._stored_count < self.upload.header.byte_count:
+            return NEVER_US
+        return self._arrival_us + self._context.timing.pass_window_us // 2
+
+    def handle_status(self, confirmed_us: int) -> None:
+        """Take a status that lacks the outcome."""
+        if confirmed_us >= self.get_overdue_us():
+            self._context.count_branch("upload_retransmitted")
+            self._restart_upload()
+
+    def handle_receipt(self, receipt: m.PendingReceipt) -> None:
+        context = self._context
+        if not receipt.start <= self._stored_count < receipt.end:
+            return
+        horizon_us = context.now_us + context.environment.get_routes().horizon_us
+        self._stored_count = receipt.end
+        self._arrival_us = max(self._arrival_us, min(receipt.arrival_us, horizon_us))
+        self.first_arrival_us = min(self.first_arrival_us, self._arrival_us)
+        if receipt.end >= self.upload.start:
+            self._uplink, self._is_sending, self._timeout_us, self._deadline_us = None, False, 0, 0
+        elif self._is_sending:  # A slowed link is still carrying the rest.
+            self._timeout_us = max(self._timeout_us, context.now_us + 2 * context.timing.tick_us)
+
+    def handle_deferral(self, satellite: int, deferral: m.UploadDeferred) -> None:
+        if self._uplink and self._uplink.destination == satellite and not self._is_sending:
+            self._deferred_until_us[satellite] = min(deferral.retry_us, self._uplink.end_us)
+            self._uplink, self._timeout_us = None, 0
+
+    def handle_undelivered(self, satellite: int) -> None:
+        if self._uplink and self._uplink.destination == satellite:
+            self._timeout_us = 0
+
+    def handle_grant(self, satellite: int, grant: m.UploadGrant) -> None:
+        """A grant is used even if the request has moved on, unless another is in use."""
+        context, upload = self._context, self.upload
+        byte_count = upload.header.byte_count
+        uplink = context.environment.plan.get_pass(
+            context.node, satellite, context.now_us, byte_count
+        )
+        if uplink is None or self._is_sending or self._stored_count == byte_count:
+            return
+        self._select_uplink(uplink)
+        upload.rewind_to(self._stored_count)
+        finish_us = upload.send_part(uplink, grant)
+        self._await_receipt(min(2 * finish_us - context.now_us, uplink.end_us))
+
+    def advance_upload(self, last_served_us: int) -> int:
+        """Send the request that is due, if any. Return when to be called again."""
+        context, upload, header = self._context, self.upload, self.upload.header
+        if self._stored_count == header.byte_count:
+            return NEVER_US
+        if context.now_us < self._timeout_us:
+            return self._timeout_us
+        if self._is_sending and self._uplink:
+            self._backoff.record_timeout(self._uplink.destination)
+        self._is_sending = False
+        needs_payload = not (self.is_query or upload.is_stale or header.defect)
+        avoided_until_us = self._deferred_until_us | {
+            satellite: self._backoff.get_retry_us(satellite)
+            for satellite in self._backoff.list_delayed()
+        }
+        byte_count = header.byte_count - self._stored_count if needs_payload else 1
+        uplink, self._deadline_us, self._timeout_us = choose_carrier(
+            context, byte_count, self._deadline_us, avoided_until_us
+        )
+        self._select_uplink(uplink)
+        if uplink is None:
+            return self._timeout_us
+        upload.announce_contribution(uplink.destination)
+        if needs_payload:
+            request = m.CustodyRequest(
+                last_served_us, header, self._stored_count, 0, self._deadline_us
+            )
+            context.send(uplink.destination, request)
+            repeat_us = context.now_us + context.timing.request_timeout_us
+            self._timeout_us = min(self._timeout_us, repeat_us)
+        else:
+            context.send(uplink.destination, m.Submission(header))
+            self._await_receipt(context.now_us)
+        return self._timeout_us
+
+    def _select_uplink(self, uplink: Contact | None) -> None:
+        context, previous, self._uplink = self._context, self._uplink, uplink
+        is_replaced = previous and not (uplink and uplink.destination == previous.destination)
+        if previous and is_replaced and context.now_us < previous.end_us:
+            context.send(previous.destination, m.CancelRequest())
+
+    def _await_receipt(self, finish_us: int) -> None:
+        timing, scenario = self._context.timing, self._context.environment.scenario
+        self._is_sending = True
+        self._timeout_us = finish_us + 2 * compute_receipt_us(scenario, timing)

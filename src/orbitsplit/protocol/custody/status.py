@@ -1,0 +1,77 @@
+"""The `RoundStatus`: how the aggregator publishes it, and what a carrier reads from it.
+
+A status is a confirmed record's latest version and outcomes, so whoever holds one can answer a
+relay as the aggregator would have. Statuses are ordered by the start of their quorum writes.
+"""
+
+from orbitsplit.protocol.aggregation.ledger import find_outcome
+from orbitsplit.protocol.consensus.record import Outcome, Record, decode_outcomes
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.messages import ContributionHeader, RoundStatus
+from orbitsplit.protocol.network import Network
+from orbitsplit.units import NEVER_US
+
+
+class StatusPublisher:
+    """It publishes a write only if a relay can act on it, and otherwise one in every W/2.
+
+    Each status floods the carriers, and a relay whose base is the latest version has to wait for
+    the next one anyway.
+    """
+
+    def __init__(self, context: NodeContext, network: Network) -> None:
+        self._context = context
+        self._network = network
+        self.has_news = False  # an outcome whose relay can train again
+        self._confirmed_us, self._version = -NEVER_US, -1
+        self._earlier_outcomes: dict[int, Outcome] = {}  # by relay
+
+    def is_due(self) -> bool:
+        """Return whether a write should begin, although the record has not changed."""
+        timing = self._context.timing
+        due_us = self._confirmed_us + timing.pass_window_us // 2 - timing.tick_us
+        return self.has_news or self._context.now_us >= due_us
+
+    def add_earlier_outcome(self, outcome: Outcome) -> None:
+        """Publish a confirmed `outcome` that a later base has replaced in the record."""
+        self._earlier_outcomes[outcome.relay], self.has_news = outcome, True
+
+    def publish_record(
+        self, record: Record, started_us: int, next_version_us: int, is_dirty: bool
+    ) -> None:
+        """A quorum has stored `record` since `started_us`. If `is_dirty`, it may lack the news."""
+        latest = record.round.versions[-1]
+        if latest.number == self._version and not self.is_due():
+            return
+        self._confirmed_us, self._version = started_us, latest.number
+        self.has_news &= is_dirty
+        earlier = tuple(self._earlier_outcomes.values())
+        status = RoundStatus(started_us, latest, next_version_us, record.round.outcomes, earlier)
+        self._network.multicast(self._context.environment.node_table.stations, status)
+
+
+class StatusReader:
+    def __init__(self, status: RoundStatus) -> None:
+        self.status = status
+        self._outcomes: dict[int, Outcome] | None = (
+            None  # by relay; most statuses only pass through
+        )
+
+    def get_recorded_base(self, relay: int) -> int:
+        recorded = self._get_recorded(relay)
+        return recorded.base_version if recorded else -1
+
+    def find_outcome(self, header: ContributionHeader) -> Outcome | None:
+        recorded = self._get_recorded(header.relay)
+        if recorded and recorded.base_version == header.base_version:
+            return find_outcome(recorded, header)
+        key = (header.relay, header.base_version, header.payload_digest)
+        for outcome in self.status.earlier_outcomes:
+            if (outcome.relay, outcome.base_version, outcome.payload_digest) == key:
+                return outcome
+        return None
+
+    def _get_recorded(self, relay: int) -> Outcome | None:
+        if self._outcomes is None:
+            self._outcomes = {item.relay: item for item in decode_outcomes(self.status.outcomes)}
+        return self._outcomes.get(relay)

@@ -1,0 +1,1 @@
+"""The checks that only a job with ground stations has, and its forms of P4's deadlines."""

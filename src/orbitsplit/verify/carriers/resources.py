@@ -1,0 +1,83 @@
+"""F2 with carriers: buffers and antennas, each relay's merges a day, and the bound on its wait."""
+
+import itertools
+import statistics
+
+import numpy as np
+
+from orbitsplit.contacts.rows import compute_pair_keys, find_union_starts
+from orbitsplit.units import SECOND_US, format_bytes
+from orbitsplit.verify.carriers.waits import Wait
+from orbitsplit.verify.inclusion_bound import ATTEMPT_COUNT
+from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.verdict import Check
+
+DAY_US = 24 * 3600 * SECOND_US
+
+
+def check_buffers(records: RunRecords, check: Check) -> None:
+    limit, node_table = records.scenario.constellation.buffer_bytes, records.node_table
+    peaks = [0] * node_table.satellite_count
+    for row in records.buffer_rows:
+        if node_table.is_satellite(row.satellite):
+            if peaks[row.satellite] <= limit < row.byte_count:
+                check.add_violation(
+                    f"satellite-{row.satellite} stored {row.byte_count:,} bytes of payloads at "
+                    f"{format_time(row.time_us)}, above constellation.buffer_bytes = {limit}"
+                )
+            peaks[row.satellite] = max(peaks[row.satellite], row.byte_count)
+    if not any(peaks) and records.is_finished and records.latest_version:
+        check.add_violation("links/ records no stored payload, although versions were committed")
+    check.notes.append(f"peak buffer {format_bytes(max(peaks))} of {format_bytes(limit)}")
+    check.measures["peak_buffer_bytes_by_satellite"] = peaks
+
+
+def check_antennas(records: RunRecords, check: Check, contacts: Contacts) -> None:
+    """Count the satellites that a station has contact with at once. Transmissions need a contact."""
+    node_table, peaks = records.node_table, []
+    satellites, others = np.sort([contacts.source, contacts.destination], axis=0)
+    for node, limit in zip(node_table.stations, records.facts.station_antenna_counts, strict=True):
+        rows = np.flatnonzero((others == node) & node_table.is_satellite(satellites))
+        rows = rows[np.lexsort((contacts.start_us[rows], satellites[rows]))]
+        starts_us, ends_us = contacts.start_us[rows], contacts.end_us[rows]
+        first = np.flatnonzero(
+            find_union_starts(compute_pair_keys(0, satellites[rows]), starts_us, ends_us)
+        )
+        starts_us = np.sort(starts_us[first])
+        ends_us = np.sort(np.maximum.reduceat(ends_us, first))
+        counts = np.arange(1, len(first) + 1) - np.searchsorted(ends_us, starts_us, side="right")
+        peaks.append(int(counts.max(initial=0)))
+        if limit is not None and peaks[-1] > limit:
+            check.add_violation(
+                f"{node_table.format_name(node)} had contact with {peaks[-1]} satellites at "
+                f"{format_time(int(starts_us[counts.argmax()]))}, but has antenna_count = {limit}"
+            )
+    check.measures["peak_antenna_counts_by_station"] = peaks
+
+
+def report_merge_rates(records: RunRecords, check: Check) -> None:
+    """Count the versions until training stopped."""
+    counts = [0] * records.node_table.relay_count
+    for version, manifest in records.manifests.items():
+        for entry in manifest.contributions if version <= records.final_version else ():
+            if (relay := entry.parse_relay()) is not None and relay < len(counts):
+                counts[relay] += 1
+    rates = [count * DAY_US / max(records.stop_us, 1) for count in counts]
+    check.notes.append(
+        f"merges per relay and day: mean {statistics.mean(rates):.1f}, minimum {min(rates):.1f} "
+        f"(relay-{rates.index(min(rates))})"
+    )
+    check.measures["merges_per_day_by_relay"] = [round(rate, 2) for rate in rates]
+
+
+def check_exclusions(records: RunRecords, check: Check, waits: dict[int, list[Wait]]) -> None:
+    """Rule 5 bounds each attempt, and the passes repeat daily. So no relay stays stale for a day."""
+    for relay, own in sorted(waits.items()):
+        for is_stale, group in itertools.groupby(own, key=lambda wait: wait.is_stale):
+            times_us = [wait.ready_us for wait in group]
+            if is_stale and len(times_us) >= ATTEMPT_COUNT and times_us[-1] - times_us[0] > DAY_US:
+                check.add_violation(
+                    f"relay-{relay} had all {len(times_us)} contributions from "
+                    f"{format_time(times_us[0])} to {format_time(times_us[-1])} refused as stale"
+                )
