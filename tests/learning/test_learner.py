@@ -184,7 +184,8 @@ def test_invalid_saved_weights_are_refused(create_learner, tmp_path, replacement
 @pytest.mark.parametrize(
     ("overrides", "message"),
     [
-        ({"model.cut": 6}, "model.cut = 6 must be from 1 to 5"),
+        ({"model.cut": 7}, "model.cut = 7 must be from 0 to 6"),
+        ({"model.cut": "0.1"}, "is cut between its children"),
         ({"model.conv_channels": [2, 2, 2, 2]}, "halves the 12 x 10 input to 0 x 0"),
         ({"model.hidden_units": [65536, 65536]}, "the limit is"),
     ],
@@ -198,8 +199,8 @@ def test_invalid_builtin_model_is_refused(create_learner, overrides, message):
     ("expression", "message"),
     [
         ("1 / 0", "ZeroDivisionError"),
-        ("Linear(1, 1)", "returned a Linear, expected an nn.Sequential"),
-        ("Sequential(Flatten())", "model.cut = 1"),
+        ("[Linear(1, 1)]", "returned a list, expected an nn.Module"),
+        ("Sequential()", "model.cut = 1"),
         (
             "Sequential(Flatten(), Linear(3, 5))",
             r"layer 1 \(Linear\) fails on clips of shape \(240,\)",

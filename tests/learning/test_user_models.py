@@ -317,13 +317,8 @@ def test_state_outside_the_state_dict_is_refused(create_user_learner, layers, me
         ("Sequential(*create_skip(), Flatten(), Linear(240, 5))", "model.cut = 1 does not train"),
         ("Sequential(*create_alias(), Flatten(), Linear(240, 5))", "model.cut = 1 does not train"),
         (
-            "modify(Sequential(Flatten(), Linear(240, 5)),"
-            " lambda m: m.register_forward_hook(lambda _, i, o: 2 * o))",
-            "the outer nn.Sequential has a hook",
-        ),
-        (
             "modify(Sequential(Flatten(), Linear(240, 5)), lambda m: setattr(m, 'forward', abs))",
-            "the outer nn.Sequential has a hook or a replaced method",
+            "model.cut = 1 is invalid: forward calls it 0 times",
         ),
         (
             "Sequential(Flatten(), Linear(240, 5), Custom(lambda _, x: x.detach()))",

@@ -64,9 +64,9 @@ def test_base_cycle_is_refused(write_file):
 
 
 def test_error_names_the_file_that_set_the_value(write_file):
-    write_file("base.toml", "model.cut = 0")
+    write_file("base.toml", "model.cut = -1")
     path = write_file("job.toml", 'base = "base.toml"\nmodel.hidden_units = [4]')
-    with pytest.raises(InputError, match=r"^\S*base\.toml: model\.cut = 0: expected integer >= 1"):
+    with pytest.raises(InputError, match=r"^\S*base\.toml: model\.cut = -1: expected integer >= 0"):
         load_scenario(path)
     assert load_scenario(path, ["model.cut=2"]).model.cut == 2
 

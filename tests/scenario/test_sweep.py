@@ -92,7 +92,10 @@ def test_override_of_a_variant_key_is_refused(write_file):
         ("[grid]\ntraining.sensor_step_s = [1, 1.0]", "repeats the value 1.0"),
         ("[grid]\nsead = [1]", "did you mean seed"),
         ("[gird]\nseed = [1]", "did you mean grid"),
-        ("[grid]\nmodel.cut = [1, 0]", "model.cut = 0: expected integer >= 1 (job cut-0)"),
+        (
+            "[grid]\nmodel.cut = [1, -1]",
+            "model.cut = -1: expected integer >= 0 or string (job cut--1)",
+        ),
         ("[variants]\nseed = 1", "variants.seed = 1: expected a table"),
         ("[variants.a]\nmodel.cat = 1", "[variants.a]: model.cat = 1: unknown key"),
         (GRID + "[variants.a]\nseed = 1", "conflicts with"),

@@ -27,6 +27,7 @@ from orbitsplit.inference.export_check import (
     select_clips,
 )
 from orbitsplit.inference.export_operators import TRANSLATIONS
+from orbitsplit.inference.export_parts import select_part
 from orbitsplit.inference.export_passes import narrow_operators, pin_pooling_shapes
 from orbitsplit.inference.loading import Classifier, load_classifier
 from orbitsplit.inference.outputs import stage_output
@@ -84,8 +85,11 @@ def export_run(
     classifier = load_classifier(run, version, factory)
     clips = select_clips(run, classifier)
 
+    def load_module(name: str) -> nn.Module:
+        return _create_module(load_classifier(run, classifier.version, factory), name)
+
     def write_files() -> None:
-        modules = _create_modules(classifier)
+        modules = {name: load_module(name) for name in ("model", "front", "back")}
         activations = torch.from_numpy(compute_outputs(modules["front"], clips)[0])
         for name, inputs, tensor_names in (
             ("model", clips, ("clips", "scores", "logits")),
@@ -93,7 +97,7 @@ def export_run(
             ("back", activations, ("activations", "scores", "logits")),
         ):
             # A trace can leave fake tensors in a layer, so each gets an instance of its own.
-            traced = _create_modules(load_classifier(run, classifier.version, factory))[name]
+            traced = load_module(name)
             path = directory / f"{name}.onnx"
             example = inputs[:_EXAMPLE_CLIP_COUNT].clone()
             clip_counts = _write_onnx(path, traced, example, *tensor_names)
@@ -112,12 +116,15 @@ def export_run(
     return sorted(output_directory.iterdir())
 
 
-def _create_modules(classifier: Classifier) -> dict[str, nn.Module]:
-    preprocessing, children = classifier.preprocessing, list(classifier.model)
+def _create_module(classifier: Classifier, name: str) -> nn.Module:
+    """Return what the file `name` computes. It may add a hook to the classifier's model."""
+    preprocessing = classifier.preprocessing
     standardization = _Standardization(preprocessing.mean, preprocessing.standard_deviation)
-    front = nn.Sequential(standardization, *children[: classifier.cut])
-    back = nn.Sequential(*children[classifier.cut :], _Scores(preprocessing.is_multilabel))
-    return {"model": nn.Sequential(front, back), "front": front, "back": back}
+    return nn.Sequential(
+        *([] if name == "back" else [standardization]),
+        select_part(classifier.model, classifier.cut, classifier.input_shape, name),
+        *([] if name == "front" else [_Scores(preprocessing.is_multilabel)]),
+    )
 
 
 def _describe_classifier(classifier: Classifier) -> dict[str, object]:

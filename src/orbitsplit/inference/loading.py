@@ -18,7 +18,7 @@ from orbitsplit.data.preprocessing import Preprocessing, describe_preprocessing
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
 from orbitsplit.inference.parallel import map_stateful_batches
-from orbitsplit.inference.passes import add_seeding, compute_logits, run_first_pass
+from orbitsplit.inference.passes import call_seeded, compute_logits, repeat_first_pass
 from orbitsplit.inference.pickling import register_reducers
 from orbitsplit.inference.rebuilding import describe_other_model, rebuild_modules
 from orbitsplit.learning.layout import FloatArray, Tensors
@@ -56,11 +56,11 @@ _order_independent_models: set[tuple[ModuleCopies, Path, bool]] = set()
 
 @dataclass(frozen=True)
 class Classifier:
-    """A version with all that its use needs. The first `cut` children of `model` are the front."""
+    """A version with all that its use needs."""
 
-    model: nn.Sequential
+    model: nn.Module
     version: int
-    cut: int
+    cut: int | str
     input_shape: tuple[int, ...]
     class_names: list[str]
     preprocessing: Preprocessing
@@ -83,11 +83,12 @@ class Classifier:
 
     def compute_logits(self, clips: NDArray[np.generic] | ClipArray) -> NDArray[np.float32]:
         """Return N x classes for `clips` as a data set stores them."""
-        model = add_seeding(self.model, self.cut) if self.code else self.model
 
         def run_model(values: torch.Tensor) -> torch.Tensor:
             with torch.no_grad():
-                return cast(torch.Tensor, model(values))
+                if self.code:
+                    return call_seeded(self.model, self.cut, values)
+                return cast(torch.Tensor, self.model(values))
 
         def compute_batch(batch: slice) -> NDArray[np.float32]:
             images = torch.from_numpy(self.standardize_clips(clips[batch]))
@@ -126,7 +127,7 @@ def resolve_version(run: Run, version: int | None) -> int:
     return convert_version(version, "version")
 
 
-def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequential:
+def load_model(run: Run, version: int | None, factory: str | None) -> nn.Module:
     model = _build_model(run, resolve_version(run, version), factory)[0]
     register_reducers(model)
     return model
@@ -134,7 +135,7 @@ def load_model(run: Run, version: int | None, factory: str | None) -> nn.Sequent
 
 def _build_model(
     run: Run, version: int, factory: str | None
-) -> tuple[nn.Sequential, ProcessSettings, StoredCode | None]:
+) -> tuple[nn.Module, ProcessSettings, StoredCode | None]:
     tensors, path = _load_checked_version(run, version), run.get_version_path(version)
     settings = _convert_section(run, "model", Model)
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
@@ -153,7 +154,7 @@ def _build_model(
     clips = probe.clips if probe else _draw_clips(input_shape)
     needs_same_logits = probe is not None and factory is None
 
-    def is_same_model(sample: nn.Sequential, modules: ModuleCopies) -> bool:
+    def is_same_model(sample: nn.Module, modules: ModuleCopies) -> bool:
         """A `factory` may differ from the job's, but not from itself with the job's hash seed."""
         compute = functools.partial(compute_logits, sample, settings.cut)
         key = modules, run.path, version == 0  # The output layer of version 0 may be all zeros.
@@ -173,7 +174,7 @@ def _build_model(
         _order_independent_models.add(key)
         return True
 
-    def build_user_model() -> tuple[nn.Sequential, ProcessSettings]:
+    def build_user_model() -> tuple[nn.Module, ProcessSettings]:
         with isolate_caller():
             modules = torch_model.load_model_factory(settings, run.settings["seed"]).modules
             apply_process_settings(_factory_settings.setdefault(modules, read_process_settings()))
@@ -194,7 +195,8 @@ def _build_model(
                     f"{path} does not fit {settings.factory!r}: {format_user_error(error)}"
                 ) from error
             process_settings = _factory_settings[modules] = read_process_settings()
-        return model.eval(), process_settings
+        model.eval()
+        return model, process_settings
 
     return *code.call_function(build_user_model), code
 
@@ -218,7 +220,7 @@ def _was_trained_in_float32(run: Run, version: int) -> bool:
     return bool(is_earlier and run.earlier_release and run.earlier_release.format_version < 4)
 
 
-def _bind_factory(run: Run, settings: Model, version: int) -> Callable[[], nn.Sequential]:
+def _bind_factory(run: Run, settings: Model, version: int) -> Callable[[], nn.Module]:
     from orbitsplit.learning.models.torch_model import call_model_factory, create_user_module
 
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
@@ -237,7 +239,7 @@ def _compute_reference(
     create_module = _bind_factory(run, code.scenario.model, version)
 
     def run_model() -> FloatArray:
-        run_first_pass(create_module(), clips.shape[1:])
+        repeat_first_pass(create_module(), clips.shape[1:])
         tensors = run.load_version(version)
         return compute_logits(create_module(), code.scenario.model.cut, tensors, clips)
 

@@ -12,7 +12,7 @@ from torch import nn
 
 from orbitsplit.errors import InputError
 from orbitsplit.hash_seed import has_job_hash_seed
-from orbitsplit.inference.passes import invalidate_state, run_first_pass
+from orbitsplit.inference.passes import invalidate_state, repeat_first_pass
 from orbitsplit.learning.layout import FloatArray
 from orbitsplit.learning.models.torch_snapshot import StateSnapshot, inspect_pass_code
 from orbitsplit.learning.seeding import digest_generators, save_generators
@@ -26,18 +26,18 @@ _INPUT_CAUSE = (
 
 
 def rebuild_modules(
-    create_module: Callable[[], nn.Sequential],
+    create_module: Callable[[], nn.Module],
     input_shape: tuple[int, ...],
-    compute_logits: Callable[[nn.Sequential], FloatArray],
+    compute_logits: Callable[[nn.Module], FloatArray],
     description: str,
-) -> tuple[nn.Sequential, nn.Sequential]:
+) -> tuple[nn.Module, nn.Module]:
     """Return a sample for checks, and an equal model that has made no pass."""
     first_model, restore_generators = create_module(), save_generators()
 
     @functools.cache
     def fill_caches() -> None:
         restore_generators()
-        run_first_pass(first_model, input_shape)
+        repeat_first_pass(first_model, input_shape)
 
     sample, model = _create_module_pair(create_module, description)
     model.train()  # As in a job, it clears a cache that the factory's call of `eval` has filled.
@@ -56,8 +56,8 @@ def describe_other_model(description: str, may_have_other_inputs: bool) -> Input
 
 
 def _create_module_pair(
-    create_module: Callable[[], nn.Sequential], description: str
-) -> tuple[nn.Sequential, nn.Sequential]:
+    create_module: Callable[[], nn.Module], description: str
+) -> tuple[nn.Module, nn.Module]:
     """Return two instances whose constants no other thread has changed, or raise InputError.
 
     The factory's first call, which may draw values that it caches, must have preceded.
@@ -73,11 +73,11 @@ def _create_module_pair(
 
 
 def _isolate_modules(
-    sample: nn.Sequential,
-    model: nn.Sequential,
-    compute_logits: Callable[[nn.Sequential], FloatArray],
+    sample: nn.Module,
+    model: nn.Module,
+    compute_logits: Callable[[nn.Module], FloatArray],
     fill_caches: Callable[[], None],
-) -> tuple[nn.Sequential, nn.Sequential]:
+) -> tuple[nn.Module, nn.Module]:
     """Return instances that share no layer or tensor with those of a later load.
 
     They are deep copies if a copy computes the same logits without the originals.

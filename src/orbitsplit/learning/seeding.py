@@ -35,10 +35,11 @@ def save_generators() -> Callable[[], None]:
     return restore_generators
 
 
-def digest_generators() -> int:
+def digest_generators(includes_torch: bool = True) -> int:
     """Return a number that changes with each draw from the global generators."""
     torch_state, *other_states = _read_states()
-    return hash(pickle.dumps((None if torch_state is None else torch_state.numpy(), other_states)))
+    is_included = includes_torch and torch_state is not None
+    return hash(pickle.dumps((torch_state.numpy() if is_included else None, other_states)))
 
 
 def _read_states() -> tuple[Any, Any, Any]:

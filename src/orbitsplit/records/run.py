@@ -296,9 +296,7 @@ class Run:
             return path.is_file() and hash_file(path) == self.read_manifest(number).get("digest")
         return False
 
-    def load_model(
-        self, version: int | None = None, *, factory: str | None = None
-    ) -> "nn.Sequential":
+    def load_model(self, version: int | None = None, *, factory: str | None = None) -> "nn.Module":
         """Return `version`, by default the final one, in evaluation mode.
 
         It maps standardised N x C x H x W clips to logits. A `model.factory` is called, which runs

@@ -4,6 +4,7 @@ import itertools
 import textwrap
 from typing import Any
 
+from orbitsplit.scenario.keys import format_value
 from orbitsplit.units import format_bytes
 
 LINE_WIDTH = 100
@@ -127,11 +128,16 @@ def _list_model(model: dict[str, Any], byte_counts: dict[str, int]) -> _Lines:
     input_shape, cut_shape = (
         " x ".join(map(str, model[key])) for key in ("input_shape", "activation_shape")
     )
+    cut = model["cut"]
+    cut = (
+        format_value(cut)
+        if isinstance(cut, str) or not model["child_count"]
+        else f"{cut} of {model['child_count']}"
+    )
     return [
         (
             "Shapes",
-            f"input {input_shape}; {cut_shape} at cut {model['cut']} of {model['child_count']}; "
-            f"{model['class_count']} classes",
+            f"input {input_shape}; {cut_shape} at cut {cut}; {model['class_count']} classes",
         ),
         ("Parameters", f"{model['parameter_count']:,}; {model['front_value_count']:,} on a sensor"),
         (

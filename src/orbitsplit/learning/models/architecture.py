@@ -17,11 +17,13 @@ from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.stages import (
     Chain,
     ConvStage,
+    CopyStage,
     LinearStage,
     ReluStage,
     SplitModel,
     Stage,
 )
+from orbitsplit.scenario.keys import format_value
 from orbitsplit.scenario.sections.learning import Model
 
 MAX_VALUE_COUNT = 2**28
@@ -101,28 +103,43 @@ def draw_initial_tensors(children: list[Child], settings: Model, seed: int) -> T
     return tensors
 
 
+def describe_cut(cut: int | str) -> str:
+    return f"model.cut = {format_value(cut)}"
+
+
 def check_cut(cut: int, child_count: int) -> None:
-    """Raise `InputError` unless both halves have a child."""
-    if not 1 <= cut < child_count:
+    if cut > child_count:
         raise InputError(
-            f"model.cut = {cut} must be from 1 to {child_count - 1}: "
+            f"{describe_cut(cut)} must be from 0 to {child_count}: "
             f"the model has {child_count} children"
         )
 
 
+def count_front_children(children: list[Child], cut: int | str) -> int:
+    """Return the number of the built-in model's children that `cut` puts on the sensor."""
+    counts: dict[int | str, int] = {str(child.index): child.index + 1 for child in children}
+    if isinstance(count := (counts | {"": len(children)}).get(cut, cut), str):
+        raise InputError(
+            f"{describe_cut(cut)}: the built-in model is cut between its children; give their "
+            f"number, from 0 to {len(children)}"
+        )
+    check_cut(count, len(children))
+    return count
+
+
 def split_builtin_model(children: list[Child], tensors: Tensors, cut: int) -> SplitModel:
     """Return the built-in model on the native kernels."""
-    check_cut(cut, len(children))
+    shapes = [children[0].input_shape, *(child.output_shape for child in children)]
     return SplitModel(
         front=_build_chain(children, range(cut), tensors),
         back=_build_chain(children, range(cut, len(children)), tensors),
         initial_tensors=tensors,
         buffer_names=[],
-        activation_shape=children[cut].input_shape,
+        activation_shape=shapes[cut],
         child_count=len(children),
         has_channels_last_input=children[0].kind == "block",
         batch_norm_momenta={},
-        has_channels_last_activations=children[cut].kind == "block",
+        has_channels_last_activations=cut < len(children) and children[cut].kind == "block",
     )
 
 
@@ -148,7 +165,11 @@ def _build_chain(children: list[Child], indices: range, tensors: Tensors) -> Cha
     own_tensors = {
         name: value for name, value in tensors.items() if int(name.split(".")[0]) in indices
     }
-    return Chain(stages, own_tensors, ())
+    is_input = indices.start == 0 and indices.stop == len(children)  # so it needs no gradient
+    if not stages:
+        shape = children[-1].output_shape if indices.start else children[0].input_shape
+        stages.append(CopyStage(shape))
+    return Chain(stages, own_tensors, (), 0 if is_input else None)
 
 
 def count_builtin_flops(children: list[Child], cut: int) -> tuple[FlopCount, FlopCount]:

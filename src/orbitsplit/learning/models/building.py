@@ -14,6 +14,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import STORED_TYPES, Tensors
 from orbitsplit.learning.models.architecture import (
     count_builtin_flops,
+    count_front_children,
     draw_initial_tensors,
     list_children,
     split_builtin_model,
@@ -69,15 +70,16 @@ def _build_builtin_model(
 ) -> SplitModel:
     children = list_children(settings, input_shape, class_count)
     tensors = draw_initial_tensors(children, settings, seed)
+    cut = count_front_children(children, settings.cut)
     if kernels.is_available():
-        model = split_builtin_model(children, tensors, settings.cut)
+        model = split_builtin_model(children, tensors, cut)
     else:
         from orbitsplit.learning.models.torch_model import TracedModel, create_builtin_module
 
         module = create_builtin_module(children, tensors)
-        traced = TracedModel(module, settings.cut, input_shape, class_count)
+        traced = TracedModel(module, cut, input_shape, class_count)
         model = traced.split(Division(False, True))
-    return dataclasses.replace(model, flop_counts=count_builtin_flops(children, settings.cut))
+    return dataclasses.replace(model, flop_counts=count_builtin_flops(children, cut))
 
 
 def _select_other_tensors(tensors: Tensors, model: SplitModel) -> Tensors:

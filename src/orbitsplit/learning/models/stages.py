@@ -7,6 +7,7 @@ channels-last order.
 import copy
 import dataclasses
 import itertools
+import math
 from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple, Protocol
 
@@ -161,6 +162,24 @@ class ReluStage:
         return np.maximum(concatenate_batch(inputs, self._shape), np.float32(0))
 
 
+class CopyStage:
+    """A half without a layer, between values of `shape` for each clip."""
+
+    def __init__(self, shape: tuple[int, ...]) -> None:
+        self._shape = (math.prod(shape),)
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        return self.evaluate(inputs, tensors), None
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> Batch:
+        return gradient
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        return concatenate_batch(inputs, self._shape).copy()
+
+
 class _GradientTable(dict[str, Array]):
     """Records the entries that stages fetch, which are the parameters with a gradient."""
 
@@ -302,7 +321,7 @@ class SplitModel:
     initial_tensors: Tensors
     buffer_names: list[str]
     activation_shape: tuple[int, ...]
-    child_count: int
+    child_count: int | None  # of an `nn.Sequential`
     has_channels_last_input: bool
     batch_norm_momenta: dict[str, float | None]  # by the prefix of the layer's tensors
     has_channels_last_activations: bool = True  # if those at the cut are images

@@ -79,6 +79,10 @@ def load_state(module: nn.Module, tensors: Tensors) -> None:
     module.load_state_dict(state)
 
 
+def join_names(prefix: str, name: str) -> str:
+    return f"{prefix}.{name}" if prefix else name
+
+
 def list_bindings(
     modules: Iterable[tuple[str, nn.Module]], initial_tensors: Tensors
 ) -> list[Binding]:
@@ -89,7 +93,7 @@ def list_bindings(
             tables: tuple[dict[str, Any], ...] = (module._parameters, module._buffers)
             for table in tables:
                 for key, tensor in table.items():
-                    if (name := f"{prefix}.{key}") in initial_tensors:
+                    if (name := join_names(prefix, key)) in initial_tensors:
                         has_remainder = REMAINDER_PREFIX + name in initial_tensors
                         created = _create_binding(tensor, initial_tensors[name], has_remainder)
                         binding = bindings.setdefault(id(tensor), created)

@@ -12,6 +12,8 @@ from torch import nn
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch
+from orbitsplit.learning.models.torch_calls import describe_module, join_layers
+from orbitsplit.learning.models.torch_halves import Half
 from orbitsplit.learning.models.torch_reference import (
     GRADIENT_TOLERANCE,
     MAX_TIE_TOLERANCE,
@@ -89,11 +91,9 @@ class GuardedStage(TorchStage):
         # The user's code in the other half may reconfigure a standard layer too.
         layers = self._layers if any(map(is_custom, self._model.modules())) else []
         modules = [pair for each in layers for pair in each.module.named_modules(None, each.prefix)]
-        self._custom_layers = [
-            f"layer {prefix} ({type(module).__name__})"
-            for prefix, module in modules
-            if is_custom(module)
-        ]
+        if any(isinstance(module, Half) for _, module in modules):  # It runs the outer `forward`.
+            modules = list(self._model.named_modules())
+        self._custom_layers = [describe_module(*pair) for pair in modules if is_custom(pair[1])]
         tensors = self._model.state_dict(keep_vars=True).values()
         self._snapshot = StateSnapshot(modules, tensors)
         self._evaluation_count = 0
@@ -203,7 +203,7 @@ class GuardedStage(TorchStage):
         if changes:
             return describe_late_state(self._snapshot.describe_changes(changes))
         return JobError(
-            f"model.factory: {' or '.join(self._custom_layers)} gave two results for the same "
+            f"model.factory: {join_layers(self._custom_layers, ' or ')} gave two results for the same "
             "input; a layer may use only its input, its half's state_dict and the global random "
             "generators, and no clock or unseeded generator"
         )

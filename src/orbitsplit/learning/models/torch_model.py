@@ -1,11 +1,11 @@
-"""Builds an `nn.Sequential`, checks it, and divides its halves into stages."""
+"""Builds a PyTorch model, checks it, and divides its halves into stages."""
 
 import dataclasses
 import functools
 import itertools
 import operator
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
 import torch
@@ -16,10 +16,20 @@ from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
-from orbitsplit.learning.models.architecture import Child, check_cut
+from orbitsplit.learning.models.architecture import Child, describe_cut
 from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT, Chain, Division, SplitModel
-from orbitsplit.learning.models.torch_bindings import load_state
+from orbitsplit.learning.models.torch_bindings import join_names, load_state
+from orbitsplit.learning.models.torch_calls import describe_module, get_logits, join_layers
+from orbitsplit.learning.models.torch_cuts import (
+    Cut,
+    Halves,
+    Modules,
+    divide_model,
+    is_plain_sequence,
+    resolve_cut,
+    trace_model,
+)
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_matching import (
@@ -33,7 +43,6 @@ from orbitsplit.learning.models.torch_stage import (
     TorchStage,
     has_custom_mode,
     is_custom,
-    is_customized,
 )
 from orbitsplit.learning.models.torch_state import can_reach
 from orbitsplit.learning.process_settings import seed_late_import
@@ -47,7 +56,6 @@ torch.set_num_threads(1)
 
 _COUNTED_STEP_COUNT = 8  # of a model with the user's own layers, which may branch at random
 _MIN_EXACT_INTEGER = 2**23  # A smaller count of steps stays within float32's integers in any job.
-_CALL_METHODS = ("forward", "__call__", "__iter__")
 _BATCH_NORM_MODULES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
 
 
@@ -83,7 +91,7 @@ def split_user_model(
     specification, cut, input_shape = str(settings.factory), settings.cut, images.shape[1:]
     plain_division = Division(uses_kernels=False, uses_kernel_mode=False)
 
-    def create_module(tensors: Tensors | None) -> nn.Sequential:
+    def create_module(tensors: Tensors | None) -> nn.Module:
         module = create_user_module(settings, input_shape, class_count, seed)
         if tensors:
             _load_state(module, tensors)
@@ -94,17 +102,25 @@ def split_user_model(
         # The first pass may fill a cache, so it must follow the load.
         traced = TracedModel(create_module(tensors), cut, input_shape, class_count)
     plain_model = traced.split(plain_division)
-    reference = Reference(create_module(tensors), cut, plain_model, training, images, class_count)
+    reference = Reference(
+        create_module(tensors),
+        cut,
+        traced.divide_module,
+        plain_model,
+        training,
+        images,
+        class_count,
+    )
     difference = None
     if traced.list_custom_layers():
         difference = reference.check_state(traced.module)
         reference.check_precision()
     if difference := difference or reference.find_difference(plain_model, allows_ties=False):
         raise InputError(
-            f"model.factory = {specification!r} with model.cut = {cut} does not train as it does "
+            f"model.factory = {specification!r} with {describe_cut(cut)} does not train as it does "
             f"in PyTorch when two sensors' steps are interleaved: {difference}. A layer may use "
             "only its input, its half's state_dict and the global random generators. Check "
-            f"{', '.join(traced.list_custom_layers()) or 'the factory'}"
+            f"{join_layers(traced.list_custom_layers(), ', ') or 'the factory'}"
         )
     candidates = traced.untrained_parameter_names if settings.omit_frozen_parameters else []
     frozen_names = tuple(filter(reference.is_constant, candidates))
@@ -160,7 +176,7 @@ def _list_exact_buffers(model: SplitModel, reference: Reference) -> tuple[str, .
     )
 
 
-def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
+def _load_state(module: nn.Module, tensors: Tensors) -> None:
     try:
         module.train()
         load_state(module, {name: value.copy() for name, value in tensors.items()})
@@ -172,7 +188,7 @@ def _load_state(module: nn.Sequential, tensors: Tensors) -> None:
 
 def create_user_module(
     settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
-) -> nn.Sequential:
+) -> nn.Module:
     """Return the model of `settings.factory`, initialised from `seed`."""
     create_module = functools.partial(call_model_factory, settings, input_shape, class_count, seed)
     return create_converted_module(create_module, settings.cut, input_shape)
@@ -187,24 +203,17 @@ def load_model_factory(settings: Model, seed: int) -> Factory:
 
 def call_model_factory(
     settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
-) -> nn.Sequential:
+) -> nn.Module:
     specification = str(settings.factory)
     factory = load_model_factory(settings, seed)
     seed_generators(seed)
     model = factory.create_object(input_shape, class_count)
     torch.set_num_threads(1)  # The factory may have changed these.
     torch.set_grad_enabled(True)
-    if not isinstance(model, nn.Sequential) or any(
-        getattr(type(model), name) is not getattr(nn.Sequential, name) for name in _CALL_METHODS
-    ):
+    if not isinstance(model, nn.Module):
         raise InputError(
             f"model.factory = {specification!r} returned a {type(model).__name__}, "
-            f"expected an nn.Sequential that overrides none of {', '.join(_CALL_METHODS)}"
-        )
-    if is_customized(model):
-        raise InputError(
-            f"model.factory = {specification!r}: the outer nn.Sequential has a hook or a replaced "
-            "method, but no node runs the whole model; move it to a child"
+            "expected an nn.Module"
         )
     if _has_global_hook():
         raise InputError(
@@ -236,12 +245,14 @@ class TracedModel:
     """The layers of each half. Raises `InputError` if `model` cannot classify such inputs."""
 
     def __init__(
-        self, model: nn.Sequential, cut: int, input_shape: tuple[int, ...], class_count: int
+        self, model: nn.Module, cut: Cut, input_shape: tuple[int, ...], class_count: int
     ) -> None:
-        check_cut(cut, len(model))
-        self.module = model
+        self.module, self._cut, self._input_shape = model, cut, input_shape
         model.train()
-        children = [(name, child) for name, child in model._modules.items() if child is not None]
+        _get_state(model)
+        is_inner_cut = isinstance(resolve_cut(model, cut, input_shape), str)
+        self._trace = trace_model(model, input_shape) if is_inner_cut else None
+        self._halves = halves = divide_model(model, cut, input_shape, self._trace)
         # A layer may update its tensors even in evaluation mode, but version 0 has seen no clip.
         initial_values = {
             name: value.detach().clone()
@@ -249,9 +260,9 @@ class TracedModel:
             if not nn.parameter.is_lazy(value)
         }
         irregular_modules = _enter_evaluation_mode(model)
-        self._front_layers = _trace_layers(children[:cut], input_shape)
+        self._front_layers = _trace_layers(halves.front, input_shape, not halves.back)
         self._activation_shape = self._front_layers[-1].output_shape
-        self._back_layers = _trace_layers(children[cut:], self._activation_shape)
+        self._back_layers = _trace_layers(halves.back, self._activation_shape, True)
         if (output_shape := self._back_layers[-1].output_shape) != (class_count,):
             raise InputError(
                 f"model.factory: the output for one clip has shape {output_shape}, "
@@ -284,15 +295,17 @@ class TracedModel:
         ]
         if len(self._buffer_names) == len(state):
             raise InputError("model.factory: the model has no trainable parameter")
-        self._front_names = _select_names(state, children[:cut])
-        self._back_names = _select_names(state, children[cut:])
-        if other_names := set(state) - {*self._front_names, *self._back_names}:
-            raise InputError(
-                f"model.factory: {sorted(other_names)} belong to no child of the model"
-            )
+        self._front_names = _select_names(state, halves.front)
+        self._back_names = [name for name in state if name not in self._front_names]
+        if is_plain_sequence(model) and (
+            other_names := [name for name in state if "." not in name]
+        ):
+            raise InputError(f"model.factory: {other_names} belong to no child of the model")
         front_identities = {id(state[name]) for name in self._front_names}
         if tied_names := [name for name in self._back_names if id(state[name]) in front_identities]:
-            raise InputError(f"model.cut = {cut} separates {tied_names} from tensors tied to them")
+            raise InputError(
+                f"{describe_cut(cut)} separates {tied_names} from tensors tied to them"
+            )
         _check_separate_memory(state)
         # Stages overwrite their gradients, so tied tensors must stay within one stage.
         names_by_identity = defaultdict(list)
@@ -309,6 +322,12 @@ class TracedModel:
                 if layer.prefix in self._graphs or not has_custom_code(layer)
             )
         )
+
+    def divide_module(self, model: nn.Module) -> Halves:
+        """Return the halves of this model, or of another instance from the same factory."""
+        if model is self.module:
+            return self._halves
+        return divide_model(model, self._cut, self._input_shape, self._trace)
 
     def split(self, division: Division, is_guarded: bool = False) -> SplitModel:
         """Return the halves. They share the modules with those of any other call.
@@ -349,10 +368,10 @@ class TracedModel:
             division=division,
             tied_names=self._tied_names,
             untrained_parameter_names=self.untrained_parameter_names,
-            child_count=len(self.module),
+            child_count=len(self.module) if isinstance(self.module, nn.Sequential) else None,
             has_channels_last_input=True,
             has_probability_output=isinstance(
-                self._back_layers[-1].module, nn.Softmax | nn.Sigmoid
+                (self._halves.back or self._halves.front)[-1][1], nn.Softmax | nn.Sigmoid
             ),
             batch_norm_momenta={
                 name: module.momentum
@@ -363,10 +382,11 @@ class TracedModel:
 
     def list_custom_layers(self) -> list[str]:
         """Return the layers that run code from outside `torch.nn`."""
+        is_plain = is_plain_sequence(self.module)
         return [
-            f"layer {prefix} ({type(module).__name__})"
+            describe_module(prefix, module)
             for prefix, module in self.module.named_modules()
-            if prefix and is_custom(module)
+            if (is_custom(module) if prefix else not is_plain)
         ]
 
 
@@ -390,7 +410,7 @@ def _enter_evaluation_mode(model: nn.Module) -> set[int]:
 
 @torch.no_grad()
 def _find_resized_tensors(
-    model: nn.Sequential, initial_values: dict[str, torch.Tensor], input_shape: tuple[int, ...]
+    model: nn.Module, initial_values: dict[str, torch.Tensor], input_shape: tuple[int, ...]
 ) -> dict[str, torch.Tensor]:
     """Return the tensors whose shape the first pass has changed, as an observer of weights does.
 
@@ -466,28 +486,23 @@ def _check_separate_memory(state: dict[str, torch.Tensor]) -> None:
                 )
 
 
-def _select_names(names: Collection[str], children: Sequence[tuple[str, nn.Module]]) -> list[str]:
-    prefixes = tuple(f"{prefix}." for prefix, _ in children)
-    return [name for name in names if name.startswith(prefixes)]
+def _select_names(names: Collection[str], modules: Modules) -> list[str]:
+    """Return those of `modules`, and of the `nn.Sequential`s that contain one of them."""
+    own_names = {join_names(prefix, key) for prefix, each in modules for key in each.state_dict()}
+    return [
+        name
+        for name in names
+        if name in own_names
+        or any(prefix.startswith(f"{name.rpartition('.')[0]}.") for prefix, _ in modules)
+    ]
 
 
-def _iterate_modules(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.Module]]:
-    """Yield the modules that `module` calls in order, with nested `nn.Sequential`s expanded."""
-    if type(module) is nn.Sequential and len(module) and not is_customized(module):
-        for name, child in module._modules.items():
-            if child is not None:
-                yield from _iterate_modules(f"{prefix}.{name}", child)
-    else:
-        yield prefix, module
-
-
-def _trace_layers(
-    children: Sequence[tuple[str, nn.Module]], input_shape: tuple[int, ...]
-) -> list[Layer]:
+def _trace_layers(modules: Modules, input_shape: tuple[int, ...], is_last: bool) -> list[Layer]:
+    """`is_last` tells whether `modules` end with the model's output."""
     layers: list[Layer] = []
-    values = torch.zeros(PROBE_CLIP_COUNT, *input_shape)
-    for prefix, module in itertools.chain(*(_iterate_modules(*child) for child in children)):
-        description = f"model.factory: layer {prefix} ({type(module).__name__})"
+    values, modules = torch.zeros(PROBE_CLIP_COUNT, *input_shape), modules or [("", nn.Identity())]
+    for count, (prefix, module) in enumerate(modules, 1):
+        description = f"model.factory: {describe_module(prefix, module)}"
         try:
             with torch.no_grad():
                 values = module(values)
@@ -495,6 +510,7 @@ def _trace_layers(
             raise InputError(
                 f"{description} fails on clips of shape {input_shape}: {format_user_error(error)}"
             ) from error
+        values = get_logits(values) if is_last and count == len(modules) else values
         # Tuples and other batch layouts may pass between layers, but not between stages.
         output_shape = tuple(values.shape[1:]) if _is_batch(values) else ()
         layers.append(Layer(prefix, module, input_shape, output_shape))
@@ -503,6 +519,7 @@ def _trace_layers(
         raise InputError(
             f"{description} ends a half of the model, so it must return one float32 tensor "
             "with the clips along the first of at least two axes"
+            + (", alone, as the field or key `logits`, or first in a tuple" if is_last else "")
         )
     return layers
 

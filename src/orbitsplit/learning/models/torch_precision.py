@@ -6,6 +6,7 @@ from collections.abc import Callable
 import torch
 from torch import nn
 
+from orbitsplit.learning.models.torch_cuts import Cut, call_model
 from orbitsplit.learning.seeding import seed_generators
 
 CONVERSION_TOLERANCE = 1e-5  # of the norm of a half's output
@@ -13,8 +14,8 @@ _PROBE_CLIP_COUNT = 4
 
 
 def create_converted_module(
-    create_module: Callable[[], nn.Sequential], cut: int, input_shape: tuple[int, ...]
-) -> nn.Sequential:
+    create_module: Callable[[], nn.Module], cut: Cut, input_shape: tuple[int, ...]
+) -> nn.Module:
     """Return a new model in float32, except for the float64 tensors of one that can keep them.
 
     It cannot if it fails on float32 clips. One that has float64 values at `cut` or as its output
@@ -31,7 +32,7 @@ def create_converted_module(
     return _widen_tensors(create_module()) if outputs else create_module().float()
 
 
-def _widen_tensors(model: nn.Sequential) -> nn.Sequential:
+def _widen_tensors(model: nn.Module) -> nn.Module:
     def widen_tensor(tensor: torch.Tensor) -> torch.Tensor:
         is_narrow = tensor.is_floating_point() and tensor.dtype != torch.float64
         return tensor.float() if is_narrow else tensor
@@ -41,19 +42,22 @@ def _widen_tensors(model: nn.Sequential) -> nn.Sequential:
 
 
 def _run_halves(
-    model: nn.Sequential, cut: int, input_shape: tuple[int, ...]
+    model: nn.Module, cut: Cut, input_shape: tuple[int, ...]
 ) -> list[torch.Tensor] | None:
     """Return each half's output in both modes, or None if a pass fails."""
-    outputs, children = [], list(model)
+    outputs = []
+
+    def record_output(values: torch.Tensor) -> torch.Tensor:
+        outputs.append(values.detach().clone())
+        return values
+
     seed_generators(0)
     with contextlib.suppress(Exception):
         for is_training in (False, True):
             model.train(is_training)
             values = torch.randn(_PROBE_CLIP_COUNT, *input_shape, dtype=torch.float32)
             with torch.set_grad_enabled(is_training):
-                for half in (children[:cut], children[cut:]):
-                    values = nn.Sequential(*half)(values)
-                    outputs.append(values.detach().clone())
+                record_output(call_model(model, cut, values, record_output))
         return outputs
     return None
 

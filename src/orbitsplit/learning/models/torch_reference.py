@@ -20,9 +20,11 @@ from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
+from orbitsplit.learning.models.architecture import describe_cut
 from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import load_state
+from orbitsplit.learning.models.torch_cuts import Cut, Halves, Modules, call_model, call_modules
 from orbitsplit.learning.models.torch_flops import FlopCounter
 from orbitsplit.learning.models.torch_operators import copy_to_default_layout
 from orbitsplit.learning.models.torch_stage import get_gradient
@@ -64,14 +66,16 @@ class Reference:
 
     def __init__(
         self,
-        module: nn.Sequential,
-        cut: int,
+        module: nn.Module,
+        cut: Cut,
+        divide_module: Callable[[nn.Module], Halves],
         model: SplitModel,
         training: Training,
         images: Images,
         class_count: int,
     ) -> None:
         self._module, self._cut = module, cut
+        self._get_halves = functools.cache(divide_module)
         self._buffer_names = model.buffer_names
         self._batch_size = training.batch_size
         self._steps = _draw_steps(model, training, images, class_count)
@@ -83,7 +87,7 @@ class Reference:
         if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected):
             raise InputError("model.factory: no parameter of the model receives a gradient")
 
-    def check_state(self, other: nn.Sequential) -> str | None:
+    def check_state(self, other: nn.Module) -> str | None:
         """Raise `InputError` if a pass leaves anything behind that depends on earlier passes.
 
         Return the result that depends on them through other state, such as a library's, if one does.
@@ -140,11 +144,11 @@ class Reference:
             )
 
     def _find_pass_state(
-        self, run_pass: Callable[[nn.Sequential, _Step], Any], step: _Step, other: nn.Sequential
+        self, run_pass: Callable[[nn.Module, _Step], Any], step: _Step, other: nn.Module
     ) -> tuple[str | None, str | None]:
         """Return the first attribute and the first result that depend on the passes before `step`."""
 
-        def record_step(module: nn.Sequential, earlier_count: int) -> tuple[_Outputs, State]:
+        def record_step(module: nn.Module, earlier_count: int) -> tuple[_Outputs, State]:
             self._load_tensors(module, step, is_training=True)
             for seed in range(earlier_count):  # Buffers carry over, and may count.
                 run_pass(module, step._replace(tensors={}, front_seed=seed))
@@ -232,16 +236,17 @@ class Reference:
     def count_flops(self, step_count: int) -> tuple[FlopCount, FlopCount]:
         """Return each half's mean over `step_count` training steps with different seeds."""
         step, front, back = self._steps[-1], FlopCounter(), FlopCounter()
+        halves = self._get_halves(self._module)
         try:
             for seed in range(step_count):
                 self._load_tensors(self._module, step, is_training=True)
                 images = torch.tensor(step.images)
                 with front.count_flops():
-                    activations = _run_half(self._module, slice(self._cut), images, 2 * seed)
+                    activations = _run_half(halves.front, images, 2 * seed)
                 received = activations.detach().requires_grad_(activations.requires_grad)
                 inputs = received.clone()  # The back's first layer may work in place.
                 with back.count_flops():
-                    logits = _run_half(self._module, slice(self._cut, None), inputs, 2 * seed + 1)
+                    logits = _run_half(halves.back, inputs, 2 * seed + 1)
                     if logits.requires_grad:
                         torch.autograd.backward(logits, torch.tensor(step.logit_gradient))
                 if received.grad is not None:
@@ -267,9 +272,7 @@ class Reference:
 
         def compute_logits() -> torch.Tensor:
             self._load_tensors(module, step, is_training=True)
-            images = torch.tensor(step.images)
-            activations = _run_half(module, slice(self._cut), images, step.front_seed)
-            return _run_half(module, slice(self._cut, None), activations, step.back_seed)
+            return self._run_model(module, step.images, step.front_seed, step.back_seed)
 
         def update_statistics(statistics: Tensors) -> Tensors:
             outputs = self._train_module(module, step._replace(tensors=step.tensors | statistics))
@@ -301,30 +304,22 @@ class Reference:
             module.eval()
         module.zero_grad()
 
-    def _train_module(self, module: nn.Sequential, step: _Step) -> _Outputs:
+    def _train_module(self, module: nn.Module, step: _Step) -> _Outputs:
         self._load_tensors(module, step, is_training=True)
-        activations = _run_half(
-            module, slice(self._cut), torch.tensor(step.images), step.front_seed
-        )
 
         def start_front(gradient: torch.Tensor) -> torch.Tensor:
             seed_generators(step.front_seed + 1)
             return copy_to_default_layout(gradient)
 
-        if activations.requires_grad:
-            activations.register_hook(start_front)  # type: ignore[no-untyped-call]
-        others = [activations.detach() * scale for scale in step.other_scales]
-        merged = torch.cat([activations, *others])
-        try:
-            logits = _run_half(module, slice(self._cut, None), merged, step.back_seed)
-        except (Exception, SystemExit) as error:
-            if not others:
-                raise
-            raise InputError(
-                f"model.factory with model.cut = {self._cut} does not train on the merged batches "
-                f"of {len(others) + 1} sensors with training.batch_size = "
-                f"{self._batch_size}: {format_user_error(error)}"
-            ) from error
+        def watch_activations(activations: torch.Tensor) -> None:
+            if activations.requires_grad:
+                activations.register_hook(start_front)  # type: ignore[no-untyped-call]
+
+        if step.other_scales:
+            logits = self._run_merged_step(self._get_halves(module), step, watch_activations)
+        else:
+            seeds = step.front_seed, step.back_seed
+            logits = self._run_model(module, step.images, *seeds, watch_activations)
         outputs = {"the output": logits.detach().numpy().copy()}
         seed_generators(step.back_seed + 1)
         if logits.requires_grad:
@@ -336,21 +331,53 @@ class Reference:
         return outputs
 
     @torch.no_grad()
-    def _evaluate_module(self, module: nn.Sequential, step: _Step) -> FloatArray:
+    def _evaluate_module(self, module: nn.Module, step: _Step) -> FloatArray:
         self._load_tensors(module, step, is_training=False)
-        activations = _run_half(module, slice(self._cut), torch.tensor(step.evaluation_images), 0)
-        logits = _run_half(module, slice(self._cut, None), activations, 0).numpy().copy()
+        logits = self._run_model(module, step.evaluation_images, 0, 0).numpy().copy()
         module.train()
         return logits
 
+    def _run_model(
+        self,
+        module: nn.Module,
+        images: FloatArray,
+        front_seed: int,
+        back_seed: int,
+        watch_activations: Callable[[torch.Tensor], None] = lambda _: None,
+    ) -> torch.Tensor:
+        """Return the logits of the undivided `module`, which is seeded as its halves are."""
 
-def _run_half(
-    model: nn.Sequential, indices: slice, values: torch.Tensor, seed: int
-) -> torch.Tensor:
+        def cross_cut(activations: torch.Tensor) -> torch.Tensor:
+            watch_activations(activations := _restore_clip_axis(activations, len(images)))
+            seed_generators(back_seed)
+            return copy_to_default_layout(activations)
+
+        seed_generators(front_seed)
+        clips = copy_to_default_layout(torch.tensor(images))
+        return _restore_clip_axis(call_model(module, self._cut, clips, cross_cut), len(images))
+
+    def _run_merged_step(
+        self, halves: Halves, step: _Step, watch_activations: Callable[[torch.Tensor], None]
+    ) -> torch.Tensor:
+        activations = _run_half(halves.front, torch.tensor(step.images), step.front_seed)
+        watch_activations(activations)
+        others = [activations.detach() * scale for scale in step.other_scales]
+        try:
+            return _run_half(halves.back, torch.cat([activations, *others]), step.back_seed)
+        except (Exception, SystemExit) as error:
+            raise InputError(
+                f"model.factory with {describe_cut(self._cut)} does not train on the merged "
+                f"batches of {len(others) + 1} sensors with training.batch_size = "
+                f"{self._batch_size}: {format_user_error(error)}"
+            ) from error
+
+
+def _run_half(modules: Modules, values: torch.Tensor, seed: int) -> torch.Tensor:
     seed_generators(seed)
-    clip_count, values = len(values), copy_to_default_layout(values)
-    for child in list(model)[indices]:
-        values = child(values)
+    return _restore_clip_axis(call_modules(modules, copy_to_default_layout(values)), len(values))
+
+
+def _restore_clip_axis(values: torch.Tensor, clip_count: int) -> torch.Tensor:
     is_squeezed = clip_count == 1 and (values.ndim < 2 or len(values) != 1)
     return values[None] if is_squeezed else values
 

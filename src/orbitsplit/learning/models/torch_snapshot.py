@@ -19,6 +19,8 @@ import torch
 from torch import nn
 
 from orbitsplit.errors import JobError
+from orbitsplit.learning.models.torch_calls import describe_module
+from orbitsplit.learning.models.torch_placeholders import Placeholder
 from orbitsplit.learning.models.torch_state import (
     SCALAR_TYPES,
     describe_object,
@@ -64,7 +66,7 @@ class StateSnapshot:
         )
         self._pending: list[tuple[str, Any]] = []
         for prefix, module in modules:
-            self._add_module(f"layer {prefix} ({type(module).__name__})", module)
+            self._add_module(describe_module(prefix, module), module)
         while self._pending:
             description, value = self._pending.pop()
             if not isinstance(value, SCALAR_TYPES) and id(value) not in self._visited:
@@ -151,7 +153,8 @@ class StateSnapshot:
         elif isinstance(value, tuple | frozenset):
             items = value
         elif isinstance(value, torch.Tensor):
-            if value.layout == torch.strided and not (value.is_meta or value.is_quantized):
+            has_values = not (value.is_meta or isinstance(value, Placeholder))
+            if value.layout == torch.strided and has_values and not value.is_quantized:
                 add_variable(lambda: _read_tensor(value), functools.partial(_write_tensor, value))
         elif isinstance(value, np.ndarray):
             if value.flags.writeable and not (value.dtype.hasobject or is_mapped_file(value)):

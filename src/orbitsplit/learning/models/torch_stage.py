@@ -15,6 +15,7 @@ from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import list_bindings
+from orbitsplit.learning.models.torch_calls import describe_module, get_logits
 from orbitsplit.learning.models.torch_layers import Layer
 from orbitsplit.learning.models.torch_operators import (
     KernelMode,
@@ -210,7 +211,7 @@ class TorchStage:
         return values
 
     def _check_output(self, output: Any, clip_count: int) -> torch.Tensor:
-        shape = (clip_count, *self._output_shape)
+        output, shape = get_logits(output), (clip_count, *self._output_shape)
         if not isinstance(output, torch.Tensor):
             actual = f"a {type(output).__name__}"
         elif output.dtype == torch.float32 and output.shape == shape:
@@ -330,7 +331,8 @@ def has_custom_mode(module: nn.Module) -> bool:
 
 
 def _describe_layer(layer: Layer) -> str:
-    return f"the model's layer {layer.prefix} ({type(layer.module).__name__})"
+    description = describe_module(layer.prefix, layer.module)
+    return f"the model's {description}" if layer.prefix else description
 
 
 def _convert_to_torch(batch: Batch, shape: tuple[int, ...]) -> torch.Tensor:

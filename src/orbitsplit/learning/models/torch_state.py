@@ -19,6 +19,9 @@ import numpy as np
 import torch
 from torch import nn
 
+from orbitsplit.learning.models.torch_calls import describe_module
+from orbitsplit.learning.models.torch_placeholders import Placeholder
+
 _Key = tuple[str, tuple[object, ...]]  # an attribute's description, and a value's path from it
 State = dict[_Key, object]
 
@@ -35,8 +38,7 @@ def describe_state(model: nn.Module) -> State:
         (f"requires_grad of {name}", ()): tensor.requires_grad for name, tensor in tensors.items()
     }
     for prefix, module in model.named_modules():
-        module_type = getattr(module, "cls_to_become", None) or type(module)  # of a lazy module
-        layer = f"layer {prefix} ({module_type.__name__})"
+        layer = describe_module(prefix, module)
         attributes = vars(module) | dict(module.named_buffers(recurse=False))
         roots = {
             f"attribute {name!r} of {layer}": value
@@ -113,6 +115,8 @@ def _list_references(value: Any) -> list[tuple[object, Any]]:
 
 
 def _read_content(value: Any) -> object:
+    if isinstance(value, Placeholder):
+        return None
     if isinstance(value, torch.Tensor) and not (value.is_meta or nn.parameter.is_lazy(value)):
         return value.detach().to_dense().to(torch.complex128).numpy().tobytes()
     if isinstance(value, np.ndarray | np.generic):

@@ -52,7 +52,7 @@ class WeightsOrigin(Section):
 
 
 class Model(Section):
-    """The network, an `nn.Sequential`, and where it is split."""
+    """The network, and where it is split."""
 
     conv_channels: Annotated[
         tuple[LayerWidth, ...],
@@ -62,8 +62,10 @@ class Model(Section):
         tuple[LayerWidth, ...], Meta(description="Width of each hidden linear layer.")
     ] = ()
     cut: Annotated[
-        int,
-        Meta(ge=1, description="Number of the model's children that run on the sensor."),
+        Annotated[int, Meta(ge=0)] | str,
+        Meta(
+            description="The [last submodule](extending.md#cuts) that runs on the sensor, or a number of the children of an `nn.Sequential`. 0 is none, and an empty name the whole model."
+        ),
     ] = 1
     initialization: Annotated[
         Literal["lecun", "pytorch"],
@@ -74,7 +76,7 @@ class Model(Section):
     factory: Annotated[
         str | None,
         Meta(
-            description="`module:function` or `file.py:function`, called with the input shape (C, H, W) and the class count, returning an `nn.Sequential`. Absent: the built-in model."
+            description="`module:function` or `file.py:function`, called with the input shape (C, H, W) and the class count, returning an `nn.Module`. Absent: the built-in model."
         ),
     ] = None
     arguments: Arguments = None

@@ -1,0 +1,251 @@
+"""Runs one half of any `nn.Module` through the module's own `forward` (journal/named-cuts.md).
+
+The front ends `forward` at the output of the cut's submodule. The back starts `forward` on a
+placeholder, omits the front's submodules, and substitutes the activations for that output.
+"""
+
+import contextlib
+import functools
+import itertools
+import sys
+from collections.abc import Callable, Collection, Iterator, MutableMapping
+from typing import Any
+
+import torch
+from torch import nn
+
+from orbitsplit.learning.models.live_variables import Variables, find_difference, read_variables
+from orbitsplit.learning.models.torch_calls import (
+    get_logits,
+    intercept_calls,
+    list_tensors,
+    replace_activations,
+)
+from orbitsplit.learning.models.torch_placeholders import (
+    CrossingError,
+    Placeholder,
+    allow_placeholders,
+)
+from orbitsplit.learning.models.torch_trace import ModelTrace, OutputTemplate
+from orbitsplit.learning.seeding import save_generators
+
+_TABLE_NAMES = ("_parameters", "_buffers")
+_Entry = tuple[dict[str, Any], str, torch.Tensor]  # a module's table, a key, and its placeholder
+
+
+class _CutReached(BaseException):
+    """It ends `forward` early. The user's `except Exception` lets it pass."""
+
+    def __init__(self, output: Any, variables: Variables) -> None:
+        self.output, self.variables = output, variables
+
+
+class ModuleCut:
+    """The division of `model` at the output of its submodule `name`, which `trace` must allow."""
+
+    def __init__(
+        self, model: nn.Module, name: str, trace: ModelTrace, input_shape: tuple[int, ...]
+    ) -> None:
+        self._model, self._module = model, model.get_submodule(name)
+        self._input_shape, self._has_variable_scalars = input_shape, trace.has_variable_scalars
+        self._called_before, self._called_after = trace.divide_modules(name)
+        self._front_names = find_front_names(model, name, trace)
+        self._state_names = set(model.state_dict())
+        self.front, self.back = Half(self, True), Half(self, False)
+        for half in (self.front, self.back):
+            self._fill_part(half, "", model, half.is_front)
+        omitted_modules = {
+            inner: prefix
+            for prefix, inner in reversed(list(self.front.named_modules(remove_duplicate=False)))
+            if not isinstance(inner, _Part) and prefix not in self._called_after
+        } | {self._module: name}
+        self._templates = {
+            is_training: [
+                (inner, prefix, templates)
+                for inner, prefix in omitted_modules.items()
+                if (templates := trace.list_templates(prefix, is_training))
+            ]
+            for is_training in (False, True)
+        }
+        self._placeholders = {
+            half.is_front: _list_entries(half) for half in (self.front, self.back)
+        }
+
+    def _fill_part(self, part: "_Part", prefix: str, module: nn.Module, is_front: bool) -> None:
+        """Give `part` the children and tensors of `module` that belong to one half."""
+        vars(part)["original_name"] = type(module).__name__
+        for table_name in _TABLE_NAMES:
+            keys = [
+                key
+                for key in getattr(module, table_name).keys()  # noqa: SIM118 (TorchScript's has no `__iter__`)
+                if prefix + key in self._state_names
+                and (prefix + key in self._front_names) == is_front
+            ]
+            vars(part)[table_name] = _TableView(getattr(module, table_name), keys)
+        for key, child in module._modules.items():
+            if child is None:
+                continue
+            sides = self._list_sides(prefix + key, child)
+            if sides == {is_front}:
+                part._modules[key] = child
+            elif is_front in sides:
+                inner = part._modules[key] = _Part()
+                self._fill_part(inner, f"{prefix}{key}.", child, is_front)
+
+    def _list_sides(self, name: str, module: nn.Module) -> set[bool]:
+        """Return True for the front and False for the back, if `module` has a call or tensor there."""
+        names = [prefix for prefix, _ in module.named_modules(None, name, False)]
+        sides = {f"{name}.{key}" in self._front_names for key in module.state_dict()}
+        sides |= set() if self._called_before.isdisjoint(names) else {True}
+        sides |= set() if self._called_after.isdisjoint(names) else {False}
+        return sides or {False}
+
+    def run_front(self, clips: torch.Tensor) -> torch.Tensor:
+        with _replace_entries(self._placeholders[False]):
+            reached = self._run_until_cut(lambda: self._model(clips))
+        if self._has_variable_scalars:
+            with self._omit_front(len(clips), None) as placeholder:
+                expected = self._run_until_cut(lambda: self._model(placeholder))
+            if variable := find_difference(reached.variables, expected.variables):
+                raise CrossingError(f"{variable} crosses model.cut")
+        return list_tensors(reached.output)[0]
+
+    def _run_until_cut(self, run_model: Callable[[], object]) -> _CutReached:
+        outer_frame = sys._getframe()
+
+        def end_pass(call: Any, /, *arguments: Any, **keywords: Any) -> Any:
+            output = call(*arguments, **keywords)
+            is_read = self._has_variable_scalars
+            raise _CutReached(output, read_variables(outer_frame, output) if is_read else {})
+
+        try:
+            with intercept_calls([(self._module, end_pass)]):
+                run_model()
+        except _CutReached as reached:
+            return reached.with_traceback(None)
+        raise CrossingError("forward returned without a call of the submodule at model.cut")
+
+    def run_back(self, activations: torch.Tensor) -> Any:
+        with self._omit_front(len(activations), activations) as placeholder:
+            output = get_logits(self._model(placeholder))
+        if isinstance(output, Placeholder):
+            raise CrossingError(f"{output.origin} crosses model.cut")
+        return output
+
+    @contextlib.contextmanager
+    def _omit_front(
+        self, clip_count: int, activations: torch.Tensor | None
+    ) -> Iterator[torch.Tensor]:
+        """Yield the input of a pass in which the cut's submodule returns `activations`, if any."""
+        call_count = 0
+
+        def omit_call(
+            module: nn.Module, name: str, templates: Iterator[OutputTemplate], call: Any, /,
+            *arguments: Any, **keywords: Any,
+        ) -> Any:  # fmt: skip
+            nonlocal call_count
+            tensors = list_tensors((arguments, keywords))
+            is_constant = not any(type(each) is Placeholder for each in tensors)
+            if module is not self._module and (is_constant or call_count):
+                return call(*arguments, **keywords)
+            output = next(templates).create_output(clip_count, f"the output of {name}")
+            if module is not self._module or activations is None:
+                return output
+            if (call_count := call_count + 1) > 1:
+                raise CrossingError("forward called the submodule at model.cut twice")
+            before_cut.close()
+            return replace_activations(output, lambda _: activations)
+
+        handlers = [
+            (module, functools.partial(omit_call, module, name, itertools.cycle(templates)))
+            for module, name, templates in self._templates[self._model.training]
+        ]
+        with (
+            _replace_entries(self._placeholders[True]),
+            intercept_calls(handlers),
+            contextlib.ExitStack() as before_cut,
+        ):
+            before_cut.callback(save_generators())
+            before_cut.enter_context(allow_placeholders())
+            yield Placeholder((clip_count, *self._input_shape), torch.float32, "the input")
+
+
+class _Part(nn.Module):
+    """What one half holds of a module that both halves share."""
+
+
+class Half(_Part):
+    """A function of one tensor, with the submodules and tensors of a half under their own names."""
+
+    def __init__(self, cut: ModuleCut, is_front: bool) -> None:
+        super().__init__()
+        self._cut, self.is_front = cut, is_front
+
+    def forward(self, values: torch.Tensor) -> Any:
+        return self._cut.run_front(values) if self.is_front else self._cut.run_back(values)
+
+
+class _TableView(MutableMapping[str, Any]):
+    """Some of a module's parameters or buffers. It follows a `forward` that replaces one."""
+
+    def __init__(self, table: Any, keys: Collection[str]) -> None:
+        self._table, self._keys = table, keys
+
+    def __getitem__(self, key: str) -> Any:
+        if key not in self._keys:
+            raise KeyError(key)
+        return self._table[key]
+
+    def __setitem__(self, key: str, value: Any) -> None:
+        self._table[key] = value
+
+    def __delitem__(self, key: str) -> None:
+        raise TypeError("a half cannot lose a tensor")
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._keys)
+
+    def __len__(self) -> int:
+        return len(self._keys)
+
+
+def find_front_names(model: nn.Module, cut: str, trace: ModelTrace) -> set[str]:
+    """Return the front's `state_dict` names. An unused tensor goes with its nearest called module."""
+    used_before, used_after = trace.divide_tensors(cut)
+    called_before, called_after = trace.divide_modules(cut)
+    state = model.state_dict(keep_vars=True)
+    front_ids = {id(state[name]) for name in used_before}
+    for name in state.keys() - used_before - used_after:
+        owner = name.rpartition(".")[0]
+        while owner and owner not in called_before and owner not in called_after:
+            owner = owner.rpartition(".")[0]
+        if owner and owner not in called_after:
+            front_ids.add(id(state[name]))
+    return {name for name, tensor in state.items() if id(tensor) in front_ids}
+
+
+def _list_entries(half: Half) -> list[_Entry]:
+    """TorchScript accepts no placeholder in its tables, but it is only called as a whole."""
+    entries: list[_Entry] = []
+    modules = dict(half.named_modules(remove_duplicate=False))
+    for name, tensor in half.state_dict(keep_vars=True).items():
+        prefix, _, key = name.rpartition(".")
+        if not isinstance(module := modules[prefix], torch.jit.ScriptModule):
+            table: Any = module._parameters if key in module._parameters else module._buffers
+            entries.append(
+                (table, key, Placeholder(tensor.shape, tensor.dtype, f"the tensor {name}"))
+            )
+    return entries
+
+
+@contextlib.contextmanager
+def _replace_entries(entries: list[_Entry]) -> Iterator[None]:
+    """The other half's tensors point at some session's memory, which this one must not touch."""
+    tensors = [table[key] for table, key, _ in entries]
+    try:
+        for table, key, placeholder in entries:
+            table[key] = placeholder
+        yield
+    finally:
+        for (table, key, _), tensor in zip(entries, tensors, strict=True):
+            table[key] = tensor

@@ -1,0 +1,216 @@
+"""Any `nn.Module` trains as in PyTorch when it is cut at a submodule, or the cut is refused."""
+
+import copy
+import random
+
+import numpy as np
+import pytest
+import torch
+from tests.learning import module_models
+from torch.nn import functional
+
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.learning.layout import parse_tensors
+from orbitsplit.learning.models.architecture import list_children
+from orbitsplit.learning.models.torch_calls import get_logits
+from orbitsplit.learning.models.torch_cuts import trace_model
+from orbitsplit.learning.models.torch_model import create_builtin_module
+from orbitsplit.learning.training.sessions import BatchSampler
+
+SHAPE, CLASS_COUNT, SENSORS = (2, 12, 10), 5, (0, 1, 2)
+
+
+def describe_model(name, cut, **arguments):
+    factory = f"{module_models.__file__}:{name}"
+    return {"model.factory": factory, "model.cut": cut, "model.arguments": arguments}
+
+
+def run_to_cut(model, cut, clips):
+    """Return the activations and the buffers at the cut."""
+    if cut == 0:
+        return clips, {}
+    results = []
+    initial = copy.deepcopy(dict(model.named_buffers()))
+
+    def record_output(_, __, output):
+        output = get_logits(output) if cut == "" else output
+        output = output if isinstance(output, torch.Tensor) else output[0]
+        changed = {
+            name: value.clone()
+            for name, value in model.named_buffers()
+            if not torch.equal(value, initial[name])
+        }
+        results.extend([output.clone(), changed])
+
+    with model.get_submodule(cut).register_forward_hook(record_output):
+        model(clips)
+    return results
+
+
+def run_from_cut(model, cut, activations):
+    if cut == 0:
+        return get_logits(model(activations))
+    if cut == "":
+        return activations
+
+    def replace_output(_, __, output):
+        return activations.clone() if isinstance(output, torch.Tensor) else (activations, None)
+
+    with model.get_submodule(cut).register_forward_hook(replace_output):
+        return get_logits(model(torch.randn(len(activations), *SHAPE)))
+
+
+def train_with_hooks(learner, model, cut):
+    """Return the `state_dict` after a merged round, in which every node runs the whole model."""
+    training, dataset = learner.scenario.training, learner.dataset
+    back, *fronts = (copy.deepcopy(model).train() for _ in range(1 + len(SENSORS)))
+    samplers = [BatchSampler(learner.partition.get_clip_indices(each), each) for each in SENSORS]
+    front_states = [{} for _ in fronts]
+    for _ in range(training.steps_per_round):
+        batches = [sampler.draw_batch(training.batch_size) for sampler in samplers]
+        outputs = []
+        for front, state, batch in zip(fronts, front_states, batches, strict=True):
+            activations, buffers = run_to_cut(front, cut, torch.tensor(dataset.train_images[batch]))
+            outputs.append(activations)
+            state.update(buffers)
+        labels = torch.tensor(dataset.train_labels[np.concatenate(batches)]).long()
+        functional.cross_entropy(run_from_cut(back, cut, torch.cat(outputs)), labels).backward()
+        for node, state in zip([back, *fronts], [{}, *front_states], strict=True):
+            for name, value in node.named_parameters():
+                if value.grad is not None:
+                    scale = training.learning_rate * (1 if node is back else len(fronts))
+                    state[name] = value.data.sub_(scale * value.grad)
+            node.zero_grad()
+    return back.state_dict() | {
+        name: sum(state[name] for state in front_states) / len(fronts) for name in front_states[0]
+    }
+
+
+def check_round(learner, train_version, model, cut):
+    initial = learner.parse_initial_tensors()
+    model.load_state_dict({name: torch.tensor(value) for name, value in initial.items()})
+    actual = parse_tensors(train_version(learner)[0])
+    expected = train_with_hooks(learner, model, cut)
+    assert actual.keys() == expected.keys()
+    assert any(not np.array_equal(actual[name], initial[name]) for name in actual)
+    for name, value in expected.items():
+        np.testing.assert_allclose(actual[name], value, rtol=1e-3, atol=5e-5, err_msg=name)
+    images = learner.dataset.test_images[:8]
+    with torch.no_grad():
+        logits = get_logits(model.eval()(torch.tensor(images)))
+    np.testing.assert_allclose(learner.compute_logits(initial, images), logits, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("name", "cut"),
+    [
+        *(("ResNet", cut) for cut in (0, "stem", "layer1.0", "layer1.1.act", "layer1", "fc", "")),
+        *(("Transformer", cut) for cut in (0, "patches", "layers.0", "layers.1.norm", "head", "")),
+        ("create_hooked", "2.0"),
+    ],
+)
+def test_round_equals_pytorch(create_learner, train_version, name, cut):
+    model = getattr(module_models, name)(SHAPE, CLASS_COUNT)
+    check_round(create_learner(describe_model(name, cut)), train_version, model, cut)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_model_equals_pytorch_at_a_valid_cut(create_learner, train_version, seed):
+    model = module_models.RandomModel(SHAPE, CLASS_COUNT, seed)
+    cuts = trace_model(model, SHAPE).list_valid_cuts()
+    residuals = [name for name, each in model.named_modules() if vars(each).get("is_residual")]
+    assert set(cuts) == {
+        name
+        for name, module in model.named_modules()
+        if name
+        and "forward" in vars(type(module)) | vars(type(module).__base__)
+        and not isinstance(
+            module, torch.nn.ModuleList | torch.nn.ModuleDict | torch.nn.ParameterList
+        )
+        and not name.startswith(tuple(f"{residual}." for residual in residuals))
+    }
+    cut = random.Random(seed).choice(cuts[1:-1])
+    learner = create_learner(describe_model("RandomModel", cut, seed=seed))
+    check_round(learner, train_version, model, cut)
+
+
+@pytest.mark.parametrize(("cut", "name"), [(0, 0), ("1", "1"), (6, ""), ("", "")])
+def test_builtin_model_takes_names_and_baselines(create_learner, train_version, cut, name):
+    learner = create_learner({"model.cut": cut})
+    children = list_children(learner.scenario.model, SHAPE, CLASS_COUNT)
+    model = create_builtin_module(children, learner.parse_initial_tensors())
+    check_round(learner, train_version, model, name)
+
+
+def test_name_of_a_child_equals_its_number(create_learner, train_version, write_model):
+    factory = write_model(
+        "Sequential(Sequential(Conv2d(2, 2, 1), Tanh()), Flatten(), Linear(240, 5))"
+    )
+    files = [
+        train_version(create_learner({"model.factory": factory, "model.cut": cut}))[0]
+        for cut in (1, "0", "0.1")
+    ]
+    assert files[0] == files[1] == files[2]
+
+
+def test_tensors_of_the_outer_module_go_to_the_half_that_uses_them(create_learner):
+    model = create_learner(describe_model("Transformer", "layers.0"))._model
+    assert {"token", "level", "layers.0.norm.bias"} <= model.front.layout.slices.keys()
+    assert {"scale", "layers.1.norm.bias"} <= model.back.layout.slices.keys()
+
+
+@pytest.mark.parametrize(
+    ("name", "cut", "message"),
+    [
+        (
+            "ResNet",
+            "layer1.1.conv",
+            "'layer1.1.conv'|\"layer1.1.conv\".* the output of layer1.0 crosses",
+        ),
+        ("ResNet", "layer2.drop", "the output of layer1 crosses"),
+        ("ResNet", "pool", "calls it 2 times"),
+        ("ResNet", "layer3", "no such submodule; did you mean layer"),
+        ("ResNet", 1, 'is a ResNet.* "stem", .*"layer1", .*"fc"'),
+        ("Transformer", "layers", "calls it 0 times"),
+    ],
+)
+def test_invalid_cut_is_refused(create_learner, name, cut, message):
+    with pytest.raises(InputError, match=message):
+        create_learner(describe_model(name, cut))
+
+
+@pytest.mark.parametrize(
+    ("code", "message"),
+    [
+        ("self.classify(self.first(x)) + x.mean()", "the input crosses"),
+        ("x.std() * self.classify(self.first(x))", "the result of std in the outer module crosses"),
+        ("self.gain * self.classify(self.first(self.gain * x))", "the tensor gain crosses"),
+        ("self.classify(self.first(x)) + self.first.bias.sum()", "the tensor first.bias crosses"),
+        ("torch.rand(()) * self.classify(self.first(x))", "the result of rand .* crosses"),
+        ("float(x.mean()) + self.classify(self.first(x))", "does not train as it does in PyTorch"),
+        ("(self.classify(self.first(x)),) * 2", "must return one float32 tensor"),
+        ("self.classify(self.first(x[0])[None].expand(len(x), -1, -1, -1))", "along the first"),
+    ],
+)
+def test_other_value_that_crosses_is_refused(create_learner, code, message):
+    with pytest.raises(InputError, match=message):
+        create_learner(describe_model("Scripted", "first", code=code))
+
+
+@pytest.mark.parametrize(
+    ("name", "code", "message"),
+    [
+        ("Flagged", "0", "the variable 'is_loud' of Flagged.forward.* crosses"),
+        (
+            "Scripted",
+            "self.classify((y := self.first(x)) + (x.mean() if y.max() > 100 else 0))",
+            "the input crosses",
+        ),
+    ],
+)
+def test_value_that_crosses_only_later_ends_the_job(create_learner, name, code, message):
+    model = create_learner(describe_model(name, "first", code=code))
+    tensors, clips = model.parse_initial_tensors(), model.dataset.test_images[:4]
+    model.compute_logits(tensors, clips)
+    with pytest.raises(JobError, match=message):
+        model.compute_logits(tensors, clips * 1e4)
