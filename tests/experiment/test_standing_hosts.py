@@ -2,23 +2,32 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
-from benchmarks.campaigns.harness import REPOSITORY_DIRECTORY, TINY_SCENARIO_PATH, is_alive
+from benchmarks.campaigns.harness import (
+    REPOSITORY_DIRECTORY,
+    TINY_SCENARIO_PATH,
+    export_history,
+    is_alive,
+)
 from msgspec.structs import replace
 from sgp4.exporter import export_tle
 from sgp4.io import fix_checksum
 
 import orbitsplit
+from orbitsplit.backends import process_backend
 from orbitsplit.backends.standing_hosts import JOBS_PER_COLLECTION
 from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import initialize_run_directory, write_scenario
 from orbitsplit.orbits.constellation import build_orbits
@@ -28,6 +37,17 @@ from orbitsplit.units import SECOND_US
 
 HOST_COUNT = 52
 EXIT_TIMEOUT_S = 20
+CRASH_SETTINGS = [
+    "stop.max_versions=8",
+    "model.hidden_units=[256]",  # Its payloads are detached bodies.
+    """faults=[
+        {kind="move", targets=["sensor-3"], at_s=50},
+        {kind="crash", targets=["region:north"], at_s=20, every_s=700, duration_s=30},
+        {kind="crash", targets=["aggregator"], at_s=400, trigger="acknowledged", duration_s=1},
+        {kind="crash", targets=["relay-4", "replica"], at_s=1200, disk="old", duration_s=60},
+        {kind="crash", targets=["aggregator", "successor"], at_s=2400, disk="empty"},
+    ]""",
+]
 CUSTOM_MODEL = """
 import os
 from torch import nn
@@ -125,6 +145,54 @@ def test_jobs_on_shared_hosts_give_the_digests_of_separate_ones(runner, tmp_path
         assert summary["final_digest"] == run_separate_job(overrides, tmp_path / f"alone-{index}")
         assert (summary["process_count"], summary["unplanned_faults"]) == (HOST_COUNT, [])
         assert orbitsplit.verify_run(tmp_path / str(index + 1)).passed
+
+
+def test_crashes_on_shared_hosts_give_the_history_of_one_process(runner, tmp_path):
+    variants = [[*CRASH_SETTINGS, f"seed={seed}"] for seed in (1, 2, 3)]
+    summaries = runner.run_jobs(*variants)
+    assert len(runner.list_hosts()) == HOST_COUNT
+    for index, (overrides, summary) in enumerate(zip(variants, summaries, strict=True)):
+        directory, expected_directory = tmp_path / str(index + 1), tmp_path / f"alone-{index}"
+        assert summary["final_digest"] == run_separate_job(overrides, expected_directory)
+        assert export_history(directory) == export_history(expected_directory)
+        assert summary["unplanned_faults"] == []
+        assert orbitsplit.verify_run(directory).passed
+
+
+def test_crash_kills_a_process_that_holds_only_its_victim(tmp_path, monkeypatch):
+    (temporary_directory := tmp_path / "tmp").mkdir()
+    monkeypatch.setenv("TMPDIR", str(temporary_directory))
+    directory, victims = tmp_path / "crashed", []
+
+    def kill_process(pid, signal_number):
+        victims.append((process := psutil.Process(pid), signal_number, process.num_fds()))
+        open_paths.extend(Path(file.path).relative_to(directory) for file in process.open_files())
+        os.kill(pid, signal_number)
+
+    open_paths = []
+    monkeypatch.setattr(process_backend, "os", SimpleNamespace(kill=kill_process))
+    fault = '{kind="crash", targets=["relay-1"], at_s=700, duration_s=100}'
+    with contextlib.closing(LocalExecutor()) as executor:
+        runner = JobRunner(executor, tmp_path)
+        _, hosts = runner.wait_for_hosts(runner.start_job(["stop.max_versions=5000"]))
+        directory.mkdir()
+        initialize_run_directory(directory, scenario := load_scenario([f"faults=[{fault}]"]), {})
+        summary = execute_job(
+            scenario,
+            directory,
+            choose_process_limit=lambda _: HOST_COUNT,
+            resume=False,
+            cache_directory=tmp_path / "cache",
+            hosts_directory=next(temporary_directory.iterdir()),
+        )
+        ((victim, signal_number, descriptor_count),) = victims
+        assert (signal_number, victim.is_running()) == (signal.SIGKILL, False)
+        assert victim not in hosts
+        assert all(map(is_alive, hosts))
+    assert summary["status"] == "finished"
+    assert Path("nodes/relay-1/node.store") in open_paths
+    assert not [path for path in open_paths if re.search(r"relay-[^1]|satellite", str(path))]
+    assert descriptor_count <= len(open_paths) + 4  # the standard streams and one closed socket
 
 
 def test_hosts_keep_no_descriptor_of_an_earlier_job(runner):

@@ -52,7 +52,12 @@ class HostedBackend:
         rounds = InlineClient(world.get_learner, lambda *frame: self._job.handle_frame(*frame))
         peers = SimpleNamespace(has_backlog=lambda: False)
         self._job = HostedJob(
-            frames.StartJob(), lambda _: (assignment, self._files, []), self, peers, 0, rounds
+            frames.StartJob(),
+            lambda _: (assignment, lambda: self._files, []),
+            self,
+            peers,
+            0,
+            rounds,
         )
 
     def send_frame(self, report):

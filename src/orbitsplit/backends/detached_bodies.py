@@ -36,8 +36,12 @@ class DetachedBodies:
         index: int,
         peers: PeerSender,
         accept_batch: Callable[[EnvelopeBatch], None],
+        is_standing: bool = False,
     ) -> None:
-        """`accept_batch` gets each received batch once the bodies that it needs have arrived."""
+        """`accept_batch` gets each received batch once the bodies that it needs have arrived.
+
+        With `is_standing`, this object outlives the crashes of its host's nodes.
+        """
         self._placement = placement
         self._index = index
         self._send_frame = peers.send_frame
@@ -48,7 +52,7 @@ class DetachedBodies:
         has_duplicates = get_link_quality(world.scenario.links, "crosslink").duplicate_fraction > 0
         has_duplicates |= any(fault.rate_factor for fault in faults)  # see `Network.handle_delayed`
         has_duplicates |= world.scenario.links.has_contact_faults()  # see `Packet.is_redundant`
-        self._has_crashes = any(fault.kind == "crash" for fault in faults)
+        self._has_crashes = not is_standing and any(fault.kind == "crash" for fault in faults)
         has_router = bool(placement.list_routers(index))
         self._is_enabled = has_router and not has_duplicates and self._survives_faults(index)
         self._unsent: list[tuple[int, PacketBody]] = []

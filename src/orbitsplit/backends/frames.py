@@ -4,7 +4,7 @@ from orbitsplit.backends.workers.frames import RoundResult
 from orbitsplit.protocol.messages import SatelliteMessage
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation.cell import Deliveries, Replies
-from orbitsplit.simulation.control import AnyEnvelope, Command, DetachedBody, Frame
+from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog, DetachedBody, Frame
 
 TOKEN_SENDER_BITS = 16
 
@@ -42,6 +42,15 @@ class Grant(Frame):
     tokens: list[int]  # the batches that must have arrived first
 
 
+class IsolateNodes(Frame):
+    """A standing host moves this job's nodes to a new process, and reports that process's pid.
+
+    The coordinator kills it before the next request. The host continues as a replacement would.
+    """
+
+    command_log: CommandLog
+
+
 class PeerChanged(Frame):
     """Host `index` has died or, with `is_alive`, has been replaced."""
 
@@ -58,6 +67,7 @@ class Report(Frame):
     batches: dict[int, int]  # by destination host, the earliest arrival
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
+    isolated_pid: int = 0  # in the reply to `IsolateNodes`
 
 
 class HostFailure(Frame):
@@ -106,6 +116,7 @@ class SensorReplies(Frame):
 
 
 PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
-CoordinatorRequest = StartJob | CommandBatch | Grant | PeerChanged
-HostFrame = CommandBatch | Grant | PeerChanged | PeerFrame | RoundResult
+JobRequest = CommandBatch | Grant | IsolateNodes | PeerChanged
+CoordinatorRequest = StartJob | JobRequest
+HostFrame = JobRequest | PeerFrame | RoundResult
 CoordinatorFrame = Report | HostFailure

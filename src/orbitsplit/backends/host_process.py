@@ -2,6 +2,7 @@
 
 import gc
 import itertools
+import os
 import resource
 import socket
 import time
@@ -15,12 +16,13 @@ import msgspec
 from orbitsplit.backends import frames
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
+from orbitsplit.backends.forking import fork_file_holder, kill_child
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import PeerHandler, Peers
 from orbitsplit.backends.transport import Connection, DeferredPoller, Poller
 from orbitsplit.backends.workers.clients import JobPoolClient, PoolClient, PoolLostError
 from orbitsplit.backends.workers.frames import RoundResult
-from orbitsplit.errors import describe_failure, is_caused_by_full_disk
+from orbitsplit.errors import HostsLostError, describe_failure, is_caused_by_full_disk
 from orbitsplit.simulation.control import CommandLog, SaveBodies, SaveState
 from orbitsplit.simulation.storage import DiskLostError, Storage
 from orbitsplit.units import NEVER_US
@@ -30,8 +32,8 @@ COLLECTION_THRESHOLD = 20_000  # new objects; a running job creates hardly any c
 # Reading the CPU time is a system call, so one job is charged for this many turns of all jobs.
 TURNS_PER_CPU_SAMPLE = 7
 _decode = msgspec.msgpack.Decoder(frames.CoordinatorRequest).decode
-# Returns a job's assignment, its storage, and its commands so far.
-JobFactory = Callable[[frames.StartJob], tuple[Assignment, Storage, CommandLog]]
+# Returns a job's assignment, a function that opens its storage, and its commands so far.
+JobFactory = Callable[[frames.StartJob], tuple[Assignment, Callable[[], Storage], CommandLog]]
 
 
 def count_free_descriptors(host_count: int) -> int:
@@ -58,12 +60,14 @@ class HostedJob:
         self._coordinator = coordinator
         self._peers = peers
         self._index = index
-        (world, placement, _), self._storage, command_log = create_job(start)
-        self._bodies = DetachedBodies(world, placement, index, self, self._accept_batch)
-        self._runner = HostRunner(
-            world, placement, index, self._storage, command_log, self._bodies, rounds, start.job
+        self._rounds = rounds
+        self._assignment, self._create_storage, command_log = create_job(start)
+        world, placement, _ = self._assignment
+        self._bodies = DetachedBodies(
+            world, placement, index, self, self._accept_batch, self._is_shared
         )
-        self.exchanges = self._runner.exchanges
+        self._create_runner(command_log)
+        self._isolated_pid = 0  # of the child that holds this job's former nodes
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
         self._received_tokens: set[int] = set()
         self._has_begun = False  # the first of `requests`
@@ -91,6 +95,8 @@ class HostedJob:
             self._runner.accept_result(frame, payload)
         elif isinstance(frame, frames.PacketBody):
             self._bodies.receive_body(frame)
+        elif isinstance(frame, frames.IsolateNodes):
+            self._isolate_nodes(frame.command_log)
         elif isinstance(frame, frames.PeerChanged):
             self._peers.handle_change(frame.index, frame.is_alive)
             if not frame.is_alive or frame.index == self._index:
@@ -120,9 +126,36 @@ class HostedJob:
         return is_blocked or self._is_saving or not self.exchanges.is_idle()
 
     def close(self) -> None:
+        if self._isolated_pid:
+            kill_child(self._isolated_pid)
         self._storage.close()
         if self._own_rounds:
             self._own_rounds.close()
+
+    def _create_runner(self, command_log: CommandLog) -> None:
+        world, placement, _ = self._assignment
+        self._storage = self._create_storage()
+        self._runner = HostRunner(
+            world,
+            placement,
+            self._index,
+            self._storage,
+            command_log,
+            self._bodies,
+            self._rounds,
+            self.job_id,
+        )
+        self.exchanges = self._runner.exchanges
+
+    def _isolate_nodes(self, command_log: CommandLog) -> None:
+        """Leave the nodes' memory and open files to a child. Frames in transit stay with this job."""
+        try:
+            self._isolated_pid = fork_file_holder(self._assignment.run_directory)
+        except BlockingIOError as error:  # the process limit
+            raise HostsLostError(f"fork: {error}") from error
+        self._storage.close()
+        self._create_runner(command_log)
+        self._coordinator.send_frame(frames.Report(NEVER_US, {}, [], 0.0, self._isolated_pid))
 
     def _try_slot(self, grant: frames.Grant) -> bool:
         runner, received = self._runner, self._received_tokens
@@ -155,6 +188,9 @@ class HostedJob:
         return True
 
     def _try_commands(self, batch: frames.CommandBatch) -> bool:
+        if self._isolated_pid:
+            os.waitpid(self._isolated_pid, 0)
+            self._isolated_pid = 0
         if not self._has_begun:
             self._runner.apply_commands(batch.time_us, batch.commands)
             self._has_begun = True
@@ -269,7 +305,7 @@ class HostProcess:
 
     def _fail_job(self, connection: Connection, error: BaseException) -> None:
         """End the job of `connection`, and no other. To the job, a lost disk or pool is a crash."""
-        if not isinstance(error, DiskLostError | PoolLostError):
+        if not isinstance(error, DiskLostError | HostsLostError | PoolLostError):
             is_disk_full = is_caused_by_full_disk(error)
             connection.send_frame(frames.HostFailure(describe_failure(error), is_disk_full))
             connection.flush_backlog()

@@ -6,6 +6,8 @@ grant tells each receiver to wait for them.
 """
 
 import heapq
+import os
+import signal
 import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -46,6 +48,7 @@ class ProcessBackend:
         self._is_shared = bool(spawner.start_request.assignment_path)
         self._observations: list[tuple[int, Observation]] = []
         self._dead_hosts: list[int] = []
+        self._isolated_pid = 0
         self.cpu_times_s: dict[int, float] = {}  # by host, as of the last commands
         self._command_log: CommandLog = []
         try:
@@ -102,8 +105,13 @@ class ProcessBackend:
             for host in sorted(hosts)
             if len(placement.list_nodes(host)) == 1 and not placement.list_groups(host)
         ]
-        if victims:
-            self.apply_commands(time_us, [])  # what is due by now is stored and sent
+        if not victims:
+            return
+        self.apply_commands(time_us, [])  # what is due by now is stored and sent
+        if self._is_shared:
+            for host in victims:  # in turn, so that a job needs only one more process
+                self._kill_isolated_nodes(time_us, host)
+        else:
             self._replace_hosts([host for host in victims if host in self._connections])
 
     def replace_dead_hosts(self, time_us: int) -> list[tuple[NodeRanges, str]]:
@@ -129,6 +137,18 @@ class ProcessBackend:
         for connection in self._connections.values():
             connection.close()
         self._connections.clear()
+
+    def _kill_isolated_nodes(self, time_us: int, host: int) -> None:
+        """Have the standing `host` move its nodes to a process of their own, and SIGKILL that."""
+        self._await_reply(host, frames.IsolateNodes(self._command_log))
+        os.kill(self._isolated_pid, signal.SIGKILL)
+        self._wake_times[host] = NEVER_US
+        self._await_reply(host, frames.CommandBatch(time_us, []))  # That process has exited.
+
+    def _await_reply(self, host: int, request: control.Frame) -> None:
+        self._awaited[host] = None
+        self._connections[host].send_frame(request)
+        self._collect_reports()
 
     def _replace_hosts(self, hosts: list[int]) -> None:
         self._spawner.kill_hosts(hosts)
@@ -189,6 +209,8 @@ class ProcessBackend:
             )
         self._awaited.pop(host, None)
         self._schedule_host(host, frame.wake_us)
+        if frame.isolated_pid:
+            self._isolated_pid = frame.isolated_pid
         if frame.cpu_time_s:
             self.cpu_times_s[host] = frame.cpu_time_s
         if frame.batches:

@@ -99,7 +99,7 @@ class ForkSpawner:
                 partial(UnixPeers, directory, index, poller, descriptor_count),
                 lambda _: (
                     assignment,
-                    RunFiles(world, run_directory, descriptor_count),
+                    partial(RunFiles, world, run_directory, descriptor_count),
                     command_log,
                 ),
                 directory,

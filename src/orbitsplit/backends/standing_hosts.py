@@ -76,15 +76,14 @@ def _serve_jobs(
     descriptor_count = count_free_descriptors(placement.host_count) // 2
     reader, job_numbers = AssignmentReader(inherited.dataset), itertools.count(1)
 
-    def create_job(start: StartJob) -> tuple[Assignment, Storage, CommandLog]:
+    def create_job(start: StartJob) -> tuple[Assignment, Callable[[], Storage], CommandLog]:
         if next(job_numbers) % JOBS_PER_COLLECTION == 0:
             gc.collect()  # The objects of ended jobs form cycles, which hold memory and descriptors.
         assignment = reader.read_assignment(directory / start.assignment_path)
         descriptor_limit = descriptor_count // MAX_SHARED_JOB_COUNT
-        storage = RunFiles(
-            assignment.world, assignment.run_directory, descriptor_limit, request_wakeup
-        )
-        return assignment, storage, []
+        world, _, run_directory = assignment
+        create_storage = partial(RunFiles, world, run_directory, descriptor_limit, request_wakeup)
+        return assignment, create_storage, []
 
     stream.close()
     # Other jobs have work for every core, so a message need not preempt a step of training.

@@ -262,7 +262,7 @@ class Scheduler:
     def _get_hosts_key(self, job: ScheduledJob) -> str:
         """Return what the jobs on one set of standing hosts have in common, or nothing.
 
-        A job needs processes of its own if it kills some, or runs a policy's factory in them. It
+        A job needs processes of its own if it runs a policy's factory in them. It
         also gets them after a preemption or repeated losses, of which it may be the cause, and if it asks
         for so few that forking costs nothing.
         """
@@ -275,7 +275,6 @@ class Scheduler:
             or scenario.before_fork
             or len(self.jobs) == 1
             or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
-            or any(fault.kind == "crash" for fault in scenario.faults)
             or (self.process_limit or MIN_STANDING_HOST_COUNT) < MIN_STANDING_HOST_COUNT
         ):
             return ""

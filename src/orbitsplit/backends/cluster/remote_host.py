@@ -2,6 +2,7 @@
 
 import os
 import socket
+from functools import partial
 from pathlib import Path
 
 from orbitsplit.backends.assignment import Assignment
@@ -36,14 +37,14 @@ def run_remote_host(
     poller = Poller()
     root = RootLink(logs, poller, lambda: os._exit(0))
     descriptor_count = count_free_descriptors(placement.host_count) // 2
-    storage = RemoteFiles(world, directory, index, root, descriptor_count)
+    create_storage = partial(RemoteFiles, world, directory, index, root, descriptor_count)
     process = HostProcess(
         poller,
         index,
         lambda handle_frame: TcpPeers(
             listener, endpoint, credentials.tls, root, poller, handle_frame, descriptor_count
         ),
-        lambda _: (Assignment(world, placement, directory), storage, command_log),
+        lambda _: (Assignment(world, placement, directory), create_storage, command_log),
         pool_directory,
     )
     process.add_coordinator(control)
