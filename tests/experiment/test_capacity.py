@@ -88,14 +88,14 @@ def test_job_that_fits_keeps_its_processes():
 
 
 def test_lab_fleet_with_resnet_18_keeps_its_workers_in_32_gib():
-    size = JobSize(80, 200, 44_791_304, 312, 16_384, 80, uses_pytorch=True)
+    size = JobSize(80, 200, 44_791_304, 312, 16_384, 80, uses_pytorch=True, shares_blobs=True)
     machine = Resources(998, 32, int(capacity.USABLE_MEMORY_FRACTION * 31 * GIB))
     check_memory(size, machine)
     assert 64 < fit_process_count(size, None, machine) < 312
 
 
 def test_lab_fleet_with_a_huge_model_is_packed_or_refused_with_the_figures():
-    size = JobSize(80, 200, 84_500_000, 312, 16_384, 80, has_shared_memory=False)
+    size = JobSize(80, 200, 84_500_000, 312, 16_384, 80)
     assert 1 < fit_process_count(size, None, Resources(998, 32, 70 * 10**9)) < 32
     with pytest.raises(InputError, match=r"needs about 49\.\d GB .* allows 20\.0 GB"):
         check_memory(size, Resources(998, 32, 17 * 10**9))

@@ -15,12 +15,12 @@ from orbitsplit import load_scenario
 from orbitsplit.backends.frames import EnvelopeBatch
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.peers import Peers
-from orbitsplit.backends.standing_hosts import run_standing_hosts
+from orbitsplit.backends.standing_hosts import StandingSettings, run_standing_hosts
+from orbitsplit.backends.workers.sizing import PoolSize
+from orbitsplit.data.datasets import load_dataset
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.output_directory import write_scenario
 from orbitsplit.records.sync_queue import SyncQueue
-from orbitsplit.simulation.placement import place_nodes
-from orbitsplit.simulation.world import build_world
 
 scenario, directory, hosts_directory = load_scenario(sys.argv[1]), *map(Path, sys.argv[2:])
 unfinished, unpolled = set(), set()
@@ -57,8 +57,8 @@ if (pid := os.fork()) == 0:
     SyncQueue.start_sync, SyncQueue.has_completed = start_sync, has_completed
     SyncQueue.wait_for_syncs = wait_for_syncs
     Peers.send_frame, RunFiles.append_log = send_frame, append_log
-    world = build_world(scenario)
-    run_standing_hosts(world, place_nodes(world, 16), hosts_directory)
+    settings = StandingSettings(hosts_directory, 16, PoolSize(2, True), False, False)
+    run_standing_hosts(settings, load_dataset(scenario))
     os._exit(1)
 try:
     execute_job(

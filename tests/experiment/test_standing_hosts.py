@@ -64,6 +64,98 @@ def create_model(shape, class_count):
     linear = nn.Linear(shape[0] * shape[1] * shape[2], class_count)
     return nn.Sequential(nn.Flatten(), Square(), linear)
 """
+PLUGIN_KEYS = {
+    "Strategy": "strategy.factory",
+    "Algorithm": "training.algorithm_factory",
+    "Codec": "training.update_codec_factory",
+    "Admission": "admission.factory",
+    "Selector": "training.selector_factory",
+    "Successor": "round.successor_factory",
+    "Blocking": "training.selector_factory",
+    "Failing": "admission.factory",
+}
+PLUGINS = """
+import math
+import os
+import time
+
+import numpy as np
+
+
+def record_call(name):
+    with open(os.path.join(os.path.dirname(__file__), "calls"), "a") as stream:
+        stream.write(f"{os.getpid()} {name}\\n")
+
+
+record_call("module")
+
+
+class Strategy:
+    def create_state(self, parameters):
+        return {"count": np.zeros(1)}
+
+    def update_parameters(self, parameters, mean_change, state, summary):
+        record_call("Strategy")
+        state = {"count": state["count"] + 1}
+        rate = 1 / state["count"][0]
+        return {name: value + rate * mean_change[name] for name, value in parameters.items()}, state
+
+    def get_weight(self, clip_count, staleness, relay):
+        return clip_count / (1 + relay)
+
+
+class Algorithm:
+    def create_broadcast(self, parameters):
+        return {"scale": np.ones(1, np.float32)}
+
+    def correct_change(self, change, context):
+        return {name: value * context.broadcast["scale"][0] for name, value in change.items()}
+
+    def update_broadcast(self, broadcast, mean_extras, summary):
+        record_call("Algorithm")
+        return {"scale": 0.9 * broadcast["scale"]}
+
+
+class Codec:
+    def count_bytes(self, shape):
+        return 2 * math.prod(shape)
+
+    def encode_tensor(self, tensor):
+        return tensor.astype(np.float16).tobytes()
+
+    def decode_tensor(self, data, shape):
+        record_call("Codec")
+        return np.frombuffer(data, np.float16).reshape(shape)
+
+
+class Admission:
+    def get_priority(self, option):
+        record_call("Admission")
+        return -option.relay
+
+
+class Selector:
+    def get_priority(self, option):
+        record_call("Selector")
+        return option.random_value * option.sensor
+
+
+class Successor:
+    def get_priority(self, option):
+        record_call("Successor")
+        return option.wait_s - option.duration_s
+
+
+class Blocking:
+    def get_priority(self, option):
+        record_call("Blocking")
+        time.sleep(3600)
+
+
+class Failing:
+    def get_priority(self, option):
+        return 1 / 0
+"""
 
 
 class JobRunner:
@@ -99,7 +191,7 @@ class JobRunner:
 
     def wait_for_results(self, tasks):
         results = {}
-        while len(results) < len(tasks):
+        while not results.keys() >= set(tasks):
             results |= {result.task: result for result in self.executor.wait_for_results(0.1)}
         return [results[task] for task in tasks]
 
@@ -236,13 +328,55 @@ def test_diverged_replay_leaves_the_shared_hosts_running(runner):
     assert runner.list_hosts() == hosts
 
 
-def test_user_code_never_runs_on_shared_hosts(runner, tmp_path):
+def test_user_code_never_runs_on_shared_workers(runner, tmp_path):
     (tmp_path / "policy.py").write_text("class Policy:\n    get_priority = id\n")
     runner.run_jobs([])
     task = runner.start_job([f"admission.factory='{tmp_path}/policy.py:Policy'"])
     (result,) = runner.wait_for_results([task])
     assert (result.outcome, Run(Path(task.directory)).summary) == ("lost", None)
     assert "cannot run on hosts that other jobs share" in result.reason
+
+
+def write_plugins(directory, *class_names):
+    (directory / "plugins.py").write_text(PLUGINS)
+    return [f"{PLUGIN_KEYS[name]}='{directory}/plugins.py:{name}'" for name in class_names]
+
+
+def test_plugins_run_only_in_their_jobs_own_processes(runner, tmp_path):
+    variants = [write_plugins(tmp_path, name) for name in ("Strategy", "Algorithm", "Codec")]
+    variants.append(write_plugins(tmp_path, "Admission", "Selector", "Successor"))
+    variants.append([*write_plugins(tmp_path, *PLUGIN_KEYS)[:6], *CRASH_SETTINGS[::2]])
+    summaries = runner.run_jobs(*variants, has_pool=True)
+    standing = psutil.Process(runner.executor._server.pid).children(recursive=True)
+    calls = [line.split() for line in (tmp_path / "calls").read_text().splitlines()]
+    assert len(standing) > HOST_COUNT
+    assert not {int(pid) for pid, _ in calls} & {process.pid for process in standing}
+    assert {name for _, name in calls} >= {"module", *PLUGIN_KEYS.keys() - {"Blocking", "Failing"}}
+    for index, (overrides, summary) in enumerate(zip(variants, summaries, strict=True)):
+        directory, expected_directory = tmp_path / str(index + 1), tmp_path / f"alone-{index}"
+        assert summary["final_digest"] == run_separate_job(overrides, expected_directory)
+        assert export_history(directory) == export_history(expected_directory)
+
+
+def test_failing_policy_gives_the_reason_of_a_separate_job(runner, tmp_path):
+    overrides = write_plugins(tmp_path, "Failing")
+    (summary,) = runner.run_jobs(overrides, has_pool=True)
+    assert re.match(r"Failing.get_priority\(Admission.*ZeroDivisionError", summary["reason"])
+
+
+def test_blocked_policy_and_its_kill_disturb_no_other_job(runner, tmp_path):
+    blocked = runner.start_job(write_plugins(tmp_path, "Blocking"), has_pool=True)
+    while "Blocking" not in (path.read_text() if (path := tmp_path / "calls").exists() else ""):
+        assert not runner.executor.wait_for_results(0.05)
+    overrides = write_plugins(tmp_path, "Selector")
+    (summary,) = runner.run_jobs(overrides, has_pool=True)
+    assert summary["final_digest"] == run_separate_job(overrides, tmp_path / "alone")
+    _, hosts = runner.wait_for_hosts(runner.start_job(["stop.max_versions=5000"]))
+    os.kill(runner.executor._running[blocked].pid, signal.SIGKILL)
+    assert runner.wait_for_results([blocked])[0].outcome == "lost"
+    assert all(map(is_alive, hosts))
+    open_paths = [Path(file.path) for host in hosts for file in host.open_files()]
+    assert not [path for path in open_paths if path.is_relative_to(blocked.directory)]
 
 
 def write_custom_model(directory):
@@ -272,7 +406,7 @@ def test_standing_hosts_never_wait_for_a_jobs_own_pool(runner, tmp_path, event):
         dispatcher.kill()
     (result,) = runner.wait_for_results([task])
     assert result.outcome == ("failed" if event == "cancellation" else "lost")
-    assert all(map(is_alive, hosts)) == (event == "cancellation")
+    assert all(map(is_alive, hosts))
     (summary,) = runner.run_jobs(overrides, has_pool=True)
     assert summary["final_digest"] == run_separate_job(overrides, tmp_path / "alone")
 
@@ -299,20 +433,36 @@ def test_idle_hosts_exit_before_other_ones_start(runner):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-@pytest.mark.parametrize("victim", ["host", "parent", "coordinator", "server"])
+@pytest.mark.parametrize("victim", ["host", "parent", "server"])
 def test_signal_loses_the_jobs_and_leaves_no_process(runner, tmp_path, victim, signal_number):
     tasks = [runner.start_job(["stop.max_versions=5000"], hang_timeout_s=2) for _ in range(2)]
     coordinator, hosts = runner.wait_for_hosts(tasks[0])
     victims = {
         "host": hosts[0],
         "parent": hosts[0].parent(),
-        "coordinator": coordinator,
         "server": coordinator.parent(),
     }
     victims[victim].send_signal(signal_number)
     assert [result.outcome for result in runner.wait_for_results(tasks)] == ["lost", "lost"]
     assert not any(map(is_alive, [coordinator, *hosts]))
     assert runner.run_jobs([])[0]["final_digest"] == run_separate_job([], tmp_path / "alone")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("is_host_stopped", [False, True])
+def test_lost_coordinator_takes_only_hosts_that_keep_its_files(
+    runner, tmp_path, signal_number, is_host_stopped
+):
+    timeout_s = 60 if signal_number == signal.SIGKILL else 2
+    tasks = [runner.start_job(["stop.max_versions=5000"], hang_timeout_s=timeout_s) for _ in "ab"]
+    coordinator, hosts = runner.wait_for_hosts(tasks[0])
+    if is_host_stopped:
+        hosts[0].suspend()
+    coordinator.send_signal(signal_number)
+    assert runner.wait_for_results(tasks[:1])[0].outcome == "lost"
+    assert {is_alive(host) for host in hosts} == {not is_host_stopped}
+    assert runner.run_jobs([])[0]["final_digest"] == run_separate_job([], tmp_path / "alone")
+    assert (tasks[1] in runner.executor._running) == (not is_host_stopped)
 
 
 def test_job_that_starts_after_its_hosts_directory_is_removed_is_lost(tmp_path, monkeypatch):

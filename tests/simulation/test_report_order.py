@@ -11,7 +11,7 @@ from tests.simulation.test_log_order import Observer
 from orbitsplit.backends import frames
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
-from orbitsplit.backends.host_process import HostedJob
+from orbitsplit.backends.hosted_job import HostedJob, JobInputs
 from orbitsplit.backends.workers.clients import InlineClient
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.protocol.stored import format_blob_key
@@ -49,11 +49,11 @@ class HostedBackend:
     def __init__(self, world, directory):
         self._files, self.copy_counts = DeferredFiles(), []
         assignment = Assignment(world, place_nodes(world, 1), directory)
-        rounds = InlineClient(world.get_learner, lambda *frame: self._job.handle_frame(*frame))
+        rounds = InlineClient(world.get_learner, lambda *frame: self._job.inbox.append(frame))
         peers = SimpleNamespace(has_backlog=lambda: False)
         self._job = HostedJob(
             frames.StartJob(),
-            lambda _: (assignment, lambda: self._files, []),
+            JobInputs(assignment, lambda: self._files, []),
             self,
             peers,
             0,
@@ -75,10 +75,9 @@ class HostedBackend:
         )
 
     def _serve_request(self, request):
-        self._job.handle_frame(request, b"")
-        while self._job.requests:
+        self._job.inbox.append((request, b""))
+        while self._job.inbox or self._job.requests:
             self._job.serve_requests()
-            self._job.exchanges.run_work()
 
     def get_wake_us(self):
         return self._report.wake_us

@@ -25,8 +25,9 @@ class StartJob(Frame):
     """The first frame. A host that was forked for this job has inherited its assignment."""
 
     job: int = 0
-    assignment_path: str = ""
-    pool_path: str = ""  # on standing hosts, the directory of a pool that serves this job alone
+    is_shared: bool = False  # The host is a standing one, and reads the job's directory.
+    has_own_pool: bool = False  # That directory has the socket of a pool for this job alone.
+    calls_plugins: bool = False  # The job's nodes can send a `PluginCall`.
 
 
 class CommandBatch(Frame):
@@ -51,6 +52,10 @@ class IsolateNodes(Frame):
     command_log: CommandLog
 
 
+class PluginResult(Frame):
+    """The frame's payload is the pickled result of the host's `PluginCall`."""
+
+
 class PeerChanged(Frame):
     """Host `index` has died or, with `is_alive`, has been replaced."""
 
@@ -68,6 +73,12 @@ class Report(Frame):
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
     isolated_pid: int = 0  # in the reply to `IsolateNodes`
+
+
+class PluginCall(Frame):
+    """The frame's payload has the pickled arguments of the method at `path` (`plugin_calls.py`)."""
+
+    path: str
 
 
 class HostFailure(Frame):
@@ -117,6 +128,6 @@ class SensorReplies(Frame):
 
 PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
 JobRequest = CommandBatch | Grant | IsolateNodes | PeerChanged
-CoordinatorRequest = StartJob | JobRequest
+CoordinatorRequest = StartJob | PluginResult | JobRequest
 HostFrame = JobRequest | PeerFrame | RoundResult
-CoordinatorFrame = Report | HostFailure
+CoordinatorFrame = Report | PluginCall | HostFailure

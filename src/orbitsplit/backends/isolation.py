@@ -14,7 +14,6 @@ from pathlib import Path
 from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.partition import Partition
-from orbitsplit.errors import JobError
 from orbitsplit.learning.learner import Learner, build_learner
 from orbitsplit.learning.models.portability import calls_user_code
 from orbitsplit.learning.process_settings import read_process_settings
@@ -30,13 +29,6 @@ def build_isolated_world(scenario: Scenario, cache_directory: Path | None) -> Wo
     return build_world(scenario, cache_directory, create_learner)
 
 
-@check_reads()
-def build_hosts_world(scenario: Scenario, cache_directory: Path) -> World:
-    """Like `build_isolated_world`, but the learner is the child's copy even if it cannot train."""
-    create_learner = _build_hosts_learner if _can_isolate(scenario) else build_learner
-    return build_world(scenario, cache_directory, create_learner)
-
-
 def runs_user_code(world: World) -> bool:
     """Return whether `build_isolated_world` had to call a factory in this process."""
     return bool(list_factories(world.scenario)) and not world.learner.is_copy
@@ -47,46 +39,35 @@ def _can_isolate(scenario: Scenario) -> bool:
 
 
 def _build_isolated_learner(scenario: Scenario, dataset: Dataset, partition: Partition) -> Learner:
-    learner, can_train = _copy_learner(scenario, dataset, partition)
-    return learner if learner and can_train else build_learner(scenario, dataset, partition)
+    learner = _copy_learner(scenario, dataset, partition)
+    return learner or build_learner(scenario, dataset, partition)
 
 
-def _build_hosts_learner(scenario: Scenario, dataset: Dataset, partition: Partition) -> Learner:
-    if not (learner := _copy_learner(scenario, dataset, partition)[0]):
-        raise JobError(f"model.factory = {scenario.model.factory!r} failed")
-    return learner
-
-
-def _copy_learner(
-    scenario: Scenario, dataset: Dataset, partition: Partition
-) -> tuple[Learner | None, bool]:
-    """Return a child's learner, or None after any error, and whether that copy can train."""
+def _copy_learner(scenario: Scenario, dataset: Dataset, partition: Partition) -> Learner | None:
+    """Return a child's learner, or None after any error or if that copy cannot train."""
 
     def send_learner(stream: socket.socket) -> None:
         # After any error the job builds the learner, and so reports the error itself.
         with contextlib.suppress(Exception, SystemExit):
             settings = read_process_settings()
-            learner, digest = build_learner(scenario, dataset, partition), b""
-            has_same_settings = read_process_settings() == settings
-            with contextlib.suppress(Exception):
-                if has_same_settings and not calls_user_code(learner.check_training):
-                    learner.include_model()
-                    digest = learner.check_training()
-            reply = pickle.dumps((learner, digest), pickle.HIGHEST_PROTOCOL)
-            sys.stdout.flush()
-            stream.sendall(reply)
+            learner = build_learner(scenario, dataset, partition)
+            if read_process_settings() == settings and not calls_user_code(learner.check_training):
+                learner.include_model()
+                reply = pickle.dumps((learner, learner.check_training()), pickle.HIGHEST_PROTOCOL)
+                sys.stdout.flush()
+                stream.sendall(reply)
+        sys.stdout.flush()
 
     sys.stdout.flush()
     pid, stream = fork_child(send_learner)
-    learner: Learner | None = None
     try:
         # The copy fails or differs if the factory has changed a setting that it depends on.
         with stream, stream.makefile("rb") as reader, contextlib.suppress(Exception):
-            learner, expected_digest = pickle.load(reader)
-            if learner:
-                learner.attach_inputs(dataset, partition)
-                if expected_digest and learner.check_training() == expected_digest:
-                    return learner, True
+            reply: tuple[Learner, bytes] = pickle.load(reader)
+            learner, expected_digest = reply
+            learner.attach_inputs(dataset, partition)
+            if learner.check_training() == expected_digest:
+                return learner
     finally:
         kill_child(pid)
-    return learner, False
+    return None

@@ -113,7 +113,7 @@ class UnixPeers(Peers[Connection]):
         poller: Poller,
         connection_limit: int,
         handle_frame: PeerHandler,
-        input_poller: Poller | None = None,
+        input_poller: Poller,
     ) -> None:
         self._directory = directory
         listener = create_unix_listener(directory / str(index))

@@ -32,9 +32,17 @@ _decode = msgspec.msgpack.Decoder(frames.CoordinatorFrame).decode
 
 class ProcessBackend:
     def __init__(
-        self, placement: Placement, spawner: Spawner, handle_idle: Callable[[], None]
+        self,
+        placement: Placement,
+        spawner: Spawner,
+        handle_idle: Callable[[], None],
+        answer_call: Callable[[str, memoryview], bytes] | None = None,
     ) -> None:
-        """`handle_idle` is called several times a second while the hosts keep the clock waiting."""
+        """`handle_idle` is called several times a second while the hosts keep the clock waiting.
+
+        `answer_call` computes the result of a standing host's `PluginCall`.
+        """
+        self._answer_call = answer_call
         self._placement = placement
         self._spawner = spawner
         self._handle_idle = handle_idle
@@ -45,7 +53,8 @@ class ProcessBackend:
         self._tokens: list[list[int]] = [[] for _ in range(placement.host_count)]
         self._time_us = 0
         self._awaited: dict[int, None] = {}  # in the order of their requests
-        self._is_shared = bool(spawner.start_request.assignment_path)
+        self._is_shared = spawner.start_request.is_shared
+        self._defers_reading = self._is_shared and not spawner.start_request.calls_plugins
         self._observations: list[tuple[int, Observation]] = []
         self._dead_hosts: list[int] = []
         self._isolated_pid = 0
@@ -75,7 +84,7 @@ class ProcessBackend:
                 tokens, self._tokens[host] = self._tokens[host], []
                 self._awaited[host] = None
                 connection.send_frame(frames.Grant(time_us, horizon_us, tokens))
-        self._collect_reports(defers_reading=self._is_shared)
+        self._collect_reports(self._defers_reading)
         observations, self._observations = self._observations, []
         return observations
 
@@ -207,6 +216,12 @@ class ProcessBackend:
                 if frame.is_disk_full
                 else JobError(frame.message)
             )
+        if isinstance(frame, frames.PluginCall):
+            if self._answer_call is None:
+                raise JobError(f"host {host} called {frame.path}, but it is no standing host")
+            result = self._answer_call(frame.path, payload)
+            self._connections[host].send_frame(frames.PluginResult(), [result])
+            return
         self._awaited.pop(host, None)
         self._schedule_host(host, frame.wake_us)
         if frame.isolated_pid:

@@ -12,6 +12,7 @@ from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
+from orbitsplit.backends.hosted_job import JobInputs
 from orbitsplit.backends.peers import UnixPeers
 from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
 from orbitsplit.backends.transport import Poller
@@ -91,17 +92,14 @@ class ForkSpawner:
     def _serve_job(self, command_log: CommandLog, index: int, stream: socket.socket) -> None:
         world, placement, run_directory = assignment = self._assignment
         descriptor_count = count_free_descriptors(placement.host_count) // 2
+        create_storage = partial(RunFiles, world, run_directory, descriptor_count)
         poller = Poller(can_share_blobs(world))
         with open_short_path(self._socket_directory.path) as directory:
             process = HostProcess(
                 poller,
                 index,
                 partial(UnixPeers, directory, index, poller, descriptor_count),
-                lambda _: (
-                    assignment,
-                    partial(RunFiles, world, run_directory, descriptor_count),
-                    command_log,
-                ),
+                lambda *_: JobInputs(assignment, create_storage, command_log),
                 directory,
             )
             process.add_coordinator(stream)

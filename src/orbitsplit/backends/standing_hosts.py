@@ -16,13 +16,12 @@ import struct
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from orbitsplit.backends.assignment import (
     Assignment,
     AssignmentReader,
     LearnerReader,
-    format_assignment_name,
     write_assignment,
 )
 from orbitsplit.backends.blob_connection import can_share_blobs
@@ -31,82 +30,88 @@ from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles, create_history_logs
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
+from orbitsplit.backends.hosted_job import JobInputs
 from orbitsplit.backends.isolation import runs_user_code
+from orbitsplit.backends.job_directories import (
+    ASSIGNMENT_NAME,
+    create_job_directory,
+    get_job_directory,
+    has_open_host,
+    list_job_ids,
+    set_host_flags,
+)
 from orbitsplit.backends.peers import UnixPeers, connect_when_listening, create_unix_listener
+from orbitsplit.backends.plugin_calls import PluginCaller, answer_call
 from orbitsplit.backends.socket_directory import open_short_path
-from orbitsplit.backends.transport import DeferredPoller, Poller
+from orbitsplit.backends.transport import Poller
 from orbitsplit.backends.workers.pool import SOCKET_NAME, PoolSettings, WorkerPool
 from orbitsplit.backends.workers.priority import lower_priority
-from orbitsplit.backends.workers.sizing import choose_pool_size
+from orbitsplit.backends.workers.sizing import PoolSize, choose_pool_size, count_worker_share
+from orbitsplit.data.datasets import Dataset
 from orbitsplit.errors import HostsLostError
 from orbitsplit.learning.memory import occupy_free_heap
 from orbitsplit.records.sync_queue import get_sync_queue
 from orbitsplit.simulation.control import CommandLog
-from orbitsplit.simulation.placement import Placement
-from orbitsplit.simulation.storage import Storage
-from orbitsplit.simulation.world import World
 from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, count_cores
+from orbitsplit.user_code.factories import forbid_factories
 
 JOBS_PER_COLLECTION = 4
 _CREDENTIALS = struct.Struct("iII")  # of SO_PEERCRED: pid, uid and gid
 
 
-def run_standing_hosts(world: World, placement: Placement, directory: Path) -> None:
-    """Start the hosts of jobs like `world`, with sockets in `directory`. Return when one exits."""
-    size = choose_pool_size(count_cores(), placement.host_count, world.node_table.relay_count)
-    learners = LearnerReader(directory, world.dataset)
-    settings = PoolSettings(directory, size, learners.get_learner, None, can_share_blobs(world))
-    # A job whose model holds the user's code has workers of its own, and so have those like it.
-    pool = WorkerPool(settings._replace(is_lazy=not world.learner.can_train), Poller())
-    serve_jobs = partial(_serve_jobs, world, placement, directory)
+class StandingSettings(NamedTuple):
+    directory: Path  # for the sockets and the jobs' assignments
+    host_count: int
+    pool_size: PoolSize
+    shares_blobs: bool
+    is_pool_lazy: bool  # A job with the user's code has workers of its own, so none may be needed.
+
+
+def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> None:
+    """Start the hosts, and a pool for the jobs that train on `dataset`. Return when one exits."""
+    forbid_factories()
+    directory, host_count, pool_size, shares_blobs, is_lazy = settings
+    pool = dataset and WorkerPool(
+        PoolSettings(
+            directory,
+            pool_size,
+            LearnerReader(directory, dataset).get_learner,
+            None,
+            shares_blobs,
+            is_lazy,
+        ),
+        Poller(),
+    )
     with occupy_free_heap():
-        for _, stream in fork_children(range(placement.host_count), serve_jobs):
+        for _, stream in fork_children(range(host_count), partial(_serve_jobs, settings)):
             stream.close()
     os.wait()
     del pool  # Its dispatcher exits once the connection closes.
 
 
-def _serve_jobs(
-    inherited: World,
-    placement: Placement,
-    directory: Path,
-    index: int,
-    stream: socket.socket,
-) -> None:
-    descriptor_count = count_free_descriptors(placement.host_count) // 2
-    reader, job_numbers = AssignmentReader(inherited.dataset), itertools.count(1)
+def _serve_jobs(settings: StandingSettings, index: int, stream: socket.socket) -> None:
+    descriptor_count = count_free_descriptors(settings.host_count) // 2
+    reader, job_numbers = AssignmentReader(), itertools.count(1)
 
-    def create_job(start: StartJob) -> tuple[Assignment, Callable[[], Storage], CommandLog]:
+    def create_job(start: StartJob, call_plugin: PluginCaller) -> JobInputs:
         if next(job_numbers) % JOBS_PER_COLLECTION == 0:
             gc.collect()  # The objects of ended jobs form cycles, which hold memory and descriptors.
-        assignment = reader.read_assignment(directory / start.assignment_path)
+        path = get_job_directory(settings.directory, start.job) / ASSIGNMENT_NAME
+        assignment = reader.read_assignment(path, call_plugin)
         descriptor_limit = descriptor_count // MAX_SHARED_JOB_COUNT
         world, _, run_directory = assignment
         create_storage = partial(RunFiles, world, run_directory, descriptor_limit, request_wakeup)
-        return assignment, create_storage, []
+        return JobInputs(assignment, create_storage, [])
 
     stream.close()
     # Other jobs have work for every core, so a message need not preempt a step of training.
     lower_priority(idle_core=None)
-    poller = Poller(can_share_blobs(inherited))
+    poller = Poller(settings.shares_blobs)
     request_wakeup = watch_syncs(poller)
-    # A grant follows each batch of envelopes, but none follows an exchange with sensors.
-    # Unread descriptors of shared blobs count against `ulimit -n`, and at that limit nobody can send.
-    is_deferred = index not in placement.group_hosts and not poller.shares_blobs
-    peer_inputs = DeferredPoller(poller) if is_deferred else None
-    with open_short_path(directory) as short_directory:
-        create_peers = partial(
-            UnixPeers, short_directory, index, poller, descriptor_count, input_poller=peer_inputs
-        )
-        process = HostProcess(
-            poller,
-            index,
-            create_peers,
-            create_job,
-            short_directory,
-            peer_inputs,
-        )
-        listener = create_unix_listener(short_directory / f"jobs-{index}")
+    with open_short_path(settings.directory) as directory:
+        create_peers = partial(UnixPeers, directory, index, poller, descriptor_count)
+        process = HostProcess(poller, index, create_peers, create_job, directory)
+        listener = create_unix_listener(directory / f"jobs-{index}")
         poller.add_descriptor(
             listener.fileno(), lambda _: process.add_coordinator(listener.accept()[0])
         )
@@ -133,14 +138,17 @@ class StandingSpawner:
     def __init__(self, directory: Path, assignment: Assignment) -> None:
         self._directory = directory
         self._assignment = assignment
-        job_id = int.from_bytes(os.urandom(7))
         world, placement, run_directory = assignment
-        pool_path = f"pool-{job_id}" if runs_user_code(world) else ""
-        self.start_request = StartJob(job_id, format_assignment_name(job_id), pool_path)
+        has_own_pool = runs_user_code(world)
         self.poller = Poller()
+        self.answer_call = partial(answer_call, world)
         with _require_directory():
-            write_assignment(directory / self.start_request.assignment_path, assignment)
-            self._pool = self._start_pool(directory / pool_path) if pool_path else None
+            job_id = create_job_directory(directory)
+            self._job_directory = get_job_directory(directory, job_id)
+            path = self._job_directory / ASSIGNMENT_NAME
+            calls_plugins = write_assignment(path, assignment, includes_learner=not has_own_pool)
+            self._pool = self._start_pool() if has_own_pool else None
+        self.start_request = StartJob(job_id, True, has_own_pool, calls_plugins)
         create_history_logs(world, len(placement.group_hosts), run_directory)
         self._streams: list[socket.socket] = []
         self._descriptions: list[dict[str, Any]] = []
@@ -148,6 +156,7 @@ class StandingSpawner:
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> Iterator[socket.socket]:
         world, placement, _ = self._assignment
         with _require_directory(), open_short_path(self._directory) as directory:
+            set_host_flags(self._job_directory, len(hosts))
             for host in hosts:
                 self._streams.append(stream := connect_when_listening(directory / f"jobs-{host}"))
                 credentials = stream.getsockopt(
@@ -181,20 +190,24 @@ class StandingSpawner:
                     pass
         if self._pool:
             self._pool.close()
-            shutil.rmtree(self._directory / self.start_request.pool_path, ignore_errors=True)
         self.poller.close()
-        (self._directory / self.start_request.assignment_path).unlink(missing_ok=True)
+        if not has_open_host(self._job_directory):  # Otherwise the fork server needs the flags.
+            shutil.rmtree(self._job_directory, ignore_errors=True)
 
-    def _start_pool(self, directory: Path) -> WorkerPool:
+    def _start_pool(self) -> WorkerPool:
         """Fork workers that inherit the user's code. Return once the hosts can connect."""
         world, placement, _ = self._assignment
-        directory.mkdir()
+        directory = self._job_directory
         size = choose_pool_size(count_cores(), placement.host_count, world.node_table.relay_count)
         settings = PoolSettings(directory, size, world.get_learner, None, can_share_blobs(world))
+        settings = settings._replace(count_allowed_workers=self._count_allowed_workers)
         pool = WorkerPool(settings, self.poller)
         with open_short_path(directory) as short_directory:
             connect_when_listening(short_directory / SOCKET_NAME).close()
         return pool
+
+    def _count_allowed_workers(self) -> int:
+        return count_worker_share(count_cores(), len(list_job_ids(self._directory)))
 
 
 @contextlib.contextmanager

@@ -219,6 +219,11 @@ class Connection:
         if not self.is_closed:
             self._handle_events(select.EPOLLIN)
 
+    def shut_down(self) -> None:
+        """Have both ends read the end of the stream."""
+        with contextlib.suppress(OSError):
+            self._stream.shutdown(socket.SHUT_RDWR)
+
     def close(self) -> None:
         if not self.is_closed:
             self.is_closed = True
@@ -254,8 +259,7 @@ class Connection:
             return
         except OSError:  # The stream now lacks bytes, so both ends must read its end.
             backlog.clear()
-            with contextlib.suppress(OSError):
-                self._stream.shutdown(socket.SHUT_RDWR)
+            self.shut_down()
             return
         while backlog and len(backlog[0]) <= sent_count:
             sent_count -= len(backlog.popleft())

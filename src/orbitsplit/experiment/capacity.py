@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.backends.forking import count_forkers
-from orbitsplit.backends.workers.sizing import choose_pool_size
+from orbitsplit.backends.workers.sizing import OWN_WORKERS_PER_CORE, choose_pool_size
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
@@ -27,6 +27,7 @@ from orbitsplit.units import format_bytes
 
 LAUNCHER_PROCESS_COUNT = 2  # The launcher and the fork server.
 JOB_SERVICE_PROCESS_COUNT = 2  # A job's coordinator and evaluator.
+MIN_OWN_POOL_PROCESS_COUNT = 3  # A dispatcher, and the two halves of one worker.
 MAX_NODE_PROCESS_COUNT = MAX_PROCESS_COUNT - LAUNCHER_PROCESS_COUNT - JOB_SERVICE_PROCESS_COUNT
 # Under a kernel's limit, for the fork server and the threads of the launcher and of verifications.
 SPARE_THREAD_COUNT = 8
@@ -95,13 +96,17 @@ def count_pool_processes(size: JobSize, host_count: int, machine: Resources) -> 
 
 
 def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
-    """Return what the standing hosts of `task` occupy without a job, with their parent."""
+    """Return what the standing hosts of `task` occupy, with their parent and all workers.
+
+    The pools of jobs with the user's code divide a fixed number of workers among them.
+    """
     process_count, training_byte_count = count_standing_hosts(task, machine), 0
-    if task.size:  # Even one standing host has a pool.
-        if process_count > 1 and not task.size.runs_user_code:
-            training_byte_count = estimate_training_bytes(task.size, process_count, machine)
-        pool_size = choose_pool_size(machine.core_count, process_count, task.size.relay_count)
-        process_count += pool_size.process_count
+    if size := task.size:  # Even one standing host has a pool.
+        pool_count = OWN_WORKERS_PER_CORE if size.runs_user_code else 1
+        if process_count > 1:
+            training_byte_count = pool_count * estimate_training_bytes(size, process_count, machine)
+        pool_size = choose_pool_size(machine.core_count, process_count, size.relay_count)
+        process_count += (pool_count + size.runs_user_code) * pool_size.process_count
     byte_count = process_count * PROCESS_BYTE_COUNT + training_byte_count
     return Resources(process_count + 1, 0.0, byte_count)
 
@@ -110,7 +115,7 @@ def add_hosts_resources(hosts: dict[str, Resources], task: Task, machine: Resour
     """Update `hosts`, by key, for `task`. Its pool's memory is that of the largest job's rounds."""
     if task.hosts_key:
         demand = estimate_hosts_resources(task, machine)
-        hosts[task.hosts_key] = max(hosts.get(task.hosts_key, demand), demand)
+        hosts[task.hosts_key] = Resources._make(map(max, hosts.get(task.hosts_key, demand), demand))
 
 
 def estimate_training_bytes(size: JobSize, host_count: int, machine: Resources) -> int:
@@ -128,17 +133,12 @@ def estimate_shared_resources(
 ) -> Resources:
     """Like `estimate_resources`, but without the standing hosts of `task`."""
     demand = estimate_resources(task, machine, is_finishing)
-    if not task.hosts_key or is_finishing:
+    if not (task.hosts_key and task.size) or is_finishing:
         return demand
-    if not task.has_standing_pool:
-        host_count = count_standing_hosts(task, machine)
-        byte_count = demand.memory_byte_count - host_count * PROCESS_BYTE_COUNT
-        return Resources(demand.process_count - host_count, demand.core_count, byte_count)
-    hosts = estimate_hosts_resources(task, machine)
     return Resources(
-        JOB_SERVICE_PROCESS_COUNT,
+        JOB_SERVICE_PROCESS_COUNT + (0 if task.has_standing_pool else MIN_OWN_POOL_PROCESS_COUNT),
         min(demand.core_count, SHARED_JOB_CORE_COUNT),
-        demand.memory_byte_count - hosts.memory_byte_count,
+        _estimate_state_bytes(task.size, count_standing_hosts(task, machine)),
     )
 
 
@@ -152,18 +152,21 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
         + JOB_SERVICE_PROCESS_COUNT
         + count_forkers(process_count, int(machine.core_count)),
         max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE),
-        TASK_BYTE_COUNT
-        + all_count * PROCESS_BYTE_COUNT
+        all_count * PROCESS_BYTE_COUNT
         + estimate_training_bytes(size, process_count, machine)
-        + _estimate_node_bytes(size, process_count)
-        + size.mobility_byte_count,
+        + _estimate_state_bytes(size, process_count),
     )
+
+
+def _estimate_state_bytes(size: JobSize, process_count: int) -> int:
+    """Return the memory that a job needs even if it shares its hosts and workers."""
+    return TASK_BYTE_COUNT + _estimate_node_bytes(size, process_count) + size.mobility_byte_count
 
 
 def _estimate_node_bytes(size: JobSize, process_count: int) -> int:
     """Return the memory of the nodes' versions, payloads and sums."""
     is_large = size.version_byte_count >= MIN_LARGE_VERSION_BYTE_COUNT
-    if is_large and size.has_shared_memory:  # Each payload then exists once.
+    if is_large and size.shares_blobs:  # Each payload then exists once.
         copy_count = size.relay_count + SHARED_MODEL_COPIES_PER_JOB
         retained_byte_count = min(size.version_byte_count, MAX_RETAINED_BYTE_COUNT)
         return copy_count * size.version_byte_count + process_count * retained_byte_count

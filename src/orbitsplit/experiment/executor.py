@@ -36,7 +36,7 @@ class JobSize(msgspec.Struct, frozen=True):
     uses_pytorch: bool = False
     runs_user_code: bool = False
     is_central: bool = False
-    has_shared_memory: bool = True
+    shares_blobs: bool = False  # Its versions and payloads are large, and in shared memory.
     mobility_byte_count: int = 0  # of memory, for the sensors' moves
 
     @property
@@ -117,7 +117,6 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     lost_machine_count: int = 0  # For a lost job that is spread: its machines that were lost.
     full_machine: int | None = None  # Likewise: the index of the agent whose disk is full.
     is_declined: bool = False  # For a lost job: its worker is not the `required_machine`.
-    has_released_hosts: bool = False  # For a lost job: its standing hosts have closed its files.
     has_current_verdict: bool = False  # For a job: its saved verdict was just checked.
 
 

@@ -5,7 +5,7 @@ It starts this module in a fresh interpreter instead, with the arguments SOCKET_
 LAUNCHER_PID, the machine's `Resources` as JSON, and the descriptor of the `StepTimes`.
  Each child leads its own process group, which
 the server kills and reaps before it reports the child's result: a resumed job never meets a process
-of the previous attempt. So a job that is lost takes its standing hosts, and their jobs, with it.
+of the previous attempt. So standing hosts that keep a lost job's files open are killed too.
 """
 
 import contextlib
@@ -24,6 +24,7 @@ import msgspec
 from msgspec.structs import replace
 
 from orbitsplit.backends.forking import fork_child
+from orbitsplit.backends.job_directories import release_job
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
 from orbitsplit.backends.socket_directory import SocketDirectory, remove_orphaned_socket_directories
 from orbitsplit.backends.step_progress import StepTimes
@@ -69,6 +70,7 @@ class _Child:
     task: Task
     connection: Connection
     result: TaskResult | None = None
+    is_cancelled: bool = False
 
 
 class _StandingHosts(NamedTuple):
@@ -127,6 +129,7 @@ class ForkServer:
             for pid in [pid for pid, child in self._children.items() if child.task == task]:
                 # It is not lost, so its standing hosts go on with their other jobs.
                 self._children[pid].result = self._tasks.create_failure(task, "it was cancelled")
+                self._children[pid].is_cancelled = True
                 self._end_task(pid, "")
             return
         self._tasks.preload_inputs(task)
@@ -211,15 +214,16 @@ class ForkServer:
         self._kill_group(pid)
         _reap_group(self._dying_groups.pop())
         has_workspace = os.path.exists(f"{child.task.directory}/{WORKSPACE_PLAN_FILE}")
-        was_cancelled = child.result is not None
         child.connection.read_input()
-        if has_workspace and (was_cancelled or child.result is None):
+        was_killed = child.is_cancelled or child.result is None
+        if has_workspace and was_killed:
             remove_orphaned_workspaces()
         child.connection.close()
         del self._children[pid]
         result = child.result or self._tasks.create_failure(child.task, loss_reason, "lost")
-        may_hold_files = result.outcome == "lost" and not result.has_released_hosts
-        if may_hold_files and child.task.hosts_key in self._hosts:
+        hosts = self._hosts.get(child.task.hosts_key)
+        is_released = not hosts or release_job(hosts.directory.path, pid, was_killed)
+        if not is_released and result.outcome == "lost":
             self._handle_lost_hosts(
                 child.task.hosts_key, "a job that shared its processes was lost"
             )

@@ -263,16 +263,14 @@ class LocalExecutor:
                 running.kill_reason, running.is_preempted = reason, running.pid in preemptible_pids
 
     def _list_preemptible_pids(self) -> list[int]:
-        """A job on standing workers runs the user's code only while it builds its world.
-
-        The hosts build their first job's world too, and later jobs may only be waiting for that.
-        """
-        pids: dict[object, int] = {}
-        for task, running in self._running.items():
-            is_building = bool(task.hosts_key) and not running.has_status
-            if task.is_preemptible and running.pid and (is_building or not task.has_standing_pool):
-                pids.setdefault(task.hosts_key if is_building else task, running.pid)
-        return list(pids.values())
+        """A job on standing workers runs the user's code only while it builds its world."""
+        return [
+            running.pid
+            for task, running in self._running.items()
+            if task.is_preemptible
+            and running.pid
+            and not (task.has_standing_pool and running.has_status)
+        ]
 
 
 def _read_status(task: Task, running: _RunningTask) -> None:

@@ -262,28 +262,30 @@ class Scheduler:
     def _get_hosts_key(self, job: ScheduledJob) -> str:
         """Return what the jobs on one set of standing hosts have in common, or nothing.
 
-        A job needs processes of its own if it runs a policy's factory in them. It
-        also gets them after a preemption or repeated losses, of which it may be the cause, and if it asks
-        for so few that forking costs nothing.
+        A fork needs processes of its own. A job also gets them after a preemption or repeated losses,
+        of which it may be the cause, and if it asks for so few that forking costs nothing.
         """
         scenario, size, data = job.scenario, job.size, job.scenario.data
         if (
             size is None
             or size.is_central
             or job.was_preempted
-            or list_factories(scenario).keys() - {"model.factory"}
             or scenario.before_fork
             or len(self.jobs) == 1
             or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
             or (self.process_limit or MIN_STANDING_HOST_COUNT) < MIN_STANDING_HOST_COUNT
         ):
             return ""
-        # The hosts inherit one data set.
+        # The workers inherit one data set, and PyTorch if the fork server has imported it.
         values = (
-            (size.satellite_count, size.relay_count, size.version_byte_count, size.uses_pytorch),
-            (job.inputs.get("sha256(data.path)"), data.synthetic, data.standardize),
+            (size.satellite_count, size.relay_count, size.shares_blobs, size.uses_pytorch),
+            (
+                job.inputs.get("sha256(data.path)"),
+                data.synthetic,
+                data.standardize,
+                not data.factory,
+            ),
             scenario.model.get_initial_moments(),
-            (scenario.model.factory, scenario.model.arguments, scenario.runtime.shared_memory),
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 

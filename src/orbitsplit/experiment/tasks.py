@@ -12,9 +12,9 @@ from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess
 from orbitsplit.backends.cluster.pool_server import serve_pool
-from orbitsplit.backends.isolation import build_hosts_world, build_isolated_world, runs_user_code
+from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.machine_identity import describe_machine
-from orbitsplit.backends.standing_hosts import run_standing_hosts
+from orbitsplit.backends.standing_hosts import StandingSettings, run_standing_hosts
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
@@ -24,7 +24,6 @@ from orbitsplit.errors import (
     MachineFullError,
     MachinesLostError,
     OtherMachineError,
-    ReplayDivergedError,
     RestartError,
     restore_paths,
 )
@@ -56,9 +55,9 @@ from orbitsplit.records.machine import record_machine
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import list_data_files
 from orbitsplit.scenario.loading import read_task_scenario
-from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World
-from orbitsplit.user_code.input_check import check_task_inputs
+from orbitsplit.system_limits import count_cores
+from orbitsplit.user_code.input_check import check_reads, check_task_inputs
 from orbitsplit.user_code.task_workspace import enter_workspace
 
 MAX_REASON_LENGTH = 4000
@@ -95,12 +94,21 @@ def preload_report() -> None:
 
 def run_hosts(task: Task, host_count: int, directory: Path) -> None:
     """Run the standing hosts of `task`, and of every other job with its `hosts_key`."""
+    if (size := task.size) is None:
+        raise JobError(f"the job in {task.directory} has a hosts_key, but no size")
     # On processes of its own, the job reports it.
     with contextlib.suppress(InputError, JobError, RestartError):
-        with enter_workspace(Path(task.directory)):
-            world = build_hosts_world(_load_checked_scenario(task), Path(task.cache_directory))
-        if not runs_user_code(world):
-            run_standing_hosts(world, place_nodes(world, host_count), directory)
+        with enter_workspace(Path(task.directory)), check_reads():
+            scenario = _load_checked_scenario(task)
+            # A job with `data.factory` has workers of its own, which inherit its data set.
+            dataset = None if scenario.data.factory else load_dataset(scenario)
+        pool_size = choose_pool_size(count_cores(), host_count, size.relay_count)
+        run_standing_hosts(
+            StandingSettings(
+                directory, host_count, pool_size, size.shares_blobs, size.runs_user_code
+            ),
+            dataset,
+        )
 
 
 def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
@@ -110,12 +118,8 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
             return _dispatch_task(task, machine, hosts_directory)
     except InputError as error:
         return create_failure(task, str(error), "invalid_input")
-    except ReplayDivergedError as error:
-        return TaskResult(task=task, outcome="lost", reason=str(error), has_released_hosts=True)
     except OtherMachineError as error:
-        return TaskResult(
-            task=task, outcome="lost", reason=str(error), is_declined=True, has_released_hosts=True
-        )
+        return TaskResult(task=task, outcome="lost", reason=str(error), is_declined=True)
     except MachinesLostError as error:
         failure = create_failure(task, str(error), "lost")
         return msgspec.structs.replace(failure, lost_machine_count=error.machine_count)

@@ -5,9 +5,10 @@ The lowest priority value goes first; ties go to the lowest node index.
 
 import math
 import random
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.plugins.instances import create_plugin
@@ -54,27 +55,31 @@ class SuccessorCandidate(NamedTuple):
     duration_s: float  # of the pass that remains after that
 
 
-class Policy(Protocol):
+class Policy(ABC):
+    @abstractmethod
     def get_priority(self, option: Any) -> float:
         """Return the rank of `option`. It must depend on `option` alone."""
 
+    def list_priorities(self, options: Sequence[Any]) -> list[float]:
+        return list(map(self.get_priority, options))
 
-class LongestUnserved:
+
+class LongestUnserved(Policy):
     def get_priority(self, option: AdmissionRequest) -> float:
         return option.last_served_s
 
 
-class FirstCome:
+class FirstCome(Policy):
     def get_priority(self, option: AdmissionRequest) -> float:
         return option.arrived_s
 
 
-class BestWindow:
+class BestWindow(Policy):
     def get_priority(self, option: SuccessorCandidate) -> float:
         return -option.relay_count * (option.duration_s - option.wait_s)
 
 
-class CheckedPolicy:
+class CheckedPolicy(Policy):
     """A user's policy. It is asked twice, so that state or randomness ends the job.
 
     A running maximum gives the same value twice, so a new object checks a sample of the values.
@@ -139,6 +144,12 @@ class Policies:
 def rank_option(policy: Policy, option: tuple[Any, ...]) -> tuple[float, int]:
     """Return the sort key of `option`, whose first field is a node index."""
     return policy.get_priority(option), option[0]
+
+
+def rank_options(policy: Policy, options: Sequence[tuple[Any, ...]]) -> list[tuple[float, int]]:
+    """Like `rank_option` of each, but in one call of a policy that is in another process."""
+    priorities = policy.list_priorities(options)
+    return [(priority, option[0]) for priority, option in zip(priorities, options, strict=True)]
 
 
 def create_generator(seed: int, purpose: str, *keys: int) -> random.Random:

@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from orbitsplit.errors import InputError, format_user_error, restore_paths
+from orbitsplit.errors import InputError, JobError, format_user_error, restore_paths
 from orbitsplit.scenario.files import get_factory_source, map_argument_paths
 from orbitsplit.scenario.keys import format_suggestion, format_value
 from orbitsplit.scenario.sections.base import Section
@@ -41,8 +41,15 @@ def check_optional_arguments(is_enabled: bool) -> Iterator[None]:
         _checks_optional_arguments.reset(token)
 
 
+def forbid_factories() -> None:
+    """Refuse the user's code in this process and its later children, which several jobs share."""
+    Factory.is_forbidden = True
+
+
 class Factory:
     """The factory at the dotted `key`. Its arguments are at the key that ends in `arguments`."""
+
+    is_forbidden = False
 
     def __init__(
         self,
@@ -57,6 +64,8 @@ class Factory:
         `seed` is that with which the caller seeds the global generators for `create_object`.
         """
         self.key, self.description = key, f"{key} = {specification!r}"
+        if self.is_forbidden:
+            raise JobError(f"{self.description} cannot run in a process that jobs share")
         self._specification, self._arguments = specification, dict(arguments or {})
         self._arguments_key = key.removesuffix("factory") + "arguments"
         self._call_key = repr((specification, self._arguments, seed))

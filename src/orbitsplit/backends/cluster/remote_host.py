@@ -11,6 +11,7 @@ from orbitsplit.backends.cluster.frames import Endpoint
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
+from orbitsplit.backends.hosted_job import JobInputs
 from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.simulation.control import CommandLog
 from orbitsplit.simulation.placement import Placement
@@ -41,10 +42,10 @@ def run_remote_host(
     process = HostProcess(
         poller,
         index,
-        lambda handle_frame: TcpPeers(
+        lambda handle_frame, _: TcpPeers(
             listener, endpoint, credentials.tls, root, poller, handle_frame, descriptor_count
         ),
-        lambda _: (Assignment(world, placement, directory), create_storage, command_log),
+        lambda *_: JobInputs(Assignment(world, placement, directory), create_storage, command_log),
         pool_directory,
     )
     process.add_coordinator(control)

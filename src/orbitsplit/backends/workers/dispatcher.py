@@ -60,6 +60,7 @@ class Dispatcher:
         self._incomplete: dict[bytes, list[PendingRound]] = {}
         self._queue: deque[PendingRound] = deque()
         self._workers: list[_Worker] = []
+        self._kept_count: int | None = None
         # It gets each client's round with its version. A job on several machines replaces it.
         self.route_round: Callable[[PendingRound], None] = self.queue_round
 
@@ -87,6 +88,16 @@ class Dispatcher:
     def count_workers(self) -> int:
         return len(self._workers)
 
+    def has_queued_round(self) -> bool:
+        return bool(self._queue)
+
+    def retire_workers(self, kept_count: int) -> None:
+        """Give no more rounds to the others, and end each one's connection once it has none."""
+        self._kept_count = kept_count
+        for worker in self._workers[kept_count:]:
+            if not worker.rounds:
+                worker.connection.shut_down()
+
     def queue_round(self, entry: PendingRound) -> None:
         self._queue.append(entry)
 
@@ -95,7 +106,7 @@ class Dispatcher:
 
         The second hides the dispatcher's latency, but at the queue's end it would leave cores idle.
         """
-        queue, workers = self._queue, self._workers
+        queue, workers = self._queue, self._workers[: self._kept_count]
         for round_count, reserved_count in ((0, 0), (1, len(workers))):
             for worker in workers:
                 if len(queue) <= reserved_count:

@@ -420,7 +420,7 @@ class JobCoordinator:
         assignment = Assignment(world, placement, self._directory)
         if hosts_directory:
             standing = StandingSpawner(hosts_directory, assignment)
-            return ProcessBackend(placement, standing, self.show_progress)
+            return ProcessBackend(placement, standing, self.show_progress, standing.answer_call)
         spawner = ForkSpawner(assignment, self._pools.create_network if self._pools else None)
         if self._pools and self._pools.can_speculate and not self._start.cold_start_us:
             name = format_checkpoint_name(self._start_us) if self._start.checkpoint else ""

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.errors import InputError
@@ -92,7 +93,7 @@ def measure_job_size(world: World) -> JobSize:
         step_clip_count=count_step_clips(world.scenario),
         uses_pytorch=world.scenario.model.factory is not None or not kernels.is_available(),
         is_central=world.scenario.training.scheme == "central",
-        has_shared_memory=world.scenario.runtime.shared_memory,
+        shares_blobs=can_share_blobs(world),
         mobility_byte_count=world.mobility.estimate_memory_bytes(),
     )
 

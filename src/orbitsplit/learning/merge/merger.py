@@ -9,7 +9,7 @@ import copy
 import math
 import operator
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any, NamedTuple, Protocol
@@ -234,6 +234,24 @@ class Merger:
 
     def has_user_strategy(self) -> bool:
         return self._strategy_factory is not None
+
+    def delegate_plugins(self, create_proxy: Callable[[str], Callable[..., Any]]) -> "Merger":
+        """Return a copy for an aggregator in a process that must not run the user's code.
+
+        Each method that would reach that code is replaced by `create_proxy` of its dotted name.
+        """
+        merger, names = copy.copy(self), []
+        if self._strategy_factory or (
+            self.algorithm and "update_broadcast" in self.algorithm.methods
+        ):
+            names.append("commit")
+        if self._has_custom_weights:
+            names.append("get_weight")
+        vars(merger).update({name: create_proxy(name) for name in names})
+        merger.algorithm = merger._strategy_factory = None
+        if isinstance(self.codec, PluginPayloadCodec):
+            merger.codec = self.codec.delegate_decoding(create_proxy("codec.decode_values"))
+        return merger
 
     def estimate_payload_bytes(self) -> int:
         if isinstance(self.codec, PluginPayloadCodec):

@@ -138,6 +138,12 @@ class PluginPayloadCodec:
         plain_count = int(self._is_plain.sum())
         self.byte_count = _CHECKSUMS.size + 4 * len(names) + sum(self._limits) + 4 * plain_count
 
+    def delegate_decoding(self, decode_values: Callable[[Buffer], Array]) -> "PluginPayloadCodec":
+        """Return a codec without the user's code. It only decodes, by calling `decode_values`."""
+        codec = object.__new__(type(self))
+        vars(codec).update(byte_count=self.byte_count, decode_values=decode_values)
+        return codec
+
     def measure_sample_bytes(self) -> int:
         """Return the payload size of a large, dense, random change, which ignores the declared bound.
 

@@ -13,7 +13,7 @@ from orbitsplit.protocol.consensus.record import Record, get_domain
 from orbitsplit.protocol.context import Environment, NodeContext
 from orbitsplit.protocol.messages import Handoff, Mechanism, UploadPart
 from orbitsplit.protocol.observations import SuccessorChosen
-from orbitsplit.protocol.policies import SuccessorCandidate, rank_option
+from orbitsplit.protocol.policies import SuccessorCandidate, rank_options
 from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us, to_seconds
 
 NO_REGION = -1
@@ -38,22 +38,21 @@ def rank_passes(environment: Environment, set_us: int, delay_us: int = 0) -> lis
     """
     timing, time_us = environment.timing, set_us + delay_us
 
-    def get_rank(entry: RegionPass) -> tuple[float, int]:
+    def create_candidate(entry: RegionPass) -> SuccessorCandidate:
         start_us = max(entry.start_us, time_us)
-        candidate = SuccessorCandidate(
+        return SuccessorCandidate(
             entry.satellite,
             entry.region,
             entry.relay_count,
             to_seconds(start_us - time_us),
             to_seconds(entry.end_us - start_us),
         )
-        return rank_option(environment.policies.successor, candidate)
 
     passes = environment.plan.list_region_passes(time_us, time_us + timing.pass_window_us)
     # A successor needs the time to arrange its own handoff.
-    return sorted(
-        (entry for entry in passes if entry.end_us > set_us + timing.handoff_lead_us), key=get_rank
-    )
+    passes = [entry for entry in passes if entry.end_us > set_us + timing.handoff_lead_us]
+    ranks = rank_options(environment.policies.successor, list(map(create_candidate, passes)))
+    return [passes[index] for index in sorted(range(len(passes)), key=ranks.__getitem__)]
 
 
 def find_earlier_pass(

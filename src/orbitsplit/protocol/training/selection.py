@@ -6,7 +6,7 @@ import random
 from collections.abc import Mapping, Set
 
 from orbitsplit.protocol.context import Environment
-from orbitsplit.protocol.policies import SensorCandidate, draw_sample, rank_option
+from orbitsplit.protocol.policies import SensorCandidate, draw_sample, rank_options
 from orbitsplit.units import to_seconds
 
 # The default draw is uniform as long as a moving sensor completes this share of a round's steps.
@@ -56,21 +56,19 @@ def select_sensors(
     if silent_sensors:
         eligible = [sensor for sensor in eligible if sensor not in silent_sensors] or eligible
     if selector := environment.policies.selector:
-        ranks = [
-            rank_option(
-                selector,
-                SensorCandidate(
-                    sensor,
-                    int(clip_counts[sensor]),
-                    float(traits.kbit_s[sensor]),
-                    to_seconds(int(traits.step_us[sensor])),
-                    bool(mobility.is_mobile[sensor]),
-                    generator.random(),
-                    battery_levels.get(sensor, 1.0),
-                ),
+        candidates = [
+            SensorCandidate(
+                sensor,
+                int(clip_counts[sensor]),
+                float(traits.kbit_s[sensor]),
+                to_seconds(int(traits.step_us[sensor])),
+                bool(mobility.is_mobile[sensor]),
+                generator.random(),
+                battery_levels.get(sensor, 1.0),
             )
             for sensor in eligible
         ]
+        ranks = rank_options(selector, candidates)
     elif weights := _compute_mobile_weights(environment, eligible, now_us):
         ranks = [(generator.expovariate(weights.get(sensor, 1)), sensor) for sensor in eligible]
     else:
