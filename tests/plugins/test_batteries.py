@@ -87,7 +87,9 @@ def test_selector_sees_the_levels(depleted_run):
 def test_relay_is_exempt_only_from_its_last_depletion(depleted_run):
     records = RunRecords(depleted_run)
     last_starts_us = {
-        row.relay: start_us for start_us, row in records.iterate_trainings() if row.clip_count
+        item.relay: item.start_us
+        for item in records.work.trainings.iterate_trainings()
+        if item.clip_count
     }
     logged_ends_us = {
         relay: end_us
@@ -97,7 +99,9 @@ def test_relay_is_exempt_only_from_its_last_depletion(depleted_run):
     assert len(last_starts_us) == 6
     for relay, start_us in last_starts_us.items():
         assert logged_ends_us[relay] == start_us
-        assert records.availability.get_relay(relay, False).find_result_us(start_us + 1) == NEVER_US
+        assert (
+            records.availability.select_relay(relay, False).find_result_us(start_us + 1) == NEVER_US
+        )
 
 
 def test_gap_of_the_only_live_region_is_no_violation(run_tiny, repository_directory, monkeypatch):
@@ -123,6 +127,7 @@ def test_gap_of_the_only_live_region_is_no_violation(run_tiny, repository_direct
     row.end_us, row.end_offsets_us = NEVER_US, [NEVER_US] * len(row.relays)
     monkeypatch.setattr(run, "read_availability", lambda: [row])
     product_records, check = RunRecords(run), Check("P4", "")
+    product_records.has_foreign_availability = False
     check_progress(product_records, check)
     assert check.violations
 

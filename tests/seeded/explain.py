@@ -18,7 +18,7 @@ from pathlib import Path
 from unittest import mock
 
 from tests.faults.geometries import draw_overrides, run_geometry
-from tests.seeded.promises import ViolationError
+from tests.seeded.promises import ViolationError, select_rows
 from tests.seeded.trial import Trial
 
 from orbitsplit.protocol import messages as m
@@ -126,7 +126,7 @@ def list_relay_entries(records):
         events.ContributionRefused: lambda row: row.reason,
         events.ContributionLost: lambda row: "lost",
     }.items():
-        for row in records.get_rows(row_type):
+        for row in select_rows(records.run.read_relay_history(), row_type):
             entries[row.relay].append((row.time_us, format_row(row)))
     return entries
 
@@ -165,11 +165,12 @@ def compare_cycle(records, deadlines, rule, start_us, commit_us):
     cycle, relay = min(cycles, key=lambda entry: entry[0][-1])
     close_times_us = sorted(to_microseconds(item.time_s) for item in records.manifests.values())
     close_us = close_times_us[bisect.bisect_right(close_times_us, commit_us) - 1]
+    history = list(records.run.read_relay_history())
     real_times_us = [
         min((row.time_us for row in rows if row.time_us >= start_us), default=NEVER_US)
         for rows in (
-            records.get_rows(events.RelayAdopted),
-            [row for row in records.get_rows(events.TrainingFinished) if row.clip_count],
+            select_rows(history, events.RelayAdopted),
+            [row for row in select_rows(history, events.TrainingFinished) if row.clip_count],
         )
     ]
     return f"r{relay} from {format_seconds(start_us)}: " + ", ".join(

@@ -98,7 +98,7 @@ def test_log_gives_the_earliest_result_of_any_usable_sensor(tmp_path, step_count
     for relay, expected_us in enumerate(
         compute_expected_trainings_us(world, commands, end_us // 2)
     ):
-        sensors = availability.get_relay(relay, assumes_sensors=False)
+        sensors = availability.select_relay(relay, assumes_sensors=False)
         results_us = np.array(list(map(sensors.find_result_us, times_us)), float)
         results_us[results_us > 2 * end_us] = np.inf
         assert np.isfinite(expected_us).mean() > 0.5
@@ -113,7 +113,7 @@ def test_later_rows_alone_answer_for_their_time(tmp_path):
     later_rows = rows[len(rows) // 2 :]
     times_us = range(later_rows[0].time_us, rows[-1].end_us, SECOND_US)
     results_us = [
-        list(map(Availability(part, (), (), 0, 0).get_relay(0, False).find_result_us, times_us))
+        list(map(Availability(part, (), (), 0, 0).select_relay(0, False).find_result_us, times_us))
         for part in (rows, later_rows)
     ]
     assert results_us[0] == results_us[1]

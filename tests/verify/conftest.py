@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 import pytest
 import safetensors.numpy
+from tests.verify.windows import summarize_verdict, verify_in_small_windows
 
 from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.protocol.consensus.record import ManifestEntry, VersionInfo, encode
@@ -204,7 +205,12 @@ class RunBuilder:
         path.write_bytes(encode_disk(values))
 
     def verify_files(self):
-        return verify_run(self.write_files())
+        """Also require the same findings if each version is a window, and each W a period."""
+        verdict = verify_run(self.write_files())
+        assert summarize_verdict(verify_in_small_windows(self.directory)) == summarize_verdict(
+            verdict
+        )
+        return verdict
 
     def assert_violation(self, promise, fragment):
         violations = self.verify_files().get_check(promise).violations

@@ -38,7 +38,7 @@ def get_f2_result(run_directory):
 
 def test_relay_contributes_although_no_step_fits_in_a_wake(tmp_path):
     _, *manifests = RunRecords(Run(run_trial(tmp_path, BRIEF_SLEEPS))).manifests.values()
-    assert sum(entry.parse_relay() == 0 for item in manifests for entry in item.contributions) > 10
+    assert sum(0 in item.relays for item in manifests) > 10
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log needs a step in one wake")

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
-from orbitsplit.verify import Check, budgets, intervals
+from orbitsplit.verify import budgets, intervals
 
 
 @pytest.fixture
@@ -310,10 +310,9 @@ def test_batches_of_groups_change_no_result(monkeypatch):
     ends_us, loads = starts_us + lengths_us, generator.uniform(0.2, 0.7, 100)
 
     def compute_results():
-        check = Check("F2", "")
-        peak_load = budgets._sweep_loads(check, groups, starts_us, ends_us, loads, str)
+        peak_load, excesses = budgets._sweep_loads(groups, starts_us, ends_us, loads)
         majority = intervals.intersect_majority(groups, starts_us, ends_us, 12)
-        return check.violations, peak_load, majority
+        return excesses, peak_load, majority
 
     expected = compute_results()
     monkeypatch.setattr(intervals, "GROUP_BATCH_ROW_COUNT", 5)

@@ -43,7 +43,7 @@ def test_move_during_a_crash_is_known_without_the_trace(tmp_path, later_trace):
     if later_trace:
         (tmp_path / "moves.csv").write_text(later_trace)
     records = RunRecords(Run(tmp_path / "run"))
-    result_us = records.availability.get_relay(0, False).find_result_us(400 * SECOND_US)
+    result_us = records.availability.select_relay(0, False).find_result_us(400 * SECOND_US)
     assert result_us == (621 + records.facts.training_duration_s) * SECOND_US
 
 

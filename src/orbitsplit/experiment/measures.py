@@ -21,8 +21,8 @@ from orbitsplit.scenario.forks import list_forks
 from orbitsplit.units import WATT_HOUR_J, to_microseconds, to_seconds
 from orbitsplit.verify.energy import (
     TRAFFIC_ROW_TYPES,
+    SensorTraffic,
     Traffic,
-    estimate_energy,
     list_sensor_traffic,
 )
 from orbitsplit.verify.measures import compute_inclusion_waits
@@ -282,7 +282,7 @@ def _summarize_regions(relays: list[dict[str, Any]], names: list[str]) -> list[d
 def _estimate_energy(
     run: Run, rows: RowStore, traffic: dict[str, list[Traffic]], end_s: float
 ) -> dict[str, Any]:
-    energy = estimate_energy(run, rows.get_table(events.StepSent), traffic, to_microseconds(end_s))
+    energy = SensorTraffic(run, rows.get_table, to_microseconds(end_s)).estimate_energy(run)
     model = run.settings["energy"]
     fraction = energy["max_sensor_j"] / (model["battery_wh"] * WATT_HOUR_J)
     return {

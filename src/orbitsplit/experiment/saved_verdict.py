@@ -49,7 +49,7 @@ def save_verdict(run_directory: Path) -> None:
     A verdict for which the job's own code was not available gets no digest, so it is never reused.
     """
     from orbitsplit.verify import verify_run
-    from orbitsplit.verify.merges import UNLOADED_CODE_OMISSION
+    from orbitsplit.verify.audit import UNLOADED_CODE_OMISSION
 
     digest = compute_evidence_digest(run_directory)  # First: a concurrent change invalidates it.
     verdict = verify_run(run_directory)

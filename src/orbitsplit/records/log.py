@@ -43,6 +43,7 @@ ROW_TYPES: tuple[type[Row], ...] = tuple(
     and isinstance(value.__struct_config__.tag, int)
 )
 
+_BATCH_ROW_COUNT = 2**12  # Their objects stay in the L2 cache.
 _HEADER = struct.Struct("<II")
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(list[Union[ROW_TYPES]])  # type: ignore[valid-type]  # noqa: UP007
@@ -206,6 +207,19 @@ def decode_rows(path: Path, data: bytes) -> Iterator[Row]:
 
 def chain_rows(frames: Iterable[Frame]) -> Iterator[Row]:
     return itertools.chain.from_iterable(map(itemgetter(0), frames))
+
+
+def batch_frames(frames: Iterable[Frame]) -> Iterator[list[Frame]]:
+    """Yield consecutive `frames` with about `_BATCH_ROW_COUNT` rows in all."""
+    batch, row_count = [], 0
+    for frame in frames:
+        batch.append(frame)
+        row_count += len(frame[0])
+        if row_count >= _BATCH_ROW_COUNT:
+            yield batch
+            batch, row_count = [], 0
+    if batch:
+        yield batch
 
 
 def _decode_frames(

@@ -2,6 +2,7 @@
 
 The sum is `divisor` times a vector whose sign is moved to the lowest bit (zigzag encoding). Tensor
 `plane.N` is the zlib stream of byte N of each value. Formats 1 to 4 have only the tensor `sum`.
+Every `STATE_INTERVAL`-th version also has the strategy's state after it, as the bytes of `state`.
 """
 
 import zlib
@@ -12,11 +13,12 @@ from numpy.typing import NDArray
 
 from orbitsplit.threads import map_in_threads
 
+STATE_INTERVAL = 32
 DIVISOR_SAMPLE_COUNT = 1024
 MIN_THREADED_VALUE_COUNT = 1 << 20
 
 
-def encode_round_sum(merged_sum: NDArray[np.int64]) -> bytes:
+def encode_round_sum(merged_sum: NDArray[np.int64], state: bytes | None = None) -> bytes:
     """Weights are mostly multiples of the batch size, so the values have a common divisor."""
     divisor = int(np.gcd.reduce(merged_sum[:: len(merged_sum) // DIVISOR_SAMPLE_COUNT + 1])) or 1
     values = merged_sum // divisor
@@ -28,6 +30,8 @@ def encode_round_sum(merged_sum: NDArray[np.int64]) -> bytes:
     is_large = len(values) >= MIN_THREADED_VALUE_COUNT
     streams = (map_in_threads if is_large else map)(_compress_plane, planes)
     tensors = {f"plane.{index}": stream for index, stream in enumerate(streams)}
+    if state is not None:
+        tensors["state"] = np.frombuffer(state, np.uint8)
     return safetensors.numpy.save(tensors | {"divisor": np.array(divisor, np.int64)})
 
 
@@ -35,12 +39,22 @@ def decode_round_sum(file: bytes) -> NDArray[np.int64]:
     """Raise ValueError if `file` is damaged."""
     try:
         tensors = safetensors.numpy.load(file)
+        tensors.pop("state", None)
         merged_sum = _join_planes(tensors) if "divisor" in tensors else tensors.get("sum")
     except (safetensors.SafetensorError, zlib.error, LookupError, TypeError) as error:
         raise ValueError(str(error)) from error
     if merged_sum is None or merged_sum.dtype != np.int64 or merged_sum.ndim != 1:
         raise ValueError("it holds no int64 vector")
     return merged_sum
+
+
+def decode_strategy_state(file: bytes) -> bytes | None:
+    """Return None if `file` has no state. Raise ValueError if it is damaged."""
+    try:
+        state = safetensors.numpy.load(file).get("state")
+    except (safetensors.SafetensorError, LookupError) as error:
+        raise ValueError(str(error)) from error
+    return None if state is None else state.tobytes()
 
 
 def _compress_plane(plane: NDArray[np.uint8]) -> NDArray[np.uint8]:

@@ -12,9 +12,13 @@ from numpy.typing import NDArray
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.log import ROW_TYPES
-from orbitsplit.records.row_tables import BATCH_ROW_COUNT, RowStore, RowTable, narrow_integers
-
-_TYPE_CODES = {row_type: code for code, row_type in enumerate(ROW_TYPES)}
+from orbitsplit.records.row_tables import (
+    BATCH_ROW_COUNT,
+    TYPE_CODES,
+    RowStore,
+    RowTable,
+    narrow_integers,
+)
 
 
 def sort_transmissions(rows: Iterable[Row]) -> Iterator[events.Transmission]:
@@ -30,7 +34,7 @@ def sort_history(rows: Iterable[Row]) -> Iterator[Row]:
 
     def read_batches(iterator: Iterator[Row]) -> Iterator[list[Row]]:
         while batch := list(itertools.islice(iterator, BATCH_ROW_COUNT)):
-            code_buffer.extend(map(_TYPE_CODES.__getitem__, map(type, batch)))
+            code_buffer.extend(map(TYPE_CODES.__getitem__, map(type, batch)))
             yield batch
 
     groups = RowStore(itertools.chain.from_iterable(read_batches(iter(rows)))).get_groups()
@@ -38,7 +42,7 @@ def sort_history(rows: Iterable[Row]) -> Iterator[Row]:
     times_us, clients = np.zeros((2, len(codes)), np.int64)
     tiers, group_indices = np.zeros(len(codes), np.int8), np.zeros(len(codes), np.uint32)
     for row_type, group in groups.items():
-        is_member = codes == _TYPE_CODES[row_type]
+        is_member = codes == TYPE_CODES[row_type]
         group_indices[is_member] = np.arange(len(group))
         times_us[is_member] = _read_column(group, "time_us")
         if issubclass(row_type, events.SensorRow):
@@ -46,7 +50,7 @@ def sort_history(rows: Iterable[Row]) -> Iterator[Row]:
         elif issubclass(row_type, events.RelayRow):
             tiers[is_member], clients[is_member] = 1, _read_column(group, "relay")
     # A trainer that runs ahead of the clock logs a round before its relay logs the adoption.
-    is_after_adoption = codes != _TYPE_CODES[events.RelayAdopted]
+    is_after_adoption = codes != TYPE_CODES[events.RelayAdopted]
     order = np.lexsort((is_after_adoption, narrow_integers(clients), tiers, times_us))
 
     def create_batch(start: int) -> Iterator[Row]:

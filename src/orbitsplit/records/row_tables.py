@@ -12,10 +12,12 @@ from numpy.typing import NDArray
 
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
+from orbitsplit.records.log import ROW_TYPES
 
 RowType = TypeVar("RowType", bound=Row)
 
 BATCH_ROW_COUNT = 2**10  # The objects of a batch stay in the L2 cache.
+TYPE_CODES = {row_type: code for code, row_type in enumerate(ROW_TYPES)}
 _COLUMNAR_TYPES = (
     events.StepSent,
     events.StepApplied,
@@ -32,6 +34,16 @@ def narrow_integers(values: NDArray[Any]) -> NDArray[Any]:
     limit = max(-int(values.min(initial=0)) - 1, int(values.max(initial=0)))
     dtype = next(dtype for dtype, maximum in _INTEGER_LIMITS.items() if limit <= maximum)
     return values.astype(dtype, copy=False)
+
+
+def group_rows(rows: list[Row]) -> dict[type[Row], tuple[NDArray[np.int64], list[Any]]]:
+    """Return, by type, the indices of `rows` that have it, and those rows."""
+    codes = np.frombuffer(bytes(map(TYPE_CODES.__getitem__, map(type, rows))), np.uint8)
+    objects, groups = np.fromiter(rows, object, len(rows)), {}
+    for code in np.flatnonzero(np.bincount(codes)).tolist():
+        indices = np.flatnonzero(codes == code)
+        groups[ROW_TYPES[code]] = indices, objects[indices].tolist()
+    return groups
 
 
 class _Column:

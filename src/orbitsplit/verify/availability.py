@@ -6,8 +6,10 @@ are its relays: a wait is judged alike from any part of the log that covers it.
 
 import bisect
 import itertools
+from array import array
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -80,8 +82,8 @@ class Availability:
         stop_us: int,
     ) -> None:
         """`trainings` are those with a result, which show what their relays could do without a log."""
-        self._opportunities: defaultdict[int, list[Opportunity]] = defaultdict(list)
-        self._relays: dict[tuple[int, bool], RelayAvailability] = {}
+        # By relay, the fields of each `Opportunity` in turn.
+        self._opportunities: defaultdict[int, array[int]] = defaultdict(partial(array, "q"))
         logged: list[Interval] = []
         for row in rows:
             logged = merge_intervals([*logged, (row.time_us, row.end_us)])
@@ -106,20 +108,25 @@ class Availability:
     def has_opportunity(self, relay: int) -> bool:
         return bool(self._opportunities[relay])
 
-    def get_relay(self, relay: int, assumes_sensors: bool) -> RelayAvailability:
-        """With `assumes_sensors`, the relay can train as planned wherever the log has no row."""
-        if (relay, assumes_sensors) not in self._relays:
-            opportunities = self._opportunities[relay] + (self._assumed if assumes_sensors else [])
-            self._relays[relay, assumes_sensors] = RelayAvailability(
-                opportunities, self.delays[relay]
-            )
-        return self._relays[relay, assumes_sensors]
+    def select_relay(
+        self, relay: int, assumes_sensors: bool, period: Interval = (0, NEVER_US)
+    ) -> RelayAvailability:
+        """Return the trainings that can start in the closed `period`, and some others.
+
+        With `assumes_sensors`, the relay can train as planned wherever the log has no row.
+        """
+        rows = np.array(self._opportunities[relay], np.int64).reshape(-1, len(Opportunity._fields))
+        rows = rows[(rows[:, 0] <= period[1]) & (period[0] <= rows[:, 1])]
+        opportunities = [*map(Opportunity._make, rows.tolist())]
+        opportunities += self._assumed if assumes_sensors else []
+        return RelayAvailability(opportunities, self.delays[relay])
 
     def _add_opportunity(self, relay: int, start_us: int, end_us: int, training_us: int) -> None:
         own = self._opportunities[relay]
-        if own and own[-1][1:] == (start_us, training_us):
-            start_us = own.pop().start_us
-        own.append(Opportunity(start_us, end_us, training_us))
+        if own and own[-2] == start_us and own[-1] == training_us:
+            own[-2] = end_us
+        else:
+            own.extend((start_us, end_us, training_us))
 
 
 def describe_unlogged_findings(findings: list[str]) -> list[str]:

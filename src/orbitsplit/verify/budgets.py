@@ -6,18 +6,21 @@ of a link or a satellite. The only tolerance is one microsecond at each end of a
 
 import statistics
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Hashable
+from functools import partial
 
 import numpy as np
 
-from orbitsplit.records.events import FaultFired, RelayAdopted
-from orbitsplit.units import to_microseconds
-from orbitsplit.verify.intervals import Interval, merge_intervals, split_groups
-from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray
-from orbitsplit.verify.measures import compute_inclusion_waits
+from orbitsplit.records.events import FaultFired
+from orbitsplit.records.layout import LINK_LOG_PATTERN
+from orbitsplit.units import NEVER_US
+from orbitsplit.verify.intervals import split_groups
+from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray, Transmissions
+from orbitsplit.verify.messages import describe_earlier_contacts, format_time
 from orbitsplit.verify.progress import report_missing_contacts
-from orbitsplit.verify.run_records import RunRecords, describe_earlier_contacts, format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
+from orbitsplit.verify.work import find_cost_end_us
 
 ROUNDING_US = 1
 # Loads are summed as integers in these units of the capacity, so no error accumulates.
@@ -25,103 +28,176 @@ _LOAD_UNIT = 10**9
 _MAX_LOAD = 1000
 
 
-def check_budgets(records: RunRecords, check: Check) -> None:
-    links, node_table, settings = records.transmissions, records.node_table, records.scenario.links
-    is_valid = (links.start_us <= links.end_us) & (links.byte_count >= 0)
-    for index in np.flatnonzero(~is_valid).tolist():
-        check.add_violation(f"{_describe_transmission(records, index)} is malformed")
-    if len(is_valid) == 0 and records.latest_version > 0:
+class LinkTotals:
+    """The findings and the sums of one window's transmissions, or of several windows'."""
+
+    def __init__(self, records: RunRecords, window: int) -> None:
+        node_table, settings = records.node_table, records.scenario.links
+        links = records.read_transmissions(window)
+        is_own = records.plan.locate_times(links.start_us) == window
+        is_valid = (links.start_us <= links.end_us) & (links.byte_count >= 0)
+        self.check = Check("F2", "")
+        self.excesses: dict[Hashable, str] = {}  # the first of each contact and of each budget
+        self.counts = Counter(transmission=int(is_own.sum()))
+        for index in np.flatnonzero(~is_valid & is_own).tolist():
+            self.check.add_violation(
+                f"{_describe_transmission(records, links, index)} is malformed"
+            )
+        durations_us = np.maximum(links.end_us - links.start_us, 0) + 2 * ROUNDING_US
+        kbit_s = np.where(is_valid, links.byte_count, 0) * 8000 / durations_us
+        if records.contacts is not None:
+            self._check_links(records, records.contacts, links, is_own, kbit_s)
+        self.peak_loads: dict[str, float] = {}  # by direction
+        for direction, satellites, relays, budget_kbit_s in (
+            ("uplink", links.destination, links.source, settings.satellite_uplink_kbit_s),
+            ("downlink", links.source, links.destination, settings.satellite_downlink_kbit_s),
+        ):
+            budget = f"links.satellite_{direction}_kbit_s = {budget_kbit_s:g}"
+            indices = np.flatnonzero(node_table.is_relay(relays))
+            self.peak_loads[direction], excesses = _sweep_loads(
+                satellites[indices],
+                links.start_us[indices],
+                links.end_us[indices],
+                kbit_s[indices] / budget_kbit_s,
+            )
+            for satellite, excess in excesses.items():
+                message = f"satellite-{satellite} exceeded {budget}: {excess}"
+                self.excesses[direction, satellite] = message
+        self._sum_bytes(records, links.select_rows(is_own))
+
+    def add_totals(self, later: "LinkTotals") -> None:
+        self.check.add_findings(later.check)
+        for key, message in later.excesses.items():
+            self.excesses.setdefault(key, message)
+        self.counts.update(later.counts)
+        for direction, load in later.peak_loads.items():
+            self.peak_loads[direction] = max(self.peak_loads[direction], load)
+        self.node_byte_counts += later.node_byte_counts
+        for tier, byte_count in later.tier_byte_counts.items():
+            self.tier_byte_counts[tier] += byte_count
+
+    def _sum_bytes(self, records: RunRecords, links: Transmissions) -> None:
+        node_count, is_relay = records.node_table.disk_node_limit, records.node_table.is_relay
+        self.node_byte_counts: FloatArray = np.array(  # sent, and received
+            [
+                np.bincount(nodes.clip(0, node_count), links.byte_count, node_count + 1)
+                for nodes in (links.source, links.destination)
+            ],
+            np.float64,
+        )
+        byte_counts = np.where(links.end_us <= find_cost_end_us(records), links.byte_count, 0)
+        is_uplink, is_downlink = is_relay(links.source), is_relay(links.destination)
+        self.tier_byte_counts = {  # until training stopped
+            "relay_uplink": float(byte_counts[is_uplink].sum()),
+            "relay_downlink": float(byte_counts[is_downlink].sum()),
+            "crosslink": float(byte_counts[~is_uplink & ~is_downlink].sum()),
+        }
+
+    def _check_links(
+        self,
+        records: RunRecords,
+        contacts: Contacts,
+        links: Transmissions,
+        is_own: BoolArray,
+        kbit_s: FloatArray,
+    ) -> None:
+        check, node_table = self.check, records.node_table
+        # A job that has not finished writes the contacts only up to its last start of one.
+        is_judged = (links.start_us <= contacts.start_us.max(initial=0)) | records.is_finished
+        first_us = int(links.start_us.min(initial=NEVER_US)) - 2 * ROUNDING_US
+        last_us = int(np.maximum(links.start_us, links.end_us).max(initial=0)) + ROUNDING_US
+        contacts = contacts.select_overlapping(first_us, last_us)
+        contact_indices = _match_contacts(records, contacts, links)
+        is_open, is_current = (
+            contact_indices >= 0,
+            links.start_us >= records.facts.contacts_start_us,
+        )
+        for index in np.flatnonzero(~is_open & is_judged & is_current & is_own).tolist():
+            subject = _describe_transmission(records, links, index)
+            check.add_violation(f"{subject} is outside every contact")
+        self.counts["unjudged"] = int((~is_open & ~is_judged & is_own).sum())
+        is_open &= is_current
+
+        def sweep_links(indices: IntArray, fault_index: int, fault: FaultFired | None) -> None:
+            factor = fault.rate_factor if fault else 1.0
+            groups = contact_indices[indices]
+            start_us, end_us = links.start_us[indices], links.end_us[indices]
+            if fault:
+                start_us, end_us = (
+                    np.maximum(start_us, fault.time_us),
+                    np.minimum(end_us, fault.end_us),
+                )
+            loads = kbit_s[indices] / (contacts.kbit_s[groups] * factor)
+            for contact, excess in _sweep_loads(groups, start_us, end_us, loads)[1].items():
+                source, destination = (
+                    node_table.format_name(int(nodes[contact]))
+                    for nodes in (contacts.source, contacts.destination)
+                )
+                self.excesses[fault_index, source, destination, contacts.start_us[contact]] = (
+                    f"the link from {source} to {destination} "
+                    f"exceeded {contacts.kbit_s[contact] * factor:g} kbit/s: {excess}"
+                )
+
+        sweep_links(np.flatnonzero(is_open), -1, None)
+        for fault_index, fault in enumerate(records.faults.faults):
+            if (
+                fault.kind not in ("link_outage", "partition")
+                or fault.end_us < first_us
+                or last_us < fault.time_us
+            ):
+                continue
+            is_affected = is_open & _select_affected(records, links, fault)
+            if fault.kind == "link_outage" and fault.rate_factor > 0:
+                sweep_links(np.flatnonzero(is_affected), fault_index, fault)
+                continue
+            for index in np.flatnonzero(is_affected & is_own).tolist():
+                check.add_violation(
+                    f"{_describe_transmission(records, links, index)} crossed a link that the "
+                    f"{fault.kind} at {format_time(fault.time_us)} had cut"
+                )
+
+
+def check_budgets(records: RunRecords, check: Check) -> dict[str, float]:
+    """Return the bytes of each tier until training stopped."""
+    contacts, windows = records.contacts, records.list_windows(LINK_LOG_PATTERN) or [0]
+    results = records.map_items(partial(LinkTotals, records), windows)
+    totals = next(results)
+    for result in results:
+        totals.add_totals(result)
+    count = totals.counts["transmission"]
+    if count == 0 and records.latest_version > 0:
         check.add_finding(
             "links/ records no transmission, although versions were committed",
             records.interruptions.has_gap(0, 0),
         )
     logged_count = (records.run.summary or {}).get("transmission_count")  # None before format 4
-    if records.is_finished and isinstance(logged_count, int) and len(is_valid) < logged_count:
+    if records.is_finished and isinstance(logged_count, int) and count < logged_count:
         check.add_violation(
-            f"links/ holds {len(is_valid):,} transmissions, but summary.json has "
+            f"links/ holds {count:,} transmissions, but summary.json has "
             f"transmission_count = {logged_count:,}: a log is truncated or missing"
         )
-    check.notes.append(f"{len(is_valid):,} transmissions")
-    check.measures["transmission_count"] = len(is_valid)
-    durations_us = np.maximum(links.end_us - links.start_us, 0) + 2 * ROUNDING_US
-    kbit_s = np.where(is_valid, links.byte_count, 0) * 8000 / durations_us
-
-    if records.contacts is None:
+    check.notes.append(f"{count:,} transmissions")
+    check.measures["transmission_count"] = count
+    if contacts is None:
         report_missing_contacts(records, check, "link rates")
-    else:
-        _check_links(records, check, records.contacts, kbit_s)
-    for direction, satellites, relays, budget_kbit_s in (
-        ("uplink", links.destination, links.source, settings.satellite_uplink_kbit_s),
-        ("downlink", links.source, links.destination, settings.satellite_downlink_kbit_s),
-    ):
-        budget = f"links.satellite_{direction}_kbit_s = {budget_kbit_s:g}"
-        indices = np.flatnonzero(node_table.is_relay(relays))
-        peak_load = _sweep_loads(
-            check,
-            satellites[indices],
-            links.start_us[indices],
-            links.end_us[indices],
-            kbit_s[indices] / budget_kbit_s,
-            f"satellite-{{}} exceeded {budget}".format,
-        )
+    if unjudged_count := totals.counts["unjudged"]:
+        check.omissions.append(f"{unjudged_count:,} transmissions after the end of contacts.csv")
+    if contacts and (start_us := records.facts.contacts_start_us):
+        check.omissions.append(f"link rates {describe_earlier_contacts(start_us)}")
+    check.add_findings(totals.check)
+    for message in totals.excesses.values():
+        check.add_violation(message)
+    for direction, peak_load in totals.peak_loads.items():
         check.notes.append(f"peak {direction} {peak_load:.0%} of a satellite's budget")
         check.measures[f"peak_{direction}_fraction"] = peak_load
     if records.is_finished:
-        _check_paid_bytes(records, check)
+        records.work.paid_bytes.check_totals(records, check, *totals.node_byte_counts)
     _report_inclusion_waits(records, check)
+    return totals.tier_byte_counts
 
 
-def _check_links(records: RunRecords, check: Check, contacts: Contacts, kbit_s: FloatArray) -> None:
-    links, node_table = records.transmissions, records.node_table
-    contact_indices = _match_contacts(records, contacts)
-    is_open = contact_indices >= 0
-    # A job that has not finished writes the contacts only up to its last start of one.
-    is_judged = links.start_us < contacts.start_us.max(initial=0) + 1
-    if records.is_finished:
-        is_judged[:] = True
-    is_current = links.start_us >= records.facts.contacts_start_us
-    for index in np.flatnonzero(~is_open & is_judged & is_current).tolist():
-        check.add_violation(f"{_describe_transmission(records, index)} is outside every contact")
-    if unjudged_count := int((~is_open & ~is_judged).sum()):
-        check.omissions.append(f"{unjudged_count:,} transmissions after the end of contacts.csv")
-    if start_us := records.facts.contacts_start_us:
-        is_open &= is_current
-        check.omissions.append(f"link rates {describe_earlier_contacts(start_us)}")
-
-    def sweep_links(indices: IntArray, fault: FaultFired | None) -> None:
-        def describe_link(contact: int) -> str:
-            source, destination = int(contacts.source[contact]), int(contacts.destination[contact])
-            return (
-                f"the link from {node_table.format_name(source)} to {node_table.format_name(destination)} "
-                f"exceeded {contacts.kbit_s[contact] * factor:g} kbit/s"
-            )
-
-        factor = fault.rate_factor if fault else 1.0
-        groups = contact_indices[indices]
-        start_us, end_us = links.start_us[indices], links.end_us[indices]
-        if fault:
-            start_us, end_us = np.maximum(start_us, fault.time_us), np.minimum(end_us, fault.end_us)
-        loads = kbit_s[indices] / (contacts.kbit_s[groups] * factor)
-        _sweep_loads(check, groups, start_us, end_us, loads, describe_link)
-
-    sweep_links(np.flatnonzero(is_open), None)
-    for fault in records.faults.faults:
-        if fault.kind not in ("link_outage", "partition"):
-            continue
-        indices = np.flatnonzero(is_open & _select_affected(records, fault))
-        if fault.kind == "link_outage" and fault.rate_factor > 0:
-            sweep_links(indices, fault)
-            continue
-        for index in indices.tolist():
-            check.add_violation(
-                f"{_describe_transmission(records, index)} crossed a link that the "
-                f"{fault.kind} at {format_time(fault.time_us)} had cut"
-            )
-
-
-def _match_contacts(records: RunRecords, contacts: Contacts) -> IntArray:
+def _match_contacts(records: RunRecords, contacts: Contacts, links: Transmissions) -> IntArray:
     """Return the index of the contact that contains each transmission, or -1."""
-    links = records.transmissions
     if len(contacts.source) == 0:
         return np.full(len(links.source), -1)
     node_count = records.node_table.disk_node_limit
@@ -138,9 +214,8 @@ def _match_contacts(records: RunRecords, contacts: Contacts) -> IntArray:
     return np.where(is_inside, indices, -1)
 
 
-def _select_affected(records: RunRecords, fault: FaultFired) -> BoolArray:
+def _select_affected(records: RunRecords, links: Transmissions, fault: FaultFired) -> BoolArray:
     """Return which transmissions use a link of `fault` while it lasts."""
-    links = records.transmissions
     is_affected = (links.end_us - ROUNDING_US > fault.time_us) & (
         links.start_us + ROUNDING_US < fault.end_us
     )
@@ -155,15 +230,10 @@ def _select_affected(records: RunRecords, fault: FaultFired) -> BoolArray:
 
 
 def _sweep_loads(
-    check: Check,
-    groups: IntArray,
-    start_us: IntArray,
-    end_us: IntArray,
-    loads: FloatArray,
-    describe_group: Callable[[int], str],
-) -> float:
-    """Report each group whose concurrent `loads` sum to more than 1. Return the peak sum."""
-    peak_total = 0
+    groups: IntArray, start_us: IntArray, end_us: IntArray, loads: FloatArray
+) -> tuple[float, dict[int, str]]:
+    """Return the peak sum of a group's concurrent `loads`, and each group's first sum above 1."""
+    peak_total, excesses = 0, {}
     for rows in split_groups(groups):
         total_groups, times_us, totals = _sum_loads(
             groups[rows], start_us[rows], end_us[rows], loads[rows]
@@ -171,12 +241,11 @@ def _sweep_loads(
         excess_indices = np.flatnonzero(totals > _LOAD_UNIT)
         _, first_indices = np.unique(total_groups[excess_indices], return_index=True)
         for index in excess_indices[first_indices].tolist():
-            check.add_violation(
-                f"{describe_group(int(total_groups[index]))}: {totals[index] / _LOAD_UNIT:.4%} "
-                f"of it at {format_time(int(times_us[index]))}"
+            excesses[int(total_groups[index])] = (
+                f"{totals[index] / _LOAD_UNIT:.4%} of it at {format_time(int(times_us[index]))}"
             )
         peak_total = max(peak_total, int(totals.max(initial=0)))
-    return peak_total / _LOAD_UNIT
+    return peak_total / _LOAD_UNIT, excesses
 
 
 def _sum_loads(
@@ -197,74 +266,20 @@ def _sum_loads(
     return total_groups, times_us, totals
 
 
-def _list_link_log_gaps(records: RunRecords) -> list[Interval]:
-    """A process or machine that dies unplanned can take up to W of its link log with it."""
-    window_us, faults = records.pass_window_us, records.faults
-    periods = [(fault.time_us, fault.time_us) for fault in faults.faults if fault.fault_index < 0]
-    periods += [(records.find_halt_us(time_us), time_us) for time_us in faults.cold_starts_us]
-    periods += records.interruptions.periods
-    return merge_intervals((first - window_us, last + window_us) for first, last in periods)
-
-
-def _check_paid_bytes(records: RunRecords, check: Check) -> None:
-    """Require that each relay's links carried the versions that it adopted and its merged work."""
-    links, facts, sent = records.transmissions, records.facts, records.sent_contributions
-    closes_us = {number: to_microseconds(item.time_s) for number, item in records.manifests.items()}
-    gaps = _list_link_log_gaps(records)
-
-    def is_logged(version: int, end_us: int) -> bool:
-        """Return whether the logs are whole from the close of `version` until `end_us`."""
-        start_us = closes_us.get(version, 0)
-        return not any(first_us <= end_us and start_us <= last_us for first_us, last_us in gaps)
-
-    adoptions = {
-        (row.relay, row.version)
-        for row in records.get_rows(RelayAdopted)
-        if is_logged(row.version, row.time_us)
-    }
-    download_counts = Counter(relay for relay, _ in adoptions)
-    download_sizes = {relay: facts.version_byte_count * n for relay, n in download_counts.items()}
-    upload_counts, upload_sizes = Counter[int](), Counter[int]()
-    for key, version in records.merged_versions.items():
-        if key in sent and is_logged(sent[key].base_version, closes_us[version]):
-            upload_counts[sent[key].relay] += 1
-            upload_sizes[sent[key].relay] += records.count_payload_bytes(key)
-    for subject, counts, nodes, sizes in (
-        ("adopted versions", download_counts, links.destination, download_sizes),
-        ("merged contributions", upload_counts, links.source, upload_sizes),
-    ):
-        totals = np.bincount(nodes, links.byte_count, records.node_table.disk_node_limit)
-        for relay, count in sorted(counts.items()):
-            if (total := round(totals[records.node_table.get_relay_node(relay)])) < sizes[relay]:
-                check.add_violation(
-                    f"relay-{relay} has {count} {subject} of {sizes[relay] // count} bytes, "
-                    f"but its links carried only {total} bytes in that direction"
-                )
-
-
 def _report_inclusion_waits(records: RunRecords, check: Check) -> None:
-    """Report the waits up to the final version: no relay starts new work in the drain."""
-    relay_count, last_version = records.node_table.relay_count, records.final_version
-    inclusions = [
-        (relay, version)
-        for version, manifest in records.manifests.items()
-        if version <= last_version
-        for entry in manifest.contributions
-        if (relay := entry.parse_relay()) is not None and relay < relay_count
-    ]
-    waits = compute_inclusion_waits(inclusions, relay_count, last_version)
-    if last_version > 0:
+    waits = records.longest_waits
+    if records.final_version > 0:
         check.notes.append(
             f"relays' longest waits for inclusion: median {statistics.median(waits):g} versions, "
             f"worst {max(waits)} (relay-{waits.index(max(waits))})"
         )
-        if excluded_count := relay_count - len({relay for relay, _ in inclusions}):
+        if excluded_count := records.starved_relay_count:
             check.notes.append(f"{excluded_count:,} relays were never included before the drain")
     check.measures["max_wait_versions_by_relay"] = waits
 
 
-def _describe_transmission(records: RunRecords, index: int) -> str:
-    links, node_table = records.transmissions, records.node_table
+def _describe_transmission(records: RunRecords, links: Transmissions, index: int) -> str:
+    node_table = records.node_table
     return (
         f"the transmission of {links.byte_count[index]:g} bytes from "
         f"{node_table.format_name(int(links.source[index]))} to "

@@ -33,11 +33,10 @@ from orbitsplit.verify.handoffs import check_handoffs
 from orbitsplit.verify.inclusion_waits import check_inclusion_waits
 from orbitsplit.verify.intervals import merge_intervals
 from orbitsplit.verify.merges import check_merges
-from orbitsplit.verify.outcomes import check_outcomes
+from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.progress import check_progress
 from orbitsplit.verify.quantities import compute_quantities
-from orbitsplit.verify.run_records import RunRecords, format_time
-from orbitsplit.verify.steps import StepChecker
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check, SweepVerdict, Verdict
 from orbitsplit.verify.versions import check_versions
 
@@ -51,9 +50,11 @@ TITLES = {
     "F2": "Link budgets hold, and no relay starves",
     "F3": "No stale or misrouted gradient is applied",
 }
-# A worker's peak memory is about this many times the size of its job's logs, plus the base.
-_MEMORY_PER_LOG_BYTE = 20
-_WORKER_BASE_BYTE_COUNT = 100 * 2**20
+MAX_PROCESS_COUNT = 12  # With these, the check of a week of 200 relays stays below 1 GiB.
+MIN_PARALLEL_ROUND_COUNT = 4000  # of all relays; they take about a second
+_RELAYS_PER_MERGE = 50  # The check of a version's bytes costs as much as that of their rounds.
+_PROCESS_BYTE_COUNT = 100 * 2**20
+_JOB_BYTE_COUNT = 400 * 2**20
 # It yields the directory that holds a job's records.
 RecordOpener = Callable[[Path], AbstractContextManager[Path]]
 
@@ -71,34 +72,51 @@ def verify_run(
     *,
     runs_code: bool = True,
     open_records: RecordOpener = nullcontext,
+    process_limit: int | None = None,
 ) -> Verdict:
     """Judge one job. Raise InputError if `path` is not a readable run directory.
 
     Without `runs_code`, no file that the run names is executed, and P2 omits what needs one.
+    A large job is judged by up to `process_limit` processes, by default one for each core.
     """
     with open_records(Path(path)) as directory:
-        return replace(
-            _judge_with_hash_seed(str(directory.absolute()), runs_code), path=os.fspath(path)
-        )
+        verdict = _judge_with_hash_seed(str(directory.absolute()), runs_code, process_limit)
+        return replace(verdict, path=os.fspath(path))
 
 
-def _judge_with_hash_seed(path: str, runs_code: bool) -> Verdict:
-    verdict = _judge_snapshot(path, runs_code)
+def _judge_with_hash_seed(path: str, runs_code: bool, process_limit: int | None) -> Verdict:
+    judge_snapshot = partial(_judge_snapshot, path, runs_code, process_limit)
+    verdict = judge_snapshot()
     if verdict.get_check("P2").passed or not runs_code or has_job_hash_seed():
         return verdict
     settings = Run(Path(path)).settings
     if not any(key.endswith("factory") for key in (*settings["strategy"], *settings["training"])):
         return verdict
     # A plug-in that iterates over a set repeats the job's versions only with the job's hash seed.
-    return call_with_job_hash_seed(partial(_judge_snapshot, path, runs_code))
+    return call_with_job_hash_seed(judge_snapshot)
 
 
-def _judge_snapshot(path: str, runs_code: bool) -> Verdict:
-    return apply_to_snapshot(path, lambda run: _judge_run(run, path, runs_code))
+def _judge_snapshot(path: str, runs_code: bool, process_limit: int | None) -> Verdict:
+    def judge_run(run: Run) -> Verdict:
+        return judge_records(RunRecords(run, count_processes(run, process_limit)), runs_code)
+
+    return apply_to_snapshot(path, judge_run)
 
 
-def _judge_run(run: Run, path: str, runs_code: bool) -> Verdict:
-    records = RunRecords(run)
+def count_processes(run: Run, process_limit: int | None = None) -> int:
+    """Return how many processes should read the logs of `run`. Forks do not pay for a small one."""
+    version_count = len(run.list_manifest_paths())
+    if (
+        version_count * max(run.node_table.relay_count, _RELAYS_PER_MERGE)
+        < MIN_PARALLEL_ROUND_COUNT
+    ):
+        return 1
+    memory_limit = max(read_memory_allowance().amount // 2 // _PROCESS_BYTE_COUNT, 1)
+    return min(process_limit or count_workers(), MAX_PROCESS_COUNT, memory_limit)
+
+
+def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
+    run = records.run
     checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
     check_versions(records, checks["P1"])
     quantities = {}
@@ -107,21 +125,23 @@ def _judge_run(run: Run, path: str, runs_code: bool) -> Verdict:
             check.applies = False
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
     else:
-        steps = StepChecker(records)
+        work = records.work
         check_merges(records, checks["P2"], runs_code)
         check_copies(records, checks["P3"])
         check_progress(records, checks["P4"])
-        check_outcomes(records, checks["P5"])
-        steps.check_outcomes(checks["P5"])
-        check_budgets(records, checks["F2"])
+        checks["P5"].add_findings(work.checks["P5"])
+        work.outcomes.report_totals(records, records.contacts, checks["P5"])
+        work.steps.report_outcomes(checks["P5"])
+        link_byte_counts = check_budgets(records, checks["F2"])
         if records.node_table.has_ground_core:
             check_carriers(records, checks)
         else:
             check_handoffs(records, checks["F1"])
             check_inclusion_waits(records, checks["F2"])
         check_depletions(records, checks["P4"], checks["F2"])
-        steps.check_gradients(checks["F3"])
-        quantities = compute_quantities(records)
+        checks["F3"].add_findings(work.checks["F3"])
+        work.steps.report_gradients(records, checks["F3"])
+        quantities = compute_quantities(records, link_byte_counts)
     _report_log_gaps(records, list(checks.values()))
     if records.is_finished and (names := find_short_logs(run.path)):
         others = f" and {len(names) - 1:,} other logs" if names[1:] else ""
@@ -132,7 +152,7 @@ def _judge_run(run: Run, path: str, runs_code: bool) -> Verdict:
             checks[promise].omissions.append(
                 f"when relays could train, because {AVAILABILITY_LOG} is not the one that the job wrote"
             )
-    return Verdict(path, records.state, list(checks.values()), quantities)
+    return Verdict(str(run.path), records.state, list(checks.values()), quantities)
 
 
 def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:
@@ -170,8 +190,12 @@ def verify_sweep(
     started = [directory for directory in directories if _has_records(directory)]
     if not started:
         raise InputError(f"{path}: no job in jobs/ has started, so there is nothing to verify")
-    process_count = min(len(started), process_limit or _count_default_workers(started))
-    verify_job = partial(_verify_job, open_records=open_records)
+    core_count = process_limit or count_workers()
+    memory_limit = max(read_memory_allowance().amount // 2 // _JOB_BYTE_COUNT, 1)
+    process_count = min(len(started), core_count, memory_limit)
+    verify_job = partial(
+        _verify_job, open_records=open_records, process_limit=core_count // process_count
+    )
     if process_count == 1:
         results = list(map(verify_job, started))
     else:
@@ -193,17 +217,8 @@ def _has_records(directory: Path) -> bool:
     return any(any(directory.glob(pattern)) for pattern in patterns)
 
 
-def _verify_job(directory: Path, open_records: RecordOpener) -> Verdict | str:
+def _verify_job(directory: Path, open_records: RecordOpener, process_limit: int) -> Verdict | str:
     try:
-        return verify_run(directory, open_records=open_records)
+        return verify_run(directory, open_records=open_records, process_limit=process_limit)
     except InputError as error:
         return str(error)
-
-
-def _count_default_workers(directories: list[Path]) -> int:
-    log_byte_count = max(
-        sum(path.stat().st_size for path in directory.glob("*/*.log")) for directory in directories
-    )
-    worker_byte_count = _WORKER_BASE_BYTE_COUNT + _MEMORY_PER_LOG_BYTE * log_byte_count
-    memory_byte_count = read_memory_allowance().amount
-    return max(1, min(count_workers(), memory_byte_count // 2 // worker_byte_count))

@@ -14,10 +14,11 @@ from orbitsplit.records.layout import (
     UNPACKED_COPY_FILE,
 )
 from orbitsplit.records.partial_versions import complete_version, is_partial_version
-from orbitsplit.verify.disk_contents import VersionEntry, create_entries, read_disk_content
+from orbitsplit.verify.disk_contents import read_disk_content
 from orbitsplit.verify.faults import list_third_losses
+from orbitsplit.verify.manifests import VersionEntry, compute_hex_digest
 from orbitsplit.verify.repairs import REQUIRED_COPY_COUNT, check_repairs
-from orbitsplit.verify.run_records import RunRecords, compute_hex_digest
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 
@@ -43,7 +44,7 @@ def check_copies(records: RunRecords, check: Check) -> None:
         for satellite, fault in crashes
         if fault.fault_index >= 0 and fault.end_us > end_us
     }
-    entries = create_entries(records.manifests)
+    entries = records.disk_entries
     holders: dict[int, set[int]] = {number: set() for number in records.manifests}
     damaged_satellites = _find_holders(records, crashed, entries, holders)
     if records.state == "unfinished":  # A disk that changed while it was copied is read again.
@@ -122,10 +123,13 @@ def _find_holders(
     highest record names that version.
     """
     nodes = records.node_table.core_nodes
-    contents = [
-        read_disk_content(directory, {} if satellite in crashed else entries)
-        for satellite, directory in zip(nodes, _list_directories(records), strict=True)
-    ]
+    directories = dict(zip(nodes, _list_directories(records), strict=True))
+    contents = list(
+        records.map_items(
+            lambda node: read_disk_content(directories[node], {} if node in crashed else entries),
+            nodes,
+        )
+    )
     highest = max(contents, key=attrgetter("position"))
     recorded_numbers = {
         entry.number for entry in highest.recorded_entries if entry == entries.get(entry.number)

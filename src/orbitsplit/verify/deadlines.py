@@ -15,9 +15,9 @@ import numpy as np
 
 from orbitsplit.records.events import (
     DEFECTS,
-    ContributionRefused,
 )
-from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.units import NEVER_US
+from orbitsplit.verify.availability import RelayAvailability
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.faults import is_disconnecting
@@ -31,12 +31,15 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
-from orbitsplit.verify.links import Contacts, count_hops
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.transfers import Transfers
 
 # Where a relay's cycle misses 3W by very little, the search tries a step of W / this.
 _MAX_STEPS_PER_PASS_WINDOW = 256
+# Only the contacts this near a wait are read. A cycle that needs later ones is far too long.
+_MARGIN_IN_PASS_WINDOWS = 12
 _LINEARITY_TOLERANCE_US = 1000  # for the rounding of transfers' ends, which slow links magnify
 
 
@@ -53,15 +56,10 @@ class Cycle(NamedTuple):
     committed_us: int
 
 
-def measure_cycle_costs(
-    records: RunRecords, contacts: Contacts, update_byte_count: int
-) -> CycleCosts:
-    crosslinks = contacts.select_crosslinks(records.node_table)
-    neighbors = crosslinks.list_neighbors(0, records.node_table.routers)
-    origin = max(neighbors, key=lambda satellite: len(neighbors[satellite]))
+def measure_cycle_costs(records: RunRecords, update_byte_count: int) -> CycleCosts:
     return compute_cycle_costs(
         records.scenario,
-        max(1, *count_hops(neighbors, origin).values()),
+        records.hop_count,
         records.crosslink_kbit_s,
         records.facts.version_byte_count,
         update_byte_count,
@@ -69,7 +67,7 @@ def measure_cycle_costs(
 
 
 class Deadlines:
-    """The deadlines under the exemptions of `exempt_range`, if any, and `log_gaps`.
+    """The deadlines of the waits within `period`, under `log_gaps` and any exemptions.
 
     With `assumes_sensors`, a relay can train wherever the log of its sensors has no row.
     """
@@ -78,9 +76,10 @@ class Deadlines:
         self,
         records: RunRecords,
         contacts: Contacts,
-        exempt_range: Interval | None,
+        period: Interval,
         log_gaps: Sequence[Interval] = (),
         assumes_sensors: bool = True,
+        has_exemptions: bool = True,
     ) -> None:
         self._assumes_sensors = assumes_sensors
         self._records = records
@@ -88,12 +87,13 @@ class Deadlines:
         self._window_us = records.pass_window_us
         self._trial_step_us = max(1, self._window_us // _MAX_STEPS_PER_PASS_WINDOW)
         exemptions = (
-            find_exemptions(records, contacts, *exempt_range)
-            if exempt_range
-            else Exemptions([], [])
+            find_exemptions(records, contacts, *period) if has_exemptions else Exemptions([], [])
         )
         self._stopped = merge_intervals([*exemptions.periods, *log_gaps])
         self._partitions = exemptions.partitions
+        margin_us = _MARGIN_IN_PASS_WINDOWS * self._window_us
+        self._horizon = period[0] - margin_us, self._add_time(period[1], margin_us)
+        self._sensors: dict[int, RelayAvailability] = {}
 
     def find_commit_deadline(self, start_us: int, end_us: int) -> Deadline | None:
         """Rules 1 and 2: the end of the first eligible interval that starts in the range."""
@@ -112,10 +112,11 @@ class Deadlines:
             time_us = next_us
         return None
 
-    def has_continuous_coverage(self, end_us: int) -> bool:
-        """Return whether an interval that starts before `end_us` meets rule 1's conditions."""
+    def has_continuous_coverage(self, start_us: int, end_us: int) -> bool:
+        """Return whether an interval that starts in the range meets rule 1's conditions."""
         return any(
-            (deadline := self.find_commit_deadline(first_us, min(last_us, end_us))) is not None
+            (deadline := self.find_commit_deadline(max(first_us, start_us), min(last_us, end_us)))
+            is not None
             and deadline.rule == 1
             for first_us, last_us in self._continuous_starts
         )
@@ -243,7 +244,10 @@ class Deadlines:
         """Spend each loss's W/2 at the end or at the loss, whichever delays the cycle more."""
         transfers = self._lossless_transfers if rule == 1 else self._allowed_transfers
         plan_steps = partial(
-            self._plan_steps, relay, time_us, 0 if rule == 1 else self._usual_trainings_us[relay]
+            self._plan_steps,
+            relay,
+            time_us,
+            0 if rule == 1 else self._records.usual_trainings_us[relay],
         )
         cycle = plan_steps(transfers[0], loss_count * self._window_us // 2)
         if not loss_count:
@@ -255,8 +259,11 @@ class Deadlines:
         self, relay: int, time_us: int, min_training_us: int, transfers: Transfers, delay_us: int
     ) -> Cycle:
         records, fetched_us = self._records, transfers.find_fetch_end_us(relay, time_us)
-        sensors = records.availability.get_relay(relay, self._assumes_sensors)
-        trained_us = sensors.find_result_us(fetched_us, min_training_us)
+        if relay not in self._sensors:
+            self._sensors[relay] = records.availability.select_relay(
+                relay, self._assumes_sensors, self._horizon
+            )
+        trained_us = self._sensors[relay].find_result_us(fetched_us, min_training_us)
         last_commit_us = records.commit_times_us[records.latest_version]
         if relay in self._diverged_relays and trained_us > last_commit_us:
             trained_us = NEVER_US
@@ -267,7 +274,7 @@ class Deadlines:
     @cached_property
     def _costs(self) -> CycleCosts:
         records = self._records
-        return measure_cycle_costs(records, self._contacts, records.max_payload_byte_count)
+        return measure_cycle_costs(records, records.max_payload_byte_count)
 
     @cached_property
     def _links(self) -> GroundLinks:
@@ -294,15 +301,17 @@ class Deadlines:
 
     def _build_transfers(self, has_allowances: bool) -> tuple[Transfers, Transfers]:
         """Return the transfers on `_links`, and on `_recovering_links`."""
+        create_transfers = partial(Transfers, self._records, self._costs, self._horizon)
         return (
-            Transfers(self._records, self._costs, self._links, has_allowances),
-            Transfers(self._records, self._costs, self._recovering_links, has_allowances),
+            create_transfers(self._links, has_allowances),
+            create_transfers(self._recovering_links, has_allowances),
         )
 
     def _build_links(self, closed_periods: list[Interval]) -> GroundLinks:
         satellites = self._records.node_table.satellites
         closures = [RateLimit(*period, satellites, 0.0) for period in closed_periods]
-        return GroundLinks(self._records, self._contacts, closures + self._partitions)
+        contacts = self._contacts.select_overlapping(*self._horizon)
+        return GroundLinks(self._records, contacts, closures + self._partitions)
 
     @cached_property
     def _continuous_starts(self) -> list[Interval]:
@@ -345,22 +354,8 @@ class Deadlines:
         records = self._records
         return {
             row.relay
-            for row in records.get_rows(ContributionRefused)
+            for row in records.work.outcomes.invalid_results
             if records.state == "failed"
             and row.reason in DEFECTS
             and row.base_version == records.latest_version
         }
-
-    @cached_property
-    def _usual_trainings_us(self) -> list[int]:
-        """By relay, the planned training with the median sensor, or its longest real one if shorter.
-
-        A relay draws its sensors, so rule 2 does not expect it to fit a pass with only the fastest.
-        """
-        records, longest_us = self._records, dict[int, int]()
-        for start_us, row in records.iterate_trainings():
-            if row.clip_count:
-                longest_us[row.relay] = max(longest_us.get(row.relay, 0), row.time_us - start_us)
-        planned_us = to_microseconds(records.facts.training_duration_s)
-        relays = range(records.node_table.relay_count)
-        return [min(planned_us, longest_us.get(relay, planned_us)) for relay in relays]

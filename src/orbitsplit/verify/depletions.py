@@ -11,8 +11,8 @@ import numpy as np
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, WATT_HOUR_J
-from orbitsplit.verify.energy import compute_sensor_energy_j, list_sensor_traffic
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 # The repeats of a declined round are in no log. This probability bounds their count per frame.
@@ -34,9 +34,9 @@ def _find_false_depletions(records: RunRecords) -> Iterator[tuple[str, bool]]:
         return
     rows = reversed(records.get_rows(events.BatteryDepleted))
     depleted_us = {row.sensor: row.time_us for row in rows}
-    run, steps = records.run, records.get_table(events.StepSent)
-    traffic = list_sensor_traffic(run, records.get_table)
-    spent_j = np.sum(list(compute_sensor_energy_j(run, steps, traffic, NEVER_US).values()), axis=0)
+    traffic = records.work.battery_traffic
+    assert traffic is not None
+    spent_j = np.sum(list(traffic.compute_energy_j(records.run).values()), axis=0)
     capacity_j = records.scenario.energy.battery_wh * WATT_HOUR_J
     min_spent_j = (1 - _RELATIVE_TOLERANCE) * capacity_j - _compute_max_round_j(records)
     for report in reports:

@@ -9,19 +9,10 @@ from typing import Any, TypeVar
 import msgspec
 
 from orbitsplit.records.disk_reader import DiskReader, open_disk
-from orbitsplit.units import to_microseconds
-from orbitsplit.verify.run_records import Manifest, compute_hex_digest
+from orbitsplit.verify.manifests import VersionEntry, compute_hex_digest
 
 DIGEST_BYTE_COUNT = 32
 Decoded = TypeVar("Decoded")
-
-
-class VersionEntry(msgspec.Struct, array_like=True, frozen=True):
-    number: int
-    digest: bytes
-    parent_digest: bytes
-    manifest_digest: bytes
-    closed_us: int
 
 
 class _Round(msgspec.Struct, array_like=True):
@@ -44,33 +35,6 @@ class DiskContent:
     recorded_entries: set[VersionEntry] = field(default_factory=set)
     recorded_numbers: set[int] = field(default_factory=set)  # with intact blobs
     is_damaged: bool = False
-
-
-def create_entries(manifests: Mapping[int, Manifest]) -> dict[int, VersionEntry]:
-    """Return the entry with which a disk names each version, unless no disk could encode it."""
-    entries = {}
-    for number, manifest in manifests.items():
-        try:
-            rows = [
-                (
-                    item.parse_relay(),
-                    item.base_version,
-                    item.weight,
-                    bytes.fromhex(item.payload_digest),
-                    item.clip_count,
-                )
-                for item in manifest.contributions
-            ]
-            entries[number] = VersionEntry(
-                number,
-                bytes.fromhex(manifest.digest),
-                bytes.fromhex(manifest.parent_digest or ""),
-                hashlib.sha256(msgspec.msgpack.encode(rows)).digest(),
-                to_microseconds(manifest.time_s),
-            )
-        except (ValueError, OverflowError):
-            continue
-    return entries
 
 
 def read_disk_content(directory: Path, entries: Mapping[int, VersionEntry]) -> DiskContent:

@@ -1,5 +1,6 @@
 """The sensors' bytes and energy, from their own history. docs/reports.md defines them."""
 
+from collections import Counter
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -76,53 +77,62 @@ def list_sensor_traffic(run: Run, get_table: TableLookup) -> dict[str, list[Traf
     }
 
 
-def estimate_energy(
-    run: Run, steps: RowTable[events.StepSent], traffic: dict[str, list[Traffic]], stop_us: int
-) -> dict[str, float]:
-    parts_j = compute_sensor_energy_j(run, steps, traffic, stop_us)
-    spent_j = np.sum(list(parts_j.values()), axis=0)
-    return {name: float(part_j.sum()) for name, part_j in parts_j.items()} | {
-        "total_j": float(spent_j.sum()),
-        "mean_sensor_j": float(spent_j.mean()),
-        "max_sensor_j": float(spent_j.max()),
-    }
+class SensorTraffic:
+    """Each sensor's steps and bytes until `stop_us`, in a part of the history or in several."""
 
+    def __init__(self, run: Run, get_table: TableLookup, stop_us: int) -> None:
+        steps, sensor_count = get_table(events.StepSent), run.node_table.sensor_count
+        is_counted = steps.get_column("time_us") <= stop_us
+        sensors = steps.get_column("sensor")[is_counted]
+        self.byte_counts: Counter[str] = Counter()  # by tier
+        self._unattributed_counts: Counter[str] = Counter()  # of traffic without sensors
+        # By sensor. They are integers, so their sums do not depend on the parts.
+        columns = {"steps": np.bincount(sensors, minlength=sensor_count).astype(np.float64)}
+        for tier, parts in list_sensor_traffic(run, get_table).items():
+            self.byte_counts[tier] = sum(part.count_bytes(stop_us) for part in parts)
+            columns[tier] = np.zeros(sensor_count)
+            for part in parts:
+                if part.sensors is None:
+                    self._unattributed_counts[tier] += part.count_bytes(stop_us)
+                else:
+                    byte_counts = part.byte_counts * (part.times_us <= stop_us)
+                    columns[tier] += np.bincount(part.sensors, byte_counts, sensor_count)
+        step_flop_counts = run.info.get("sensor_step_flop_counts") or [
+            batch_size * run.info.get("model", {}).get("front_flops_per_clip", 0)
+            for batch_size in _list_settings(run, "batch_size")
+        ]
+        flop_counts = _select_by_phase(run, steps, step_flop_counts)[is_counted]
+        columns["flops"] = np.bincount(sensors, flop_counts, sensor_count).astype(np.float64)
+        self._columns = columns
 
-def compute_sensor_energy_j(
-    run: Run, steps: RowTable[events.StepSent], traffic: dict[str, list[Traffic]], stop_us: int
-) -> dict[str, NDArray[np.float64]]:
-    """Apply `[energy]` to each sensor's steps and bytes until `stop_us`.
+    def add_traffic(self, other: "SensorTraffic") -> None:
+        self.byte_counts.update(other.byte_counts)
+        self._unattributed_counts.update(other._unattributed_counts)
+        for name, column in other._columns.items():
+            self._columns[name] += column
 
-    Of traffic without sensors, each has the share of its steps.
-    """
-    model, sensor_count = run.settings["energy"], run.node_table.sensor_count
-    is_counted = steps.get_column("time_us") <= stop_us
-    sensors = steps.get_column("sensor")[is_counted]
-
-    def sum_by_sensor(part: Traffic) -> NDArray[Any]:
-        if part.sensors is None:
-            shares = np.bincount(sensors, minlength=sensor_count) / max(len(sensors), 1)
-            return shares * part.count_bytes(stop_us)
-        return np.bincount(
-            part.sensors, part.byte_counts * (part.times_us <= stop_us), sensor_count
+    def compute_energy_j(self, run: Run) -> dict[str, NDArray[np.float64]]:
+        """Apply `[energy]` to each sensor. Of traffic without sensors, each has the share of its steps."""
+        model, columns = run.settings["energy"], self._columns
+        shares = columns["steps"] / max(columns["steps"].sum(), 1)
+        sent, received = (
+            columns[tier] + shares * self._unattributed_counts[tier]
+            for tier in ("sensor_uplink", "sensor_downlink")
         )
+        return {
+            "transmit_j": sent * 8e-9 * model["transmit_nj_per_bit"],
+            "receive_j": received * 8e-9 * model["receive_nj_per_bit"],
+            "compute_j": columns["flops"] * 1e-9 * model["compute_nj_per_flop"],
+        }
 
-    sent, received = (
-        np.sum([sum_by_sensor(part) for part in traffic[tier]], axis=0)
-        for tier in ("sensor_uplink", "sensor_downlink")
-    )
-    step_flop_counts = run.info.get("sensor_step_flop_counts") or [
-        batch_size * run.info["model"]["front_flops_per_clip"]
-        for batch_size in _list_settings(run, "batch_size")
-    ]
-    flop_counts = np.bincount(
-        sensors, _select_by_phase(run, steps, step_flop_counts)[is_counted], sensor_count
-    )
-    return {
-        "transmit_j": sent * 8e-9 * model["transmit_nj_per_bit"],
-        "receive_j": received * 8e-9 * model["receive_nj_per_bit"],
-        "compute_j": flop_counts * 1e-9 * model["compute_nj_per_flop"],
-    }
+    def estimate_energy(self, run: Run) -> dict[str, float]:
+        parts_j = self.compute_energy_j(run)
+        spent_j = np.sum(list(parts_j.values()), axis=0)
+        return {name: float(part_j.sum()) for name, part_j in parts_j.items()} | {
+            "total_j": float(spent_j.sum()),
+            "mean_sensor_j": float(spent_j.mean()),
+            "max_sensor_j": float(spent_j.max()),
+        }
 
 
 def _list_settings(run: Run, key: str) -> list[int]:

@@ -203,7 +203,10 @@ class GroundLinks:
 def _apply_limits(contacts: Contacts, limits: Sequence[RateLimit]) -> Contacts:
     """Return the parts of `contacts` that have a rate above 0 under `limits`."""
     limits_by_row: dict[int, list[RateLimit]] = {}
+    first_us, last_us = contacts.start_us.min(initial=NEVER_US), contacts.end_us.max(initial=0)
     for limit in limits:
+        if limit.end_us <= first_us or last_us <= limit.start_us:
+            continue
         rows = np.flatnonzero(
             (contacts.start_us < limit.end_us) & (limit.start_us < contacts.end_us)
         )

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_seconds
-from orbitsplit.verify.intervals import merge_intervals
+from orbitsplit.verify.intervals import merge_intervals, unite_intervals
 from orbitsplit.verify.late_handoffs import (
     find_exemption,
     has_fault_intervened,
@@ -24,7 +24,8 @@ from orbitsplit.verify.late_handoffs import (
     is_disconnected,
     is_overdue,
 )
-from orbitsplit.verify.run_records import RunRecords, describe_earlier_contacts, format_time
+from orbitsplit.verify.messages import describe_earlier_contacts, format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 _PLANNED_CAUSES = ("handoff", "rotation")
@@ -145,10 +146,9 @@ def _check_offers(records: RunRecords, check: Check) -> int:
 
 def _check_transmissions(records: RunRecords, check: Check) -> None:
     """Require that a handoff transmission reached each successor between offer and term."""
-    links = records.transmissions
-    indices = np.flatnonzero(links.is_handoff)
-    destinations = links.destination[indices]
-    starts_us, ends_us = links.start_us[indices], links.end_us[indices]
+    transmissions = defaultdict(list)  # by destination
+    for row in records.get_rows(events.Transmission):
+        transmissions[row.destination_node].append(row)
     offers = defaultdict(list)
     for offer in records.get_rows(events.HandoffStarted):
         offers[offer.successor].append(offer)
@@ -175,8 +175,10 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
             for offer in earlier
             if (offer.satellite, offer.pass_end_us) == (last.satellite, last.pass_end_us)
         )
-        is_timely = (starts_us >= offer_us) & (ends_us <= term.time_us)
-        if not (is_timely & (destinations == term.satellite)).any():
+        if not any(
+            offer_us <= row.time_us and row.end_us <= term.time_us
+            for row in transmissions[term.satellite]
+        ):
             check.add_finding(
                 f"{subject}, but no handoff transmission had reached it "
                 f"since {format_time(offer_us)}",
@@ -200,11 +202,11 @@ def _check_pass_end(
     links, contacts = records.scenario.links, records.contacts
     if contacts is None or links.contact_failure_fraction or links.contact_early_end_fraction:
         return
-    # A pass consists of uplinks, and a plan file's downlinks may have other times.
-    is_uplink = records.node_table.is_relay(contacts.source)
-    own = contacts.select_rows(is_uplink & (contacts.destination == term.satellite))
-    subject = f"satellite-{term.satellite} reported that it sets at {format_time(term.pass_end_us)}"
     window_us, slot_us = records.pass_window_us, records.slot_us
+    own = records.select_passes(term.satellite).select_overlapping(
+        min(term.time_us, term.pass_end_us - slot_us), term.pass_end_us + window_us
+    )
+    subject = f"satellite-{term.satellite} reported that it sets at {format_time(term.pass_end_us)}"
     if term.anchor_region < 0:
         if ((own.start_us < term.pass_end_us) & (own.end_us > term.time_us + slot_us)).any():
             check.add_violation(f"{subject} over no region, but it had contact with a relay then")
@@ -237,10 +239,8 @@ def _check_pass_end(
 
 def _find_setting_us(records: RunRecords, term: events.TermStarted) -> int:
     """Return the end of the aggregator's first pass after the start of `term`, or NEVER_US."""
-    if (contacts := records.contacts) is None:
+    if records.contacts is None:
         return NEVER_US
-    is_uplink = records.node_table.is_relay(contacts.source)
-    own = contacts.select_rows(is_uplink & (contacts.destination == term.satellite))
-    passes = merge_intervals(zip(own.start_us.tolist(), own.end_us.tolist(), strict=True))
-    start_us = term.time_us + records.slot_us
-    return next((end_us for _, end_us in passes if end_us > start_us), NEVER_US)
+    own = records.select_passes(term.satellite)
+    own = own.select_rows(own.end_us > term.time_us + records.slot_us)
+    return min(unite_intervals(own.start_us, own.end_us), default=(0, NEVER_US))[1]

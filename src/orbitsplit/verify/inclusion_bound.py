@@ -58,7 +58,9 @@ class InclusionBound:
         costs: CycleCosts,
         pass_window_us: int,
         horizon_us: int,
+        period: Interval | None = None,
     ) -> None:
+        """With `period`, only the attempts that start in it count."""
         tick_us, links = pass_window_us // TICKS_PER_PASS_WINDOW, scenario.links
         contacts = contacts.copy()
         contacts["start_us"] += tick_us // 2
@@ -79,7 +81,8 @@ class InclusionBound:
         round_count = min(scenario.round.get_max_staleness() + 1, MAX_ATTEMPT_WINDOW_COUNT)
         self.max_attempt_s = to_seconds(round_count * pass_window_us)
         step_us = pass_window_us // SAMPLES_PER_PASS_WINDOW + 1
-        self._samples_s = np.arange(0, horizon_us, step_us) / SECOND_US
+        first_us, last_us = period or (0, horizon_us)
+        self._samples_s = np.arange(first_us - first_us % step_us, last_us, step_us) / SECOND_US
 
     def compute_deadlines_s(
         self,

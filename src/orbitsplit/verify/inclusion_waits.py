@@ -5,21 +5,19 @@ and after a result that was not valid. A crash or a pause of the relay costs the
 interrupts. A crash also costs its turn, and so does a first step whose messages were all late.
 """
 
-import bisect
 import itertools
 from collections import defaultdict
 from collections.abc import Iterator
-from functools import cached_property, partial
+from functools import partial
 from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
 from orbitsplit.contacts.rows import CONTACT_DTYPE, create_rows
-from orbitsplit.records import events
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
-from orbitsplit.verify.availability import describe_unlogged_findings
+from orbitsplit.verify.availability import RelayAvailability, describe_unlogged_findings
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
@@ -30,9 +28,16 @@ from orbitsplit.verify.inclusion_bound import (
     count_attempt_versions,
     has_inclusion_bound,
 )
-from orbitsplit.verify.intervals import Interval, measure_overlap_us, merge_intervals
+from orbitsplit.verify.intervals import (
+    Interval,
+    group_by_period,
+    measure_overlap_us,
+    merge_intervals,
+)
 from orbitsplit.verify.links import Contacts, FloatArray
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.run_records import RunRecords
+from orbitsplit.verify.trainings import Training
 from orbitsplit.verify.verdict import Check
 
 
@@ -75,53 +80,81 @@ class _WaitChecker:
         self._commits_s = np.append(np.array(self._commits_us) / SECOND_US, np.inf)
 
     def check_period(self, period: Interval, check: Check) -> None:
-        """The bound is first computed without exemptions, which suffices unless it was missed."""
         records = self._records
-        waits = [wait for wait in self._iterate_waits(period) if self._can_be_late(wait)]
-        waits = [wait for wait, _ in self._iterate_late_waits(waits, has_exemptions=False)]
-        assumed = proven = dict(self._iterate_late_waits(waits, has_exemptions=True))
-        if not records.availability.is_complete():
-            proven = dict(
-                self._iterate_late_waits(list(assumed), has_exemptions=True, assumes_sensors=False)
-            )
-        for wait, deadline_us in proven.items():
+        waits = sorted(self._iterate_long_waits(period), key=attrgetter("start_us"))
+        groups = group_by_period(waits, attrgetter("start_us"), records.pass_window_us)
+        horizon_us = max((wait.end_us for wait in waits), default=0)
+        if groups:
+            records.prepare_deadlines()
+        assumed, proven = dict[_Wait, int](), dict[_Wait, int]()
+        for late, certain in records.map_items(partial(self._judge_waits, horizon_us), groups):
+            assumed |= late
+            proven |= certain
+        for wait, deadline_us in sorted(proven.items()):
             check.add_finding(
                 _describe_wait(wait, deadline_us), records.interruptions.has_relay_gap(*wait)
             )
         check.omissions += describe_unlogged_findings(
-            [_describe_wait(wait, assumed[wait]) for wait in assumed if wait not in proven]
+            [_describe_wait(wait, assumed[wait]) for wait in sorted(assumed) if wait not in proven]
         )
 
-    def _can_be_late(self, wait: _Wait) -> bool:
-        first, end = (bisect.bisect_left(self._commits_us, time_us) for time_us in wait[1:])
-        return end - first >= ATTEMPT_COUNT * self._version_count
+    def _judge_waits(
+        self, horizon_us: int, waits: list[_Wait]
+    ) -> tuple[dict[_Wait, int], dict[_Wait, int]]:
+        """Return the deadlines of the late waits if unlogged sensors were usable, and in any case.
 
-    def _iterate_waits(self, period: Interval) -> Iterator[_Wait]:
+        The bound is first computed without exemptions, which suffices unless it was missed.
+        """
+        waits = [wait for wait, _ in self._iterate_late_waits(sorted(waits), horizon_us, False)]
+        horizon_us = max((wait.end_us for wait in waits), default=0)
+        assumed = dict(self._iterate_late_waits(waits, horizon_us, has_exemptions=True))
+        if self._records.availability.is_complete():
+            return assumed, assumed
+        horizon_us = max((wait.end_us for wait in assumed), default=0)
+        return assumed, dict(
+            self._iterate_late_waits(
+                list(assumed), horizon_us, has_exemptions=True, assumes_sensors=False
+            )
+        )
+
+    def _iterate_long_waits(self, period: Interval) -> Iterator[_Wait]:
+        """Yield those that hold enough commits to be late."""
         records, (first_us, last_us) = self._records, period
-        starts_us = self._list_wait_starts_us()
+        starts_us, commits_us = self._list_wait_starts_us(), np.array(self._commits_us)
         for relay in range(records.node_table.relay_count):
-            times_us = {first_us, last_us, *records.faults.cold_starts_us, *starts_us[relay]}
-            edges_us = sorted(time_us for time_us in times_us if first_us <= time_us <= last_us)
-            yield from (_Wait(relay, *pair) for pair in itertools.pairwise(edges_us))
+            edges_us = np.unique([*period, *records.faults.cold_starts_us, *starts_us[relay]])
+            edges_us = edges_us[(first_us <= edges_us) & (edges_us <= last_us)]
+            commit_counts = np.diff(np.searchsorted(commits_us, edges_us))
+            for index in np.flatnonzero(commit_counts >= ATTEMPT_COUNT * self._version_count):
+                yield _Wait(relay, int(edges_us[index]), int(edges_us[index + 1]))
 
-    def _list_wait_starts_us(self) -> defaultdict[int | None, list[int]]:
+    def _list_wait_starts_us(self) -> defaultdict[int, list[int]]:
         """Return by relay its inclusions, and its results that could not be merged."""
-        records, starts_us = self._records, defaultdict[int | None, list[int]](list)
-        for version, manifest in records.manifests.items():
-            for entry in manifest.contributions:
-                starts_us[entry.parse_relay()].append(records.commit_times_us[version])
-        for refusal in records.get_rows(events.ContributionRefused):
-            if refusal.reason != "stale":
-                starts_us[refusal.relay].append(refusal.time_us)
+        records, starts_us = self._records, defaultdict[int, list[int]](list)
+        for relay, version, _ in records.iterate_inclusions(records.latest_version):
+            starts_us[relay].append(records.commit_times_us[version])
+        for refusal in records.work.outcomes.invalid_results:
+            starts_us[refusal.relay].append(refusal.time_us)
         return starts_us
 
     def _iterate_late_waits(
-        self, waits: list[_Wait], has_exemptions: bool, assumes_sensors: bool = True
+        self,
+        waits: list[_Wait],
+        horizon_us: int,
+        has_exemptions: bool,
+        assumes_sensors: bool = True,
     ) -> Iterator[tuple[_Wait, int]]:
+        """`waits` are sorted, and none ends after `horizon_us`."""
         if not waits:
             return
         records, facts = self._records, self._records.facts
-        bound, excluded = self._create_bound(waits, has_exemptions)
+        period = min(wait.start_us for wait in waits), max(wait.end_us for wait in waits)
+        bound, excluded = self._create_bound(period, horizon_us, has_exemptions)
+        margin_us = 2 * to_microseconds(bound.max_attempt_s) + records.pass_window_us
+        period = period[0] - margin_us, period[1] + margin_us
+        trainings = defaultdict(list)
+        for training in records.work.trainings.iterate_trainings(*period):
+            trainings[training.relay].append(training)
         for relay, group in itertools.groupby(waits, key=lambda wait: wait.relay):
             relay_waits = list(group)
             region_name = (
@@ -133,7 +166,7 @@ class _WaitChecker:
                 for fault in faults
                 if fault.kind in ("crash", "pause")
             ]
-            late_steps = self._late_first_steps[relay]
+            late_steps = self._list_late_first_steps(trainings[relay])
             lost_turns = late_steps + [
                 (item.time_us, item.end_us) for item in faults if item.kind == "crash"
             ]
@@ -144,10 +177,11 @@ class _WaitChecker:
                 )
                 for wait in relay_waits
             ]
+            sensors = records.availability.select_relay(relay, assumes_sensors, period)
             deadlines_s = bound.compute_deadlines_s(
                 relay,
                 np.array([wait.start_us for wait in relay_waits]) / SECOND_US,
-                partial(self._add_training, relay, assumes_sensors, bound.max_attempt_s),
+                partial(_add_training, sensors, trainings[relay], bound.max_attempt_s),
                 compute_loss_factor(records.scenario, region_name),
                 self._add_commits,
                 merge_intervals(excluded + downtimes + late_steps),
@@ -158,70 +192,65 @@ class _WaitChecker:
                     yield wait, to_microseconds(deadline_s)
 
     def _create_bound(
-        self, waits: list[_Wait], has_exemptions: bool
+        self, period: Interval, horizon_us: int, has_exemptions: bool
     ) -> tuple[InclusionBound, list[Interval]]:
         """Return the bound on the usable contacts, and the periods in which no attempt counts."""
         records, node_table, facts = self._records, self._records.node_table, self._records.facts
-        end_us = max(wait.end_us for wait in waits)
         excluded, partitions = Exemptions([], [])
         if has_exemptions:
-            start_us = min(wait.start_us for wait in waits)
-            excluded, partitions = find_exemptions(records, self._contacts, start_us, end_us)
+            excluded, partitions = find_exemptions(records, self._contacts, *period)
             recovery_us = records.pass_window_us // 2
             losses = [
                 (item.time_us, item.time_us + recovery_us) for item in records.involved_losses
             ]
             excluded = merge_intervals([*excluded, *losses])
-        usable = GroundLinks(records, self._contacts, partitions).get_usable_contacts()
+        # A contact's share of a budget depends on the contacts that are open in its middle.
+        near = self._contacts.select_overlapping(period[0] - records.pass_window_us, period[1])
+        near = near.select_rows(~node_table.is_crosslink(near.source, near.destination))
+        contacts = self._contacts.select_overlapping(
+            int(near.start_us.min(initial=period[0])), int(near.end_us.max(initial=period[1]))
+        )
+        usable = GroundLinks(records, contacts, partitions).get_usable_contacts()
         columns = (usable.source, usable.destination, usable.start_us, usable.end_us, usable.kbit_s)
         bound = InclusionBound(
             self._phase,
             create_rows(CONTACT_DTYPE, *columns, 0),
             node_table.relays,
-            measure_cycle_costs(records, self._contacts, facts.update_byte_count),
+            measure_cycle_costs(records, facts.update_byte_count),
             records.pass_window_us,
-            end_us,
+            horizon_us,
+            period,
         )
         return bound, excluded
 
-    def _add_training(
-        self, relay: int, assumes_sensors: bool, max_attempt_s: float, times_s: FloatArray
-    ) -> FloatArray:
-        """No training is shorter than a real one within `max_attempt_s` of it."""
-        durations_s = np.zeros(len(times_s))
-        for start_s, duration_s in self._busy_trainings_s[relay]:
-            edges_s = start_s - max_attempt_s, start_s + duration_s + max_attempt_s
-            near = slice(*np.searchsorted(times_s, edges_s))
-            durations_s[near] = np.maximum(durations_s[near], duration_s)
-        sensors = self._records.availability.get_relay(relay, assumes_sensors)
-        return sensors.compute_results_s(times_s, durations_s)
-
-    @cached_property
-    def _busy_trainings_s(self) -> defaultdict[int, list[tuple[float, float]]]:
-        """By relay, each training's start, and for how long its links or sensors were busy."""
-        trainings_s = defaultdict(list)
-        for start_us, row in self._records.iterate_trainings():
-            results = self._records.computed_trainings.get((row.relay, row.base_version), ())
-            index = bisect.bisect_left(results, row.time_us, key=attrgetter("time_us"))
-            for result in results[index : index + 1]:
-                busy_us = min(result.busy_us, row.time_us - start_us)
-                trainings_s[row.relay].append((to_seconds(start_us), to_seconds(busy_us)))
-        return trainings_s
-
-    @cached_property
-    def _late_first_steps(self) -> defaultdict[int, list[Interval]]:
-        """By relay, each training without a result in which the links delayed every sensor."""
-        delays, periods = self._records.availability.delays, defaultdict(list)
-        for start_us, row in self._records.iterate_trainings():
-            if not row.clip_count and measure_overlap_us(
-                delays[row.relay], row.time_us - 1, row.time_us
-            ):
-                periods[row.relay].append((start_us, row.time_us))
-        return periods
+    def _list_late_first_steps(self, trainings: list[Training]) -> list[Interval]:
+        """Return each of `trainings` without a result in which the links delayed every sensor."""
+        delays = self._records.availability.delays
+        return [
+            (item.start_us, item.end_us)
+            for item in trainings
+            if not item.clip_count
+            and measure_overlap_us(delays[item.relay], item.end_us - 1, item.end_us)
+        ]
 
     def _add_commits(self, times_s: FloatArray, count: int) -> FloatArray:
         indices = np.searchsorted(self._commits_s, times_s, side="right") + count - 1
         return self._commits_s.take(indices, mode="clip")
+
+
+def _add_training(
+    sensors: RelayAvailability, trainings: list[Training], max_attempt_s: float, times_s: FloatArray
+) -> FloatArray:
+    """No training is shorter than the busy time of a real one within `max_attempt_s` of it."""
+    durations_s = np.zeros(len(times_s))
+    for item in trainings:
+        if item.busy_us >= 0:
+            start_s = to_seconds(item.start_us)
+            duration_s = to_seconds(min(item.busy_us, item.end_us - item.start_us))
+            edges_s = start_s - max_attempt_s, start_s + duration_s + max_attempt_s
+            near = slice(*np.searchsorted(times_s, edges_s))
+            durations_s[near] = np.maximum(durations_s[near], duration_s)
+    return sensors.compute_results_s(times_s, durations_s)
 
 
 def _describe_wait(wait: _Wait, deadline_us: int) -> str:

@@ -8,9 +8,8 @@ A kill loses no written row, and a client writes its row before anything that de
 only a reboot leaves a gap in the history. The other logs are written after their events.
 """
 
-import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 
 from orbitsplit.records import events
@@ -25,8 +24,12 @@ _EVENT_TYPES = (events.TermStarted, events.HandoffStarted, events.HandoffArrived
 
 class Interruptions:
     def __init__(
-        self, interruptions: Sequence[LogsInterrupted], row_lists: Iterable[Iterable[Row]]
+        self,
+        interruptions: Sequence[LogsInterrupted],
+        read_history: Callable[[], Iterable[Row]],
+        event_rows: Mapping[type, list[Row]],
     ) -> None:
+        """The history is read only if a finding could lie in a client's gap."""
         self.periods: list[Interval] = sorted(
             {(row.synced_us, row.time_us) for row in interruptions}
         )
@@ -37,7 +40,10 @@ class Interruptions:
             if row.has_rebooted or row.time_us == NEVER_US
         ]
         self.has_rebooted = any(row.has_rebooted for row in interruptions)
-        self._row_lists = list(row_lists)
+        self._read_history = read_history
+        self._event_times_us = self._find_last_times_us(
+            row for row_type in _EVENT_TYPES for row in event_rows.get(row_type, ())
+        )
 
     def has_gap(self, start_us: int, end_us: int) -> bool:
         """Return whether any log may lack rows in the closed range."""
@@ -59,16 +65,22 @@ class Interruptions:
             is_client = writer not in (None, _EVENT_WRITER)
             if is_client and (first_us, resume_us) not in self.history_periods:
                 continue
-            if writer and writer in self._last_times_us[index]:
-                first_us = self._last_times_us[index][writer]
-            if first_us <= end_us and start_us < resume_us:
+            if end_us < first_us or resume_us <= start_us:
+                continue
+            if writer:
+                last_times_us = self._client_times_us if is_client else self._event_times_us
+                first_us = last_times_us[index].get(writer, first_us)
+            if first_us <= end_us:
                 yield first_us, resume_us
 
     @cached_property
-    def _last_times_us(self) -> defaultdict[int, dict[Writer, int]]:
+    def _client_times_us(self) -> defaultdict[int, dict[Writer, int]]:
+        return self._find_last_times_us(self._read_history())
+
+    def _find_last_times_us(self, rows: Iterable[Row]) -> defaultdict[int, dict[Writer, int]]:
         """By period and writer, the time of the last row that survives within that period."""
         last_times_us: defaultdict[int, dict[Writer, int]] = defaultdict(dict)
-        for row in itertools.chain.from_iterable(self._row_lists):
+        for row in rows if self.periods else ():
             for index, (synced_us, resume_us) in enumerate(self.periods):
                 if synced_us <= row.time_us < resume_us and (writer := _get_writer(row)):
                     times_us = last_times_us[index]

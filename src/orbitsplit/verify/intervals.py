@@ -1,8 +1,10 @@
 """Sets of times, as sorted lists of instants or of half-open intervals."""
 
 import bisect
-from collections.abc import Iterable
+import itertools
+from collections.abc import Callable, Iterable
 from operator import itemgetter
+from typing import TypeVar
 
 import numpy as np
 
@@ -10,8 +12,20 @@ from orbitsplit.units import NEVER_US
 from orbitsplit.verify.links import IntArray
 
 GROUP_BATCH_ROW_COUNT = 2**17
+# The waits that start within this many pass windows are judged on one selection of contacts.
+PERIOD_IN_PASS_WINDOWS = 128
 
 Interval = tuple[int, int]
+Item = TypeVar("Item")
+
+
+def group_by_period(
+    items: Iterable[Item], get_start_us: Callable[[Item], int], pass_window_us: int
+) -> list[list[Item]]:
+    """Split `items`, which are in the order of their starts."""
+    period_us = max(PERIOD_IN_PASS_WINDOWS * pass_window_us, 1)
+    groups = itertools.groupby(items, key=lambda item: get_start_us(item) // period_us)
+    return [list(group) for _, group in groups]
 
 
 def has_time_in_range(sorted_times_us: list[int], start_us: int, end_us: int) -> bool:
@@ -93,3 +107,13 @@ def invert_intervals(intervals: list[Interval]) -> list[Interval]:
     """Return the complement of the merged `intervals`."""
     edges_us = [0, *(edge_us for interval in intervals for edge_us in interval), NEVER_US]
     return [pair for pair in zip(edges_us[::2], edges_us[1::2], strict=True) if pair[0] < pair[1]]
+
+
+def unite_intervals(starts_us: IntArray, ends_us: IntArray) -> list[Interval]:
+    """Return `merge_intervals` of many intervals."""
+    order = np.argsort(starts_us)
+    starts_us, ends_us = starts_us[order], np.maximum.accumulate(ends_us[order])
+    is_first = np.ones(len(order), np.bool_)
+    is_first[1:] = starts_us[1:] > ends_us[:-1]
+    edges_us = starts_us[is_first].tolist(), ends_us[np.roll(is_first, -1)].tolist()
+    return list(zip(*edges_us, strict=True))

@@ -80,9 +80,7 @@ def _is_obstructed(records: RunRecords, contacts: Contacts, term: events.TermSta
     write would not fit, at its rate, between the start of that fault and the setting.
     """
     set_us, faults = term.pass_end_us, records.faults
-    write_us = measure_cycle_costs(
-        records, contacts, records.max_payload_byte_count
-    ).quorum_write_us
+    write_us = measure_cycle_costs(records, records.max_payload_byte_count).quorum_write_us
     start_us = max(set_us - write_us, 0)
     periods = list_repair_periods(records, records.involved_losses)
     if measure_overlap_us(merge_intervals(periods), start_us, set_us + 1):

@@ -22,6 +22,7 @@ FloatArray = NDArray[np.float64]
 BoolArray = NDArray[np.bool_]
 Neighbors = dict[int, list[int]]
 
+HANDOFF_KINDS = ("handoff", "rotation")
 _CONTACT_COLUMNS = {
     "source": str,
     "destination": str,
@@ -38,8 +39,10 @@ class Transmissions:
     start_us: IntArray
     end_us: IntArray
     byte_count: FloatArray
-    is_handoff: BoolArray
     is_round_traffic: BoolArray  # anything but control messages and archive copies
+
+    def select_rows(self, selection: BoolArray) -> "Transmissions":
+        return Transmissions(*(column[selection] for column in vars(self).values()))
 
 
 @dataclass(frozen=True)
@@ -94,20 +97,15 @@ def count_hops(neighbors: Neighbors, origin: int) -> dict[int, int]:
 
 
 def collect_transmissions(table: RowTable[Transmission]) -> Transmissions:
-    distinct_kinds = table.list_distinct_values("kind")
-
-    def match_kinds(*kinds: str) -> BoolArray:
-        codes = [code for code, kind in enumerate(distinct_kinds) if kind in kinds]
-        return np.isin(table.get_column("kind"), codes)
-
+    kinds = table.list_distinct_values("kind")
+    is_round_kind = np.array([kind not in ("control", "archive") for kind in kinds], np.bool_)
     return Transmissions(
         source=table.get_column("source_node").astype(np.int64),
         destination=table.get_column("destination_node").astype(np.int64),
         start_us=table.get_column("time_us"),
         end_us=table.get_column("end_us"),
         byte_count=table.get_column("byte_count"),
-        is_handoff=match_kinds("handoff", "rotation"),
-        is_round_traffic=~match_kinds("control", "archive"),
+        is_round_traffic=is_round_kind[table.get_column("kind")],
     )
 
 

@@ -12,8 +12,12 @@ from msgspec.structs import astuple
 
 from orbitsplit.records import events
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.verify.run_records import PayloadKey, RunRecords, format_time, get_payload_key
+from orbitsplit.units import NEVER_US
+from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.run_index import RunIndex
 from orbitsplit.verify.verdict import Check
+from orbitsplit.verify.window import PayloadKey, Window, get_payload_key
 
 _OUTCOME_NAMES: dict[type[events.ContributionRow], str] = {
     events.ContributionLost: "lost",
@@ -23,65 +27,102 @@ _OUTCOME_NAMES: dict[type[events.ContributionRow], str] = {
 }
 
 
-def check_outcomes(records: RunRecords, check: Check) -> None:
-    outcomes: defaultdict[PayloadKey, list[events.ContributionRow]] = defaultdict(list)
-    for row_type in _OUTCOME_NAMES:
-        for row in records.get_rows(row_type):
-            outcomes[get_payload_key(row)].append(row)
-    reasons = _ReasonChecker(records)
-    counts: Counter[str] = Counter()
-    refusal_counts: Counter[str] = Counter()
-    for key, rows in outcomes.items():
-        # The most informative outcome is the one that is counted.
-        outcome = next((row for row in rows if type(row) is not events.ContributionLost), rows[0])
-        counts[_OUTCOME_NAMES[type(outcome)]] += 1
-        if isinstance(outcome, events.ContributionRefused):
-            refusal_counts[outcome.reason] += 1
-        rows.sort(key=lambda row: row.time_us)
-        _check_sequence(records, check, key, rows)
-        for row in rows:
-            if objection := reasons.find_objection(key, row):
-                check.add_finding(
-                    f"{key[0]} was {_describe_outcome(row)}, but {objection}",
-                    _needs_earlier_row(row)
-                    and records.has_work_gap(row.relay, row.base_version, row.time_us - 1),
-                )
-    for key, sent in records.sent_contributions.items():
-        if key not in outcomes:
-            counts["open"] += 1
-            if records.is_finished:
-                check.add_violation(
-                    f"{key[0]} was sent at {format_time(sent.time_us)} and has no outcome"
-                )
-    if records.is_finished:
-        _check_unsent_work(records, check)
-    check.notes.append(
-        f"{counts.total():,} contributions"
-        + "".join(f", {count:,} {name}" for name, count in sorted(counts.items()))
-    )
-    check.measures.update(contribution_counts=dict(counts), refusal_counts=dict(refusal_counts))
-    check.applies = bool(counts)
-
-
-def _check_unsent_work(records: RunRecords, check: Check) -> None:
-    """Require that each trained round is sent or lost, unless its relay stays out of contact."""
-    faults, contacts, end_us = records.faults, records.contacts, records.end_us
-    crashed = [row for row in records.get_rows(events.ContributionLost) if row.reason == "crash"]
-    rows = [*records.sent_contributions.values(), *crashed]
-    recorded_ids = {(row.relay, row.base_version) for row in rows}
-    for row in records.get_rows(events.TrainingFinished):
-        key, node = (row.relay, row.base_version), records.node_table.get_relay_node(row.relay)
-        if (
-            row.clip_count
-            and key not in recorded_ids
-            and not faults.is_silent(node, end_us, end_us)
-            and contacts is not None
-            and (contacts.select_source(node).start_us > row.time_us).any()
-        ):
-            check.add_violation(
-                f"{format_contribution_id(*key)} was trained by {format_time(row.time_us)}, "
-                "but was never sent and has no outcome"
+class OutcomeTotals:
+    def __init__(self, window: Window, check: Check) -> None:
+        records, reasons = window.records, _ReasonChecker(window)
+        outcomes: defaultdict[PayloadKey, list[events.ContributionRow]] = defaultdict(list)
+        for row_type in _OUTCOME_NAMES:
+            for row in window.get_rows(row_type):
+                outcomes[get_payload_key(row)].append(row)
+        self._counts: Counter[str] = Counter()
+        self._refusal_counts: Counter[str] = Counter()
+        self._superseded: list[events.ContributionRow] = []  # by no later base so far
+        for key, rows in outcomes.items():
+            # The most informative outcome is the one that is counted.
+            outcome = next(
+                (row for row in rows if type(row) is not events.ContributionLost), rows[0]
             )
+            self._counts[_OUTCOME_NAMES[type(outcome)]] += 1
+            if isinstance(outcome, events.ContributionRefused):
+                self._refusal_counts[outcome.reason] += 1
+            rows.sort(key=lambda row: row.time_us)
+            _check_sequence(window, check, key, rows)
+            for row in rows:
+                if isinstance(row, events.ContributionSuperseded):
+                    self._superseded += [] if reasons.has_sent_later_base(row) else [row]
+                elif objection := reasons.find_objection(key, row):
+                    _report_objection(records, check, row, objection)
+        self._first_sends_us: dict[int, int] = {}  # by relay
+        for key, sent in window.sent_contributions.items():
+            time_us = self._first_sends_us.get(sent.relay, NEVER_US)
+            self._first_sends_us[sent.relay] = min(time_us, sent.time_us)
+            if key not in outcomes:
+                self._counts["open"] += 1
+                if records.is_finished:
+                    check.add_violation(
+                        f"{key[0]} was sent at {format_time(sent.time_us)} and has no outcome"
+                    )
+        self._unsent = _list_unsent_work(window)
+        refusals = window.get_rows(events.ContributionRefused)
+        self.invalid_results = [row for row in refusals if row.reason != "stale"]
+
+    def add_totals(self, later: "OutcomeTotals") -> None:
+        self._counts.update(later._counts)
+        self._refusal_counts.update(later._refusal_counts)
+        self._superseded = [
+            row
+            for row in self._superseded
+            if row.time_us < later._first_sends_us.get(row.relay, NEVER_US)
+        ] + later._superseded
+        self._unsent += later._unsent
+        self.invalid_results += later.invalid_results
+
+    def report_totals(self, records: RunIndex, contacts: Contacts | None, check: Check) -> None:
+        """A trained round must be sent or lost, unless its relay stays out of contact."""
+        for outcome in self._superseded:
+            objection = "its relay had sent no contribution with a later base"
+            _report_objection(records, check, outcome, objection)
+        for row in self._unsent if records.is_finished else ():
+            node = records.node_table.get_relay_node(row.relay)
+            if (
+                not records.faults.is_silent(node, records.end_us, records.end_us)
+                and contacts is not None
+                and (contacts.select_source(node).start_us > row.time_us).any()
+            ):
+                check.add_violation(
+                    f"{format_contribution_id(row.relay, row.base_version)} was trained by "
+                    f"{format_time(row.time_us)}, but was never sent and has no outcome"
+                )
+        counts = self._counts
+        check.notes.append(
+            f"{counts.total():,} contributions"
+            + "".join(f", {count:,} {name}" for name, count in sorted(counts.items()))
+        )
+        check.measures.update(
+            contribution_counts=dict(counts), refusal_counts=dict(self._refusal_counts)
+        )
+        check.applies = bool(counts)
+
+
+def _list_unsent_work(window: Window) -> list[events.TrainingFinished]:
+    crashed = [row for row in window.get_rows(events.ContributionLost) if row.reason == "crash"]
+    rows = [*window.sent_contributions.values(), *crashed]
+    recorded_ids = {(row.relay, row.base_version) for row in rows}
+    return [
+        row
+        for row in window.get_rows(events.TrainingFinished)
+        if row.clip_count and (row.relay, row.base_version) not in recorded_ids
+    ]
+
+
+def _report_objection(
+    records: RunIndex, check: Check, row: events.ContributionRow, objection: str
+) -> None:
+    check.add_finding(
+        f"{get_payload_key(row)[0]} was {_describe_outcome(row)}, but {objection}",
+        _needs_earlier_row(row)
+        and records.has_work_gap(row.relay, row.base_version, row.time_us - 1),
+    )
 
 
 def _needs_earlier_row(row: events.ContributionRow) -> bool:
@@ -101,10 +142,10 @@ def _describe_outcome(row: events.ContributionRow) -> str:
 
 
 def _check_sequence(
-    records: RunRecords, check: Check, key: PayloadKey, rows: list[events.ContributionRow]
+    window: Window, check: Check, key: PayloadKey, rows: list[events.ContributionRow]
 ) -> None:
-    row_types = {type(row) for row in rows}
-    sent = records.sent_contributions.get(key)
+    records, row_types = window.records, {type(row) for row in rows}
+    sent = window.sent_contributions.get(key)
     node = records.node_table.get_relay_node(rows[0].relay)
     for row in rows:
         is_sent = sent is not None and sent.time_us <= row.time_us
@@ -114,7 +155,7 @@ def _check_sequence(
     # If it had not been sent yet, the row of its loss has no digest.
     is_lost = any(
         get_payload_key(row) in (key, (key[0], ""))
-        for row in (records.get_rows(events.ContributionLost) if len(rows) > 1 else ())
+        for row in (window.get_rows(events.ContributionLost) if len(rows) > 1 else ())
     )
     undecided_types: tuple[type, ...] = (
         (events.ContributionLost, events.ContributionSuperseded) if is_lost else ()
@@ -122,7 +163,7 @@ def _check_sequence(
     for first, second in itertools.pairwise(rows):
         if isinstance(first, events.ContributionLost) and any(
             get_payload_key(row) == key and first.time_us < row.time_us <= second.time_us
-            for row in records.get_rows(events.ContributionSent)
+            for row in window.get_rows(events.ContributionSent)
         ):
             continue  # The restarted relay trained again, with the same result.
         if not records.faults.has_crashed(node, first.time_us, second.time_us):
@@ -137,7 +178,7 @@ def _check_sequence(
                 f"{key[0]} has two different outcomes: "
                 f"{_describe_outcome(first)} and {_describe_outcome(second)}"
             )
-    version = records.merged_versions.get(key)
+    version = window.merged_versions.get(key)
     if events.ContributionRefused in row_types:
         if version is not None:
             check.add_violation(f"{key[0]} was refused, but is merged in version {version}")
@@ -148,25 +189,30 @@ def _check_sequence(
 
 
 class _ReasonChecker:
-    def __init__(self, records: RunRecords) -> None:
-        self._records = records
+    def __init__(self, window: Window) -> None:
+        self._window, self._records = window, window.records
         self._sent_by_id: defaultdict[str, list[events.ContributionSent]] = defaultdict(list)
         # By relay: the times at which it first sent a higher base, and those bases.
         self._rising_bases: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
         for key, sent in sorted(
-            records.sent_contributions.items(), key=lambda item: item[1].time_us
+            window.sent_contributions.items(), key=lambda item: item[1].time_us
         ):
             self._sent_by_id[key[0]].append(sent)
             bases = self._rising_bases[sent.relay]
             if not bases or sent.base_version > bases[-1][1]:
                 bases.append((sent.time_us, sent.base_version))
 
+    def has_sent_later_base(self, row: events.ContributionRow) -> bool:
+        bases = self._rising_bases[row.relay]
+        index = bisect.bisect_right(bases, row.time_us, key=lambda item: item[0])
+        return index > 0 and bases[index - 1][1] > row.base_version
+
     def find_objection(self, key: PayloadKey, row: events.ContributionRow) -> str | None:
         """Return what contradicts the outcome `row`, or None if its reason is true."""
         if isinstance(row, events.ContributionRefused):
             return self._find_refusal_objection(key, row)
         if isinstance(row, events.ContributionLost):
-            sent = self._records.sent_contributions.get(key)
+            sent = self._window.sent_contributions.get(key)
             if sent is None and row.reason == "job_ended":
                 return self._find_end_objection(row)
             start_us = sent.time_us if sent and sent.time_us <= row.time_us else 0
@@ -174,21 +220,16 @@ class _ReasonChecker:
             if not self._records.faults.has_crashed(node, start_us, row.time_us):
                 cause = "the job ended first, and " if row.reason == "job_ended" else ""
                 return f"{cause}its relay had not crashed"
-        elif isinstance(row, events.ContributionSuperseded):
-            bases = self._rising_bases[row.relay]
-            index = bisect.bisect_right(bases, row.time_us, key=lambda item: item[0])
-            if index == 0 or bases[index - 1][1] <= row.base_version:
-                return "its relay had sent no contribution with a later base"
         return None
 
     def _find_end_objection(self, row: events.ContributionLost) -> str | None:
-        """`_check_unsent_work` judges a training that had finished."""
+        """`report_totals` judges a training that had finished."""
         records = self._records
         if row.time_us < records.stop_us:
             return "training had not stopped"
         is_finished = any(
             (item.relay, item.base_version) == (row.relay, row.base_version) and item.clip_count
-            for item in records.get_rows(events.TrainingFinished)
+            for item in self._window.get_rows(events.TrainingFinished)
         )
         node = records.node_table.get_relay_node(row.relay)
         if is_finished or records.faults.is_silent(node, row.time_us, row.time_us):
@@ -199,7 +240,7 @@ class _ReasonChecker:
         self, key: PayloadKey, row: events.ContributionRefused
     ) -> str | None:
         records = self._records
-        sent = records.sent_contributions.get(key)
+        sent = self._window.sent_contributions.get(key)
         if sent is None:
             return None  # `_check_sequence` reports this.
         match row.reason:
@@ -224,10 +265,10 @@ class _ReasonChecker:
             case "wrong_shape":
                 sizes = {
                     upload.offset + upload.byte_count
-                    for upload in records.uploads.get(key, ())
+                    for upload in self._window.uploads.get(key, ())
                     if upload.is_last_part
                 }
-                if not sizes - {records.count_payload_bytes(key)}:
+                if not sizes - {self._window.count_payload_bytes(key)}:
                     return "its relay had uploaded no payload of a wrong size"
             case "zero_weight":
                 if sent.clip_count > 0:

@@ -13,7 +13,8 @@ from orbitsplit.fleet.relays import build_relays
 from orbitsplit.scenario import list_input_files
 from orbitsplit.units import to_microseconds, to_seconds
 from orbitsplit.verify.links import Contacts, IntArray
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 _MIN_PASS_COUNT = 30  # Each is below the median with probability 1/2.

@@ -28,7 +28,7 @@ def is_split_avoidable(
         ]
     ):
         return False
-    costs = measure_cycle_costs(records, contacts, records.max_payload_byte_count)
+    costs = measure_cycle_costs(records, records.max_payload_byte_count)
     contacts = contacts.select_overlapping(term.time_us, held_until_us)
     crosslinks = contacts.select_crosslinks(node_table)
     # The write's duration assumes the median rate.

@@ -15,11 +15,12 @@ from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.availability import describe_unlogged_findings
 from orbitsplit.verify.deadlines import Deadline, Deadlines
-from orbitsplit.verify.intervals import merge_intervals
+from orbitsplit.verify.intervals import Interval, group_by_period
 from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.measures import list_commit_times
+from orbitsplit.verify.messages import describe_earlier_contacts, format_time
 from orbitsplit.verify.pass_window import check_pass_window
-from orbitsplit.verify.run_records import RunRecords, describe_earlier_contacts, format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 RULES = (1, 2, 3, 4)
@@ -40,7 +41,7 @@ def check_progress(records: RunRecords, check: Check) -> None:
         report_missing_contacts(records, check, "commit gaps")
     if records.is_finished and not records.get_rows(events.TrainingStopped):
         check.add_violation("the job has finished, but events.log records no end of training")
-    _check_uploads(records, check)
+    check.add_findings(records.work.checks["P4"])
 
 
 class _RuleChecker:
@@ -48,7 +49,7 @@ class _RuleChecker:
         self._records = records
         self._check = check
         self._create_deadlines = partial(Deadlines, records, contacts)
-        self._unexempted = self._create_deadlines(None)
+        self._create_unexempted = partial(self._create_deadlines, has_exemptions=False)
         self._applied_rules: set[int] = set()
         self._violated_rules: set[int] = set()
         self._exempt_count = 0
@@ -61,8 +62,9 @@ class _RuleChecker:
         times_us = sorted({time for time in records.commit_times_us.values() if time < stop_us})
         gaps = list(itertools.pairwise([*times_us, stop_us]))
         eligible_gaps_us, ineligible_count = [], 0
-        for start_us, end_us in gaps:
+        for (start_us, end_us), deadline in zip(gaps, self._find_gap_deadlines(gaps), strict=True):
             deadline = self._judge_deadline(
+                deadline,
                 partial(Deadlines.find_commit_deadline, start_us=start_us, end_us=end_us),
                 start_us,
                 end_us,
@@ -73,8 +75,6 @@ class _RuleChecker:
             ineligible_count += end_us - start_us > limit_us and (
                 deadline is None or deadline.time_us >= end_us
             )
-        if self._unexempted.has_continuous_coverage(stop_us):
-            self._applied_rules.add(1)
         if 1 in self._applied_rules:  # Such an interval meets the conditions of rule 2 as well.
             self._applied_rules.add(2)
         median_s = worst_s = None
@@ -102,18 +102,15 @@ class _RuleChecker:
     def check_open_rounds(self) -> None:
         """Rule 3."""
         records, commit_times_us = self._records, self._records.commit_times_us
-        rows = records.get_rows(events.ContributionAcknowledged)
-        first_times_us: dict[int, int] = {}
-        for row in rows:
-            first_times_us[row.version] = min(
-                row.time_us, first_times_us.get(row.version, NEVER_US)
-            )
+        first_times_us = records.work.merges.first_acknowledgements_us
+        unexempted = self._create_unexempted((0, NEVER_US))  # This rule reads no contact.
         for version, acknowledged_us in sorted(first_times_us.items()):
             previous_us = commit_times_us.get(version - 1)
             if previous_us is None:
                 continue  # Either P1 or P2 reports this, or the job is live.
             end_us = commit_times_us.get(version, records.end_us)
             self._judge_deadline(
+                unexempted.find_round_deadline(previous_us, acknowledged_us),
                 partial(
                     Deadlines.find_round_deadline,
                     previous_us=previous_us,
@@ -132,7 +129,8 @@ class _RuleChecker:
             self._check.omissions.append(
                 "rule 4 in the drain, in which the relays of format 1 fetch no version"
             )
-        receptions = list_commit_times(records.get_rows(events.RelayAdopted))
+        receptions = list_commit_times(records.adoptions.first_relay_rows.values())
+        waits: list[tuple[int, int, int]] = []  # version, commit_us and end_us
         for version, commit_us in records.commit_times_us.items():
             if version == 0:
                 continue
@@ -143,12 +141,22 @@ class _RuleChecker:
             if is_delivered:
                 self._applied_rules.add(4)
             if end_us - commit_us > records.pass_window_us:
-                self._judge_deadline(
-                    partial(Deadlines.find_delivery_deadline, commit_us=commit_us, end_us=end_us),
-                    commit_us,
-                    end_us,
-                    f"no relay had version {version} or a later one before {format_time(end_us)}",
-                )
+                waits.append((version, commit_us, end_us))
+
+        def find_deadlines(group: list[tuple[int, int, int]]) -> list[Deadline | None]:
+            deadlines = self._create_unexempted((group[0][1], max(wait[2] for wait in group)))
+            return [deadlines.find_delivery_deadline(*wait[1:]) for wait in group]
+
+        groups = group_by_period(waits, itemgetter(1), records.pass_window_us)
+        deadlines = list(itertools.chain.from_iterable(records.map_items(find_deadlines, groups)))
+        for (version, commit_us, end_us), deadline in zip(waits, deadlines, strict=True):
+            self._judge_deadline(
+                deadline,
+                partial(Deadlines.find_delivery_deadline, commit_us=commit_us, end_us=end_us),
+                commit_us,
+                end_us,
+                f"no relay had version {version} or a later one before {format_time(end_us)}",
+            )
 
     def report_results(self) -> None:
         check, idle_rules = self._check, sorted(set(RULES) - self._applied_rules)
@@ -164,19 +172,38 @@ class _RuleChecker:
         results |= dict.fromkeys(self._violated_rules, "violated")
         check.measures["rule_results"] = {str(rule): result for rule, result in results.items()}
 
+    def _find_gap_deadlines(self, gaps: list[Interval]) -> list[Deadline | None]:
+        """Return them without exemptions. Also record whether rule 1 applied anywhere."""
+        records = self._records
+
+        def find_deadlines(group: list[Interval]) -> tuple[list[Deadline | None], bool]:
+            deadlines = self._create_unexempted(period := (group[0][0], group[-1][1]))
+            found = [deadlines.find_commit_deadline(*gap) for gap in group]
+            return found, deadlines.has_continuous_coverage(*period)
+
+        records.prepare_deadlines()
+        groups = group_by_period(gaps, itemgetter(0), records.pass_window_us)
+        results = list(records.map_items(find_deadlines, groups))
+        if any(is_continuous for _, is_continuous in results):
+            self._applied_rules.add(1)
+        return [deadline for found, _ in results for deadline in found]
+
     def _judge_deadline(
         self,
+        deadline: Deadline | None,
         find_deadline: Callable[[Deadlines], Deadline | None],
         start_us: int,
         end_us: int,
         message: str,
     ) -> Deadline | None:
-        """Judge a wait from `start_us` to `end_us`. Return its deadline, if it has one."""
+        """Judge a wait from `start_us` to `end_us`, given its `deadline` without exemptions.
+
+        Return its final deadline, if it has one.
+        """
 
         def is_missed(deadline: Deadline | None) -> bool:
             return deadline is not None and deadline.time_us < end_us
 
-        deadline = find_deadline(self._unexempted)
         if deadline is None:
             return None
         self._applied_rules.add(deadline.rule)
@@ -213,25 +240,6 @@ def report_missing_contacts(records: RunRecords, check: Check, subject: str) -> 
         check.add_violation(f"contacts.csv is missing, so nothing supports the {subject}")
     else:
         check.omissions.append(f"{subject}, because the job has not written contacts.csv")
-
-
-def _check_uploads(records: RunRecords, check: Check) -> None:
-    """Require that the relay sent every byte of each merged payload before the round closed."""
-    for key, version in records.merged_versions.items():
-        manifest, expected_count = records.manifests[version], records.count_payload_bytes(key)
-        close_us = to_microseconds(manifest.time_s)
-        ranges = merge_intervals(
-            (row.offset, row.offset + row.byte_count)
-            for row in records.uploads.get(key, ())
-            if row.time_us <= close_us
-        )
-        if ranges != [(0, expected_count)]:
-            entry = next(entry for entry in manifest.contributions if entry.id == key[0])
-            check.add_finding(
-                f"{key[0]} is merged in version {version}, but its relay had uploaded the byte "
-                f"ranges {ranges} of {expected_count} bytes",
-                records.has_entry_gap(manifest, entry),
-            )
 
 
 def _find_format_1_drain(records: RunRecords) -> tuple[int, int]:

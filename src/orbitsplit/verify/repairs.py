@@ -15,11 +15,8 @@ from orbitsplit.records.events import (
     DiskChanged,
     DiskListed,
     FaultFired,
-    ReaderAdopted,
-    RelayAdopted,
 )
 from orbitsplit.units import compute_transmission_us, to_seconds
-from orbitsplit.verify.disk_contents import VersionEntry, create_entries
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import (
@@ -28,8 +25,9 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
-from orbitsplit.verify.measures import Adoption
-from orbitsplit.verify.run_records import RunRecords, describe_earlier_contacts, format_time
+from orbitsplit.verify.manifests import VersionEntry
+from orbitsplit.verify.messages import describe_earlier_contacts, format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 REQUIRED_COPY_COUNT = 3
@@ -60,7 +58,7 @@ def check_repairs(records: RunRecords, check: Check, reported_versions: Collecti
     history = _CopyHistory(records)
     # The logs of a live job were read at different moments.
     end_us = records.end_us - (records.pass_window_us if records.state == "unfinished" else 0)
-    adoptions: list[Adoption] = [*records.get_rows(ReaderAdopted), *records.get_rows(RelayAdopted)]
+    adoptions = records.list_first_adoptions()
     first_adoption_us = min((row.time_us for row in adoptions), default=end_us)
     last_adopted = max((row.version for row in adoptions), default=0)
     longest_us = 0
@@ -104,7 +102,7 @@ class _CopyHistory:
         self._loss_times_us: list[int] = []  # one for each lost copy
         self._disks: defaultdict[int, set[bytes]] = defaultdict(set)
         self._entries: defaultdict[bytes, list[VersionEntry]] = defaultdict(list)  # by blob
-        for entry in create_entries(records.manifests).values():
+        for entry in records.disk_entries.values():
             for digest in (entry.digest, entry.manifest_digest):
                 self._entries[digest].append(entry)
         self._delays: dict[tuple[int, int, frozenset[int]], _Delays] = {}

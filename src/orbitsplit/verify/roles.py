@@ -1,7 +1,7 @@
 """Which satellites were involved in the open round at a given time."""
 
 import bisect
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from operator import attrgetter
 
 import numpy as np
@@ -14,20 +14,23 @@ _get_time_us = attrgetter("time_us")
 
 
 class Roles:
-    """`terms` and `replica_sets` must be in time order."""
+    """`terms` and `replica_sets` must be in time order.
+
+    `read_transmissions` yields at least those in a closed range of times.
+    """
 
     def __init__(
         self,
         terms: Sequence[TermStarted],
         replica_sets: Sequence[ReplicasChanged],
-        transmissions: Transmissions,
+        read_transmissions: Callable[[int, int], Iterable[Transmissions]],
         contacts: Contacts | None,
         node_table: NodeTable,
         pass_window_us: int,
     ) -> None:
         self._terms = terms
         self._replica_sets = replica_sets
-        self._transmissions = transmissions
+        self._read_transmissions = read_transmissions
         self._contacts, self._node_table = contacts, node_table
         self._window_us = pass_window_us
 
@@ -60,12 +63,13 @@ class Roles:
         own = self._contacts.select_source(satellite).select_overlapping(start_us, end_us)
         if self._node_table.is_relay(own.destination).any():
             return True
-        links = self._transmissions
-        return bool(
+        start_us -= self._window_us
+        return any(
             np.any(
                 links.is_round_traffic
                 & ((links.source == satellite) | (links.destination == satellite))
                 & (links.start_us <= end_us)
-                & (links.end_us >= start_us - self._window_us)
+                & (links.end_us >= start_us)
             )
+            for links in self._read_transmissions(start_us, end_us)
         )

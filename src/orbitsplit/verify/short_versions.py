@@ -8,9 +8,10 @@ Where a longer gap may follow, the version is only counted.
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us, to_microseconds
 from orbitsplit.verify.deadlines import measure_cycle_costs
-from orbitsplit.verify.intervals import measure_overlap_us, merge_intervals
+from orbitsplit.verify.intervals import measure_overlap_us, merge_intervals, unite_intervals
 from orbitsplit.verify.links import Contacts
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 # A close is planned for two rounds of up to 3W, and a training that slow sensors prolong.
@@ -24,7 +25,7 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
     if required_count is None or contacts is None:
         return
     uplinks = contacts.select_uplinks(records.node_table)
-    covered = merge_intervals(zip(uplinks.start_us.tolist(), uplinks.end_us.tolist(), strict=True))
+    covered = unite_intervals(uplinks.start_us, uplinks.end_us)
     horizon_us = _PLANNED_WINDOW_COUNT * window_us
     horizon_us += to_microseconds(records.facts.training_duration_s)
     # A resume can follow an earlier drain, whose `TrainingStopped` row it has removed.
@@ -39,7 +40,7 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
         duration_s = max(phase.round.duration_s for phase in phases)
     can_be_long = to_microseconds(duration_s) > 3 * window_us
     for number, manifest in records.manifests.items():
-        parent, count = records.manifests.get(number - 1), len(manifest.contributions)
+        parent, count = records.manifests.get(number - 1), len(manifest.relays)
         close_us = to_microseconds(manifest.time_s)
         if parent is None or count >= required_count or close_us >= stop_us:
             continue
@@ -70,7 +71,7 @@ def _has_only_brief_gaps(
 ) -> bool:
     """Return whether enough relays' cycles take at most W/2, with all their gaps in the range."""
     node_table, links = records.node_table, records.scenario.links
-    costs = measure_cycle_costs(records, contacts, records.facts.update_byte_count)
+    costs = measure_cycle_costs(records, records.facts.update_byte_count)
     contacts = contacts.select_overlapping(start_us, end_us)
     served_count = 0
     for node in node_table.relays:

@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from orbitsplit.records import events
 from orbitsplit.records.row_tables import BATCH_ROW_COUNT, RowTable
-from orbitsplit.verify.links import IntArray
-from orbitsplit.verify.run_records import RunRecords
+from orbitsplit.verify.links import BoolArray, IntArray
+from orbitsplit.verify.window import Window
 
 _KEY_FIELDS = ("sensor", "relay", "attachment", "base_version", "step")
 
@@ -35,6 +35,25 @@ class Steps:
             f"attachment {self.attachment[index]}, base_version {self.base_version[index]})"
         )
 
+    def select_rows(self, selection: BoolArray | IntArray) -> "Steps":
+        return Steps(*(column[selection] for column in vars(self).values()))
+
+    def sort_by_sensor(self) -> "Steps":
+        return self.select_rows(np.argsort(self.sensor, kind="stable"))
+
+    def mark_sensor_starts(self) -> BoolArray:
+        """Return which rows have another sensor than the previous row."""
+        is_first = np.ones(len(self.sensor), np.bool_)
+        is_first[1:] = self.sensor[1:] != self.sensor[:-1]
+        return is_first
+
+
+def concatenate_steps(first: Steps, second: Steps) -> Steps:
+    """The keys of different windows are not comparable."""
+    return Steps(
+        *map(np.concatenate, zip(vars(first).values(), vars(second).values(), strict=True))
+    )
+
 
 @dataclass(frozen=True)
 class StepTables:
@@ -48,13 +67,12 @@ class StepTables:
     abandonment_reasons: NDArray[np.object_]
     refused_gradient_count: int
     adoptions: IntArray  # rows: time_us, sensor and version
-    moves: IntArray  # rows: time_us, sensor, relay and attachment
 
 
-def load_step_tables(records: RunRecords) -> StepTables:
+def load_step_tables(window: Window) -> StepTables:
     row_types = (events.StepSent, events.StepApplied, events.StepRefused, events.StepAbandoned)
-    tables = [_list_columns(records, row_type, "time_us", *_KEY_FIELDS) for row_type in row_types]
-    tables.append(_expand_gradients(records.get_table(events.GradientsSent)))
+    tables = [_list_columns(window, row_type, "time_us", *_KEY_FIELDS) for row_type in row_types]
+    tables.append(_expand_gradients(window.get_table(events.GradientsSent)))
     keys = number_tuples(map(np.concatenate, list(zip(*tables, strict=True))[1:]))
     offsets = np.cumsum([len(table[0]) for table in tables])
     sent, applied, refused, abandoned, used = (
@@ -68,13 +86,10 @@ def load_step_tables(records: RunRecords) -> StepTables:
         refused,
         abandoned,
         used,
-        np.array([row.reason for row in records.get_rows(events.StepRefused)], np.object_),
-        np.array([row.reason for row in records.get_rows(events.StepAbandoned)], np.object_),
-        len(records.get_rows(events.GradientRefused)),
-        np.stack(_list_columns(records, events.SensorAdopted, "time_us", "sensor", "version")),
-        np.stack(
-            _list_columns(records, events.SensorMoved, "time_us", "sensor", "relay", "attachment")
-        ),
+        np.array([row.reason for row in window.get_rows(events.StepRefused)], np.object_),
+        np.array([row.reason for row in window.get_rows(events.StepAbandoned)], np.object_),
+        len(window.get_rows(events.GradientRefused)),
+        np.stack(_list_columns(window, events.SensorAdopted, "time_us", "sensor", "version")),
     )
 
 
@@ -108,8 +123,8 @@ def _rank_values(values: IntArray) -> IntArray:
     return ranks
 
 
-def _list_columns(records: RunRecords, row_type: type[events.Row], *fields: str) -> list[IntArray]:
-    return list(map(records.get_table(row_type).get_column, fields))
+def _list_columns(window: Window, row_type: type[events.Row], *fields: str) -> list[IntArray]:
+    return list(map(window.get_table(row_type).get_column, fields))
 
 
 def _expand_gradients(table: RowTable[events.GradientsSent]) -> list[IntArray]:

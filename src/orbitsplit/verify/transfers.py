@@ -13,6 +13,7 @@ from orbitsplit.records.events import TransmissionLost
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.cycle import CycleCosts, compute_loss_factor
 from orbitsplit.verify.ground_links import GroundLinks, Link, Window
+from orbitsplit.verify.intervals import Interval
 from orbitsplit.verify.run_records import RunRecords
 
 _MAX_LOSS_WINDOW_DIVISOR = 64  # A real loss counts as at most W / this of link time.
@@ -20,14 +21,22 @@ _MAX_LOSS_WINDOW_DIVISOR = 64  # A real loss counts as at most W / this of link 
 
 class Transfers:
     def __init__(
-        self, records: RunRecords, costs: CycleCosts, links: GroundLinks, has_allowances: bool
+        self,
+        records: RunRecords,
+        costs: CycleCosts,
+        period: Interval,
+        links: GroundLinks,
+        has_allowances: bool,
     ) -> None:
+        """Only the real losses within `period` are charged."""
         self._records = records
         self._costs = costs
         self._links = links
         self._has_allowances = has_allowances
         self._lost_rows: defaultdict[int, list[TransmissionLost]] = defaultdict(list)
-        for row in records.lost_rows if has_allowances else ():
+        for row in records.get_rows(TransmissionLost) if has_allowances else ():
+            if row.end_us < period[0] or period[1] < row.time_us:
+                continue
             relay = records.node_table.get_link_relay_index(row.source_node, row.destination_node)
             self._lost_rows[relay].append(row)
         self._gateway_faults = [

@@ -68,6 +68,14 @@ class Check:
         if len(self.unconfirmed) < MAX_LISTED_VIOLATION_COUNT:
             self.unconfirmed.append(message)
 
+    def add_findings(self, other: "Check") -> None:
+        """Add what `other` found in a part of the run."""
+        self.violation_count += other.violation_count
+        self.violations = (self.violations + other.violations)[:MAX_LISTED_VIOLATION_COUNT]
+        self.unconfirmed_count += other.unconfirmed_count
+        self.unconfirmed = (self.unconfirmed + other.unconfirmed)[:MAX_LISTED_VIOLATION_COUNT]
+        self.omissions += other.omissions
+
     def to_dict(self) -> dict[str, Any]:
         derived = {"passed": self.passed, "result": self.result, "detail": self.detail}
         return dataclasses.asdict(self) | derived

@@ -1,13 +1,11 @@
 """P1: each version has one digest and one parent, and no client's adopted number falls."""
 
-from collections.abc import Iterable
-
 from orbitsplit.records import events
 from orbitsplit.records.layout import READER_LOG
 from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.verify.adoptions import describe_other_digest, format_client
 from orbitsplit.verify.intervals import has_time_in_range
-from orbitsplit.verify.measures import Adoption
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 
@@ -16,24 +14,15 @@ def check_versions(records: RunRecords, check: Check) -> None:
         check.add_violation(message)
     _check_chain(records, check)
     _check_reader_rows(records, check)
-    digests = {number: manifest.digest for number, manifest in records.manifests.items()}
-    relay_rows = records.get_rows(events.RelayAdopted)
-    sensor_rows = records.get_table(events.SensorAdopted)
-    reader_rows = records.get_rows(events.ReaderAdopted)
-    client_count = sum(
-        _check_adoptions(records, check, digests, adoptions)
-        for adoptions in (
-            (("reader", row) for row in reader_rows),
-            ((f"relay-{row.relay}", row) for row in relay_rows),
-            ((f"sensor-{row.sensor}", row) for row in sensor_rows),
-        )
-    )
-    adoption_count = len(relay_rows) + len(sensor_rows) + len(reader_rows)
+    adoptions = records.adoptions
+    unstored_versions = _check_unstored_versions(records, check)
+    check.add_findings(adoptions.check)
+    adoption_count, client_count = adoptions.row_count, adoptions.count_clients()
     check.notes.append(
         f"versions 0 to {records.latest_version}, "
         f"{adoption_count:,} adoptions by {client_count:,} clients"
     )
-    if unstored_versions := sorted(digests.keys() - records.manifests.keys()):
+    if unstored_versions:
         check.notes.append(f"adopted but absent from versions/: {unstored_versions}")
     check.measures.update(latest_version=records.latest_version, adoption_count=adoption_count)
 
@@ -43,7 +32,7 @@ def _check_chain(records: RunRecords, check: Check) -> None:
     if records.is_finished and not manifests:
         check.add_violation("versions/ holds no manifest")
     for number, manifest in manifests.items():
-        digest = records.compute_version_digest(number)
+        digest = manifest.version_file_digest
         if digest is None:
             check.add_violation(f"version {number} has a manifest but no safetensors file")
         elif digest != manifest.digest:
@@ -89,43 +78,16 @@ def _check_reader_rows(records: RunRecords, check: Check) -> None:
         )
 
 
-def _check_adoptions(
-    records: RunRecords,
-    check: Check,
-    digests: dict[int, str],
-    adoptions: Iterable[tuple[str, Adoption]],
-) -> int:
-    """Return the number of clients. Adds versions without a manifest to `digests`."""
-    manifests = records.manifests
-    close_times_us = {number: to_microseconds(item.time_s) for number, item in manifests.items()}
-    last_rows: dict[str, Adoption] = {}
-    for client, row in adoptions:
-        digest = row.digest.hex()
+def _check_unstored_versions(records: RunRecords, check: Check) -> list[int]:
+    """Return the adopted versions that have no manifest. A live job may not have saved the last."""
+    digests: dict[int, bytes] = {}
+    for row in records.adoptions.unstored_rows:
         if row.version not in digests:
-            digests[row.version] = digest
+            digests[row.version] = row.digest
             if records.is_finished or row.version < records.latest_version:
                 check.add_violation(
-                    f"{client} adopted version {row.version}, which has no manifest"
+                    f"{format_client(row)} adopted version {row.version}, which has no manifest"
                 )
-        elif digest != digests[row.version]:
-            check.add_violation(
-                f"{client} adopted version {row.version} with digest {digest}, "
-                f"but its digest is {digests[row.version]}"
-            )
-        elif row.time_us < close_times_us.get(row.version, 0):
-            check.add_violation(
-                f"{client} adopted version {row.version} at {format_time(row.time_us)}, "
-                f"before its round closed at {manifests[row.version].time_s} s"
-            )
-        last = last_rows.get(client, row)
-        # The number must not fall in the order written, nor in the order of time.
-        if row.version < last.version or (
-            row.version > last.version and row.time_us < last.time_us
-        ):
-            lower, higher = sorted((row, last), key=lambda item: item.version)
-            check.add_violation(
-                f"{client} adopted version {lower.version} at {format_time(lower.time_us)}, "
-                f"after version {higher.version} at {format_time(higher.time_us)}"
-            )
-        last_rows[client] = row
-    return len(last_rows)
+        elif row.digest != digests[row.version]:
+            check.add_violation(describe_other_digest(row, digests[row.version].hex()))
+    return sorted(digests)

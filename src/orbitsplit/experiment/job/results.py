@@ -37,7 +37,7 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.probes import format_probe_row, write_probe_clips
-from orbitsplit.records.round_sums import encode_round_sum
+from orbitsplit.records.round_sums import STATE_INTERVAL, encode_round_sum
 from orbitsplit.records.run import Run, is_drain_version
 from orbitsplit.simulation.version_files import extend_manifest_chain, format_manifest
 from orbitsplit.simulation.world import World
@@ -236,7 +236,7 @@ class Results:
             merged_sum = np.frombuffer(published.merged_sum, dtype=np.int64)
             write_atomically(
                 self._get_path(AUDIT_DIRECTORY, number),
-                encode_round_sum(merged_sum),
+                encode_round_sum(merged_sum, None if number % STATE_INTERVAL else published.state),
                 sync=True,
             )
         if self._world.scenario.record.payloads:

@@ -8,14 +8,14 @@ from orbitsplit.verify.carriers.resources import (
     check_exclusions,
     report_merge_rates,
 )
-from orbitsplit.verify.carriers.waits import list_waits
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 
 def check_carriers(records: RunRecords, checks: dict[str, Check]) -> None:
     """Without contacts.csv, `check_progress` and `check_budgets` report what is not judged."""
-    waits = list_waits(records)
+    assert records.work.relay_times is not None
+    waits = records.work.relay_times.list_waits()
     if contacts := records.contacts:
         CarriedProgress(records, contacts, waits, checks["P4"]).check_rules()
         check_antennas(records, checks["F2"], contacts)

@@ -1,7 +1,6 @@
 """P4 with carriers: rules 1, 2 and 4 with U and D as a cycle's transfers, and rule 5."""
 
 import bisect
-import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -9,14 +8,15 @@ import numpy as np
 
 from orbitsplit.records import events
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds, to_seconds
+from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
 from orbitsplit.verify.carriers.bounds import DeliveryBounds
 from orbitsplit.verify.carriers.disturbances import Disturbances, mark_overlaps
 from orbitsplit.verify.carriers.waits import Wait
 from orbitsplit.verify.cycle import compute_cycle_costs
 from orbitsplit.verify.deadlines import Deadlines
 from orbitsplit.verify.links import BoolArray, Contacts, FloatArray
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 RULES = (1, 2, 3, 4, 5)
@@ -38,7 +38,7 @@ class CarriedProgress:
         self._results = dict.fromkeys(RULES, "not_applicable")
         self._unbounded_count = 0
         self._loss_times_us: defaultdict[int, list[int]] = defaultdict(list)  # by relay
-        for row in records.lost_rows:
+        for row in records.get_rows(events.TransmissionLost):
             relay = records.node_table.get_link_relay_index(row.source_node, row.destination_node)
             bisect.insort(self._loss_times_us[relay], row.time_us)
         self._write_us = compute_cycle_costs(
@@ -154,7 +154,7 @@ class CarriedProgress:
                 relay, starts_us[0] - loss_range_us, starts_us[0] + loss_range_us
             )
             fetched_us = bounds.compute_download_us(relay, starts_us, loss_us)
-            sensors = records.availability.get_relay(relay, assumes_sensors=False)
+            sensors = records.availability.select_relay(relay, assumes_sensors=False)
             trained_us = sensors.compute_results_s(fetched_us / SECOND_US, planned_s) * SECOND_US
             committed_us = bounds.compute_upload_us(relay, trained_us, loss_us) + self._write_us
             has_cycle |= (
@@ -169,18 +169,17 @@ class CarriedProgress:
 
     def _check_open_rounds(self) -> None:
         """Rule 3, which no carrier can delay."""
-        records, first_times_us = self._records, dict[int, int]()
-        for row in records.get_rows(events.ContributionAcknowledged):
-            first_times_us[row.version] = min(
-                row.time_us, first_times_us.get(row.version, NEVER_US)
-            )
+        records = self._records
+        first_times_us = records.work.merges.first_acknowledgements_us
         for version, acknowledged_us in sorted(first_times_us.items()):
             if (previous_us := records.commit_times_us.get(version - 1)) is None:
                 continue  # Either P1 or P2 reports this, or the job is live.
             self._apply_rule(3)
             end_us = records.commit_times_us.get(version, records.end_us)
-            for exempt_range in (None, (previous_us, end_us)):
-                deadlines = Deadlines(records, self._contacts, exempt_range)
+            for has_exemptions in (False, True):
+                deadlines = Deadlines(
+                    records, self._contacts, (previous_us, end_us), has_exemptions=has_exemptions
+                )
                 deadline = deadlines.find_round_deadline(previous_us, acknowledged_us)
                 if end_us <= deadline.time_us:
                     break
@@ -199,7 +198,7 @@ class CarriedProgress:
         versions = sorted(set(records.commit_times_us) - {0})
         commits_us = np.array([records.commit_times_us[item] for item in versions], np.float64)
         first_times_us = np.full(max(versions, default=0) + 1, float(records.end_us))
-        for row in records.get_rows(events.RelayAdopted):
+        for row in records.adoptions.first_relay_rows.values():
             if row.version < len(first_times_us):
                 first_times_us[row.version] = min(first_times_us[row.version], row.time_us)
         received_us = np.minimum.accumulate(first_times_us[::-1])[::-1][versions]
@@ -305,7 +304,7 @@ class CarriedProgress:
             started_us = min(started_us, records.stop_us)
             if started_us - free_us <= self._window_us:
                 continue
-            sensors = records.availability.get_relay(relay, assumes_sensors=False)
+            sensors = records.availability.select_relay(relay, False, (free_us, started_us))
             deadline_us = sensors.find_result_us(free_us, planned_us) + self._window_us
             node = records.node_table.get_relay_node(relay)
             if deadline_us < started_us and not (
@@ -323,14 +322,9 @@ class CarriedProgress:
     def _iterate_idle_periods(self) -> Iterator[tuple[int, int, int]]:
         """Yield a relay, when it could train on a new version, and when it began."""
         records = self._records
-        first_starts_us: dict[int, int] = {}
-        for row in records.get_rows(events.TrainingStarted):
-            first_starts_us.setdefault(row.relay, row.time_us)
-        rows = records.get_rows(events.RelayAdopted)
-        for relay, adoptions in itertools.groupby(
-            sorted(rows, key=lambda row: row.relay), lambda row: row.relay
-        ):
-            yield relay, next(adoptions).time_us, first_starts_us.get(relay, NEVER_US)
+        assert records.work.relay_times is not None
+        for relay, adopted_us, started_us in records.work.relay_times.iterate_first_times():
+            yield relay, adopted_us, started_us
             node = records.node_table.get_relay_node(relay)
             for wait in self._waits.get(relay, ()):
                 free_us = max(wait.outcome_us, wait.adopted_us)

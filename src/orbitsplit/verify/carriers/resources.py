@@ -6,11 +6,13 @@ import statistics
 import numpy as np
 
 from orbitsplit.contacts.rows import compute_pair_keys, find_union_starts
+from orbitsplit.records.events import BufferChanged
 from orbitsplit.units import SECOND_US, format_bytes
 from orbitsplit.verify.carriers.waits import Wait
 from orbitsplit.verify.inclusion_bound import ATTEMPT_COUNT
 from orbitsplit.verify.links import Contacts
-from orbitsplit.verify.run_records import RunRecords, format_time
+from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 DAY_US = 24 * 3600 * SECOND_US
@@ -19,7 +21,7 @@ DAY_US = 24 * 3600 * SECOND_US
 def check_buffers(records: RunRecords, check: Check) -> None:
     limit, node_table = records.scenario.constellation.buffer_bytes, records.node_table
     peaks = [0] * node_table.satellite_count
-    for row in records.buffer_rows:
+    for row in records.get_rows(BufferChanged):
         if node_table.is_satellite(row.satellite):
             if peaks[row.satellite] <= limit < row.byte_count:
                 check.add_violation(
@@ -59,10 +61,8 @@ def check_antennas(records: RunRecords, check: Check, contacts: Contacts) -> Non
 def report_merge_rates(records: RunRecords, check: Check) -> None:
     """Count the versions until training stopped."""
     counts = [0] * records.node_table.relay_count
-    for version, manifest in records.manifests.items():
-        for entry in manifest.contributions if version <= records.final_version else ():
-            if (relay := entry.parse_relay()) is not None and relay < len(counts):
-                counts[relay] += 1
+    for relay, _, _ in records.iterate_inclusions(records.final_version):
+        counts[relay] += 1
     rates = [count * DAY_US / max(records.stop_us, 1) for count in counts]
     check.notes.append(
         f"merges per relay and day: mean {statistics.mean(rates):.1f}, minimum {min(rates):.1f} "

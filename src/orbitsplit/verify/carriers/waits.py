@@ -1,12 +1,15 @@
 """Each result of a relay's training, and when the relay could train again."""
 
-import bisect
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import NamedTuple
+
+import numpy as np
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
-from orbitsplit.verify.run_records import RunRecords
+from orbitsplit.verify.links import IntArray
+from orbitsplit.verify.window import Window
 
 _OUTCOME_TYPES = (
     events.ContributionAcknowledged,
@@ -28,20 +31,55 @@ class Wait(NamedTuple):
     next_training_us: int  # its start
 
 
-def list_waits(records: RunRecords) -> defaultdict[int, list[Wait]]:
-    """Return each relay's waits in order. Work that a crash destroyed has none."""
+class RelayTimes:
+    """The times from which the waits follow, in one window or in several. Each row begins with a relay."""
+
+    def __init__(self, window: Window) -> None:
+        adoptions = window.get_rows(events.RelayAdopted)
+        starts = window.get_rows(events.TrainingStarted)
+        self._adoptions = [_create_table([(r.relay, r.version, r.time_us) for r in adoptions], 3)]
+        self._starts = [_create_table([(row.relay, row.time_us) for row in starts], 2)]
+        self._results = [_create_table(list(_iterate_results(window)), 6)]
+
+    def add_times(self, later: "RelayTimes") -> None:
+        self._adoptions += later._adoptions
+        self._starts += later._starts
+        self._results += later._results
+
+    def iterate_first_times(self) -> Iterator[tuple[int, int, int]]:
+        """Yield each relay that has adopted a version, when it first did, and when it first trained."""
+        starts = _group_by_relay(self._starts)
+        for relay, rows in _group_by_relay(self._adoptions).items():
+            yield relay, int(rows[0, 1]), int(starts[relay][0, 0]) if relay in starts else NEVER_US
+
+    def list_waits(self) -> dict[int, list[Wait]]:
+        """Return each relay's waits in order. Work that a crash destroyed has none."""
+        adoptions, starts = _group_by_relay(self._adoptions), _group_by_relay(self._starts)
+        waits: defaultdict[int, list[Wait]] = defaultdict(list)
+        for relay, results in _group_by_relay(self._results).items():
+            versions, adopted_us = adoptions.get(relay, np.empty((0, 2), np.int64)).T
+            starts_us = np.sort(starts.get(relay, np.empty(0, np.int64)).ravel())
+            adopted_us, starts_us = np.append(adopted_us, NEVER_US), np.append(starts_us, NEVER_US)
+            results = results[np.argsort(results[:, 1], kind="stable")]
+            waits[relay] = [
+                Wait(base, ready_us, outcome_us, bool(is_stale), version, *later_us)
+                for (base, ready_us, outcome_us, is_stale, version), *later_us in zip(
+                    results.tolist(),
+                    adopted_us[np.searchsorted(versions, results[:, 4])].tolist(),
+                    starts_us[np.searchsorted(starts_us[:-1], results[:, 1])].tolist(),
+                    strict=True,
+                )
+            ]
+        return waits
+
+
+def _iterate_results(window: Window) -> Iterator[tuple[int, ...]]:
+    """Yield the relay and the first five fields of each `Wait`."""
     outcomes: defaultdict[tuple[int, int], list[events.ContributionRow]] = defaultdict(list)
     for row_type in _OUTCOME_TYPES:
-        for outcome in records.get_rows(row_type):
+        for outcome in window.get_rows(row_type):
             outcomes[outcome.relay, outcome.base_version].append(outcome)
-    adoptions: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
-    for adoption in records.get_rows(events.RelayAdopted):
-        adoptions[adoption.relay].append((adoption.version, adoption.time_us))
-    starts_us: defaultdict[int, list[int]] = defaultdict(list)
-    for start in records.get_rows(events.TrainingStarted):
-        bisect.insort(starts_us[start.relay], start.time_us)
-    waits: defaultdict[int, list[Wait]] = defaultdict(list)
-    for row in records.get_rows(events.TrainingFinished):
+    for row in window.get_rows(events.TrainingFinished):
         later = (
             item for item in outcomes[row.relay, row.base_version] if item.time_us >= row.time_us
         )
@@ -51,20 +89,21 @@ def list_waits(records: RunRecords) -> defaultdict[int, list[Wait]]:
         ):
             continue
         next_version = row.base_version + 1
-        if records.scenario.round.commit_rule == "all":  # A round has one contribution of a relay.
+        # A round has one contribution of a relay.
+        if window.records.scenario.round.commit_rule == "all":
             next_version = getattr(first, "version", next_version)
-        own, own_starts_us = adoptions[row.relay], starts_us[row.relay]
-        adoption_index = bisect.bisect_left(own, (next_version, 0))
-        start_index = bisect.bisect_left(own_starts_us, row.time_us)
-        waits[row.relay].append(
-            Wait(
-                row.base_version,
-                row.time_us,
-                first.time_us if first else NEVER_US,
-                getattr(first, "reason", None) == "stale",
-                next_version,
-                own[adoption_index][1] if adoption_index < len(own) else NEVER_US,
-                own_starts_us[start_index] if start_index < len(own_starts_us) else NEVER_US,
-            )
-        )
-    return waits
+        outcome_us = first.time_us if first else NEVER_US
+        is_stale = getattr(first, "reason", None) == "stale"
+        yield row.relay, row.base_version, row.time_us, outcome_us, is_stale, next_version
+
+
+def _create_table(rows: list[tuple[int, ...]], column_count: int) -> IntArray:
+    return np.array(rows, np.int64).reshape(-1, column_count)
+
+
+def _group_by_relay(tables: list[IntArray]) -> dict[int, IntArray]:
+    """Return the other columns by relay, in ascending order of that."""
+    rows = np.vstack(tables)
+    rows = rows[np.argsort(rows[:, 0], kind="stable")]
+    relays, starts = np.unique(rows[:, 0], return_index=True)
+    return dict(zip(relays.tolist(), np.split(rows[:, 1:], starts[1:]), strict=False))

@@ -1,0 +1,333 @@
+"""P2: recomputes each version from its parent and its stored sum.
+
+That needs the strategy's state, which follows from all earlier versions. `audit/` has it after every
+segment of versions, so the segments can be recomputed in parallel. A stored state is only a guess:
+the segment's result counts if the previous segment ends with that state, and is otherwise computed again.
+"""
+
+import contextlib
+import itertools
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
+
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.learning.layout import parse_tensors
+from orbitsplit.learning.merge.checksums import compute_checksums
+from orbitsplit.learning.merge.merger import Merger, Origin
+from orbitsplit.learning.process_settings import isolate_caller
+from orbitsplit.learning.version_format import VersionFormat
+from orbitsplit.records.files import format_version_stem
+from orbitsplit.records.layout import AUDIT_DIRECTORY, MIGRATED_SUM_FILE
+from orbitsplit.records.round_sums import STATE_INTERVAL, decode_round_sum, decode_strategy_state
+from orbitsplit.scenario import Scenario, list_factories
+from orbitsplit.user_code.stored_code import open_stored_code
+from orbitsplit.verify.contributions import Checksums, sum_checksums
+from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger
+from orbitsplit.verify.manifests import Manifest, compute_hex_digest
+from orbitsplit.verify.run_index import RunIndex
+from orbitsplit.verify.verdict import Check
+from orbitsplit.verify.window import Window, list_manifest_numbers
+
+_UNMERGED_OMISSION = "the weight rule and the versions' bytes, because"
+UNLOADED_CODE_OMISSION = f"{_UNMERGED_OMISSION} the strategy cannot be loaded"
+# The settings of the factories that `Merger` calls
+_MERGE_KEY = re.compile(
+    r"(before_fork\[\d+]\.)?(strategy\.|training\.(algorithm|update_codec)_)(factory$|arguments\.)"
+)
+
+
+class _Mergers(NamedTuple):
+    """Those of a run's versions before and after its migration."""
+
+    earlier: EarlierMerger | None
+    current: Merger
+    first_current_version: int
+
+    def get_merger(self, version: int) -> Merger:
+        earlier = self.earlier if version < self.first_current_version else None
+        return (earlier or self.current).get_phase(version - 1)
+
+
+@dataclass
+class Audit:
+    """Of consecutive versions."""
+
+    check: Check = field(default_factory=lambda: Check("P2", ""))
+    checksums: dict[int, tuple[int, ...]] = field(default_factory=dict)  # of the sums, by version
+    migrated_count: int = 0  # of the versions whose checksums have been compared here
+    recomputed_count: int = 0
+    state: bytes | None = None  # after the last version; None if the chain of sums has broken
+
+    def add_audit(self, later: "Audit") -> None:
+        self.check.add_findings(later.check)
+        self.checksums |= later.checksums
+        self.migrated_count += later.migrated_count
+        self.recomputed_count += later.recomputed_count
+        self.state = later.state
+
+
+def audit_versions(records: RunIndex, runs_code: bool) -> Audit:
+    """What other code or files than the job's would compute is no evidence against the job."""
+    if records.latest_version == 0:
+        return Audit()
+    if not any(map(_MERGE_KEY.match, list_factories(records.scenario))):
+        return _audit_merges(records, records.scenario, has_plugins=False)
+    if not runs_code:
+        omission = f"{_UNMERGED_OMISSION} only `verify` executes the job's plug-ins"
+        return _audit_sums(records, omission)
+
+    def audit_with_plugins() -> Audit:
+        with isolate_caller():
+            return _audit_merges(records, code.scenario, has_plugins=True)
+
+    try:
+        with open_stored_code(records.scenario, records.run.path, _MERGE_KEY.match) as code:
+            return code.call_function(audit_with_plugins)
+    except InputError as error:
+        return _audit_sums(records, f"{UNLOADED_CODE_OMISSION} ({error})")
+
+
+def check_checksums(
+    check: Check, version: int, expected: Checksums, actual: tuple[int, ...]
+) -> bool:
+    """Return whether the `expected` checksums are known, so that they could be compared."""
+    if expected is not None and expected != actual:
+        check.add_violation(
+            f"the sum of version {version} is not the weighted sum of the payloads in "
+            "its manifest: the checksums differ"
+        )
+    return expected is not None
+
+
+def _audit_sums(records: RunIndex, omission: str) -> Audit:
+    audit = Audit()
+    audit.check.omissions.append(omission)
+    for result in records.map_items(
+        lambda numbers: _audit_segment(records, None, numbers, None), _list_segments(records)
+    ):
+        audit.add_audit(result)
+    return audit
+
+
+def _audit_merges(records: RunIndex, scenario: Scenario, has_plugins: bool) -> Audit:
+    """A plug-in runs only in this process, which observes what it reads."""
+    if isinstance(mergers := _load_mergers(records, scenario), str):
+        return _audit_sums(records, mergers)
+    audit, segments = Audit(state=mergers.get_merger(0).initial_state), _list_segments(records)
+    initial_state = audit.state
+
+    def guess_segment(numbers: list[int]) -> tuple[bytes | None, Audit | None]:
+        state = _read_state(records, numbers[0] - 1) if numbers[0] > 1 else initial_state
+        return state, None if state is None else _audit_segment(records, mergers, numbers, state)
+
+    is_parallel = records.process_limit > 1 and not has_plugins
+    # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
+    with threadpool_limits(1):
+        guesses: Iterable[tuple[bytes | None, Audit | None]] = (
+            records.map_items(guess_segment, segments)
+            if is_parallel
+            else [(None, None)] * len(segments)
+        )
+        for numbers, (state, result) in zip(segments, guesses, strict=True):
+            if result is None or state != audit.state:
+                result = _audit_segment(records, mergers, numbers, audit.state)
+            audit.add_audit(result)
+    if audit.recomputed_count < sum(map(len, segments)):
+        audit.check.omissions.append(
+            f"the bytes of versions after {audit.recomputed_count}, where the chain of sums breaks"
+        )
+    return audit
+
+
+def _list_segments(records: RunIndex) -> list[list[int]]:
+    numbers = (number for number in records.manifests if number > 0)
+    groups = itertools.groupby(numbers, key=lambda number: (number - 1) // STATE_INTERVAL)
+    return [list(group) for _, group in groups]
+
+
+def _audit_segment(
+    records: RunIndex, mergers: _Mergers | None, numbers: list[int], state: bytes | None
+) -> Audit:
+    """`state` is the strategy's before the first of `numbers`."""
+    audit = Audit()
+    check = audit.check
+    for number in numbers:
+        manifest = records.manifests[number].read_manifest()
+        merged_sum = _load_sum(records, check, _format_sum_name(number))
+        is_first = number == records.format_history.first_current_version
+        if merged_sum is None:
+            state = None
+        elif is_first and (records.run.path / MIGRATED_SUM_FILE).exists():
+            audit.migrated_count += _check_migrated_sum(records, check, mergers, number, merged_sum)
+        else:
+            audit.checksums[number] = compute_checksums(merged_sum)
+        if mergers is None:
+            continue
+        phase = mergers.get_merger(number)
+        _check_weights(records, check, phase, manifest)
+        if state is None or merged_sum is None:
+            continue
+        if mergers.earlier and number == mergers.first_current_version:
+            try:
+                state = mergers.earlier.convert_state(
+                    state, mergers.current, number - 1, records.run.load_version
+                )
+            except InputError:  # P1 reports the damaged version.
+                state = None
+                continue
+        state = _recompute_version(records, check, phase, manifest, merged_sum, state)
+        audit.recomputed_count += state is not None
+    audit.state = state
+    return audit
+
+
+def _format_sum_name(version: int) -> str:
+    return f"{AUDIT_DIRECTORY}/{format_version_stem(version)}.safetensors"
+
+
+def _read_state(records: RunIndex, version: int) -> bytes | None:
+    with contextlib.suppress(OSError, ValueError):  # Its own segment reports that.
+        return decode_strategy_state((records.run.path / _format_sum_name(version)).read_bytes())
+    return None
+
+
+def _load_mergers(records: RunIndex, scenario: Scenario) -> _Mergers | str:
+    """Return the omission if they cannot be built."""
+    initial_file = records.read_intact_version(0)
+    if initial_file is None:
+        omission = f"{_UNMERGED_OMISSION} version 0 is missing or corrupt"
+    else:
+        facts = records.facts
+        tensors = parse_tensors(initial_file)
+        version_format = VersionFormat(tensors, tensors.keys() & facts.frozen_names)
+        release, history = records.run.earlier_release, records.format_history
+        try:
+            earlier = (
+                build_earlier_merger(
+                    release, scenario, initial_file, facts.relay_count, version_format
+                )
+                if release
+                else None
+            )
+            if earlier and history.needs_migration():
+                return _Mergers(earlier, earlier, history.first_current_version)
+            current = Merger(
+                scenario,
+                initial_file,
+                facts.buffer_names,
+                facts.relay_count,
+                version_format,
+                facts.parameter_aliases,
+                facts.wide_buffer_names,
+                facts.fine_buffer_names,
+                facts.parameter_roles,
+            )
+            return _Mergers(earlier, current, history.first_current_version)
+        except InputError as error:
+            omission = f"{UNLOADED_CODE_OMISSION} ({error})"
+    return omission
+
+
+def _load_sum(records: RunIndex, check: Check, name: str) -> NDArray[np.int64] | None:
+    try:
+        return decode_round_sum((records.run.path / name).read_bytes())
+    except (OSError, ValueError) as error:
+        check.add_violation(f"{name} cannot be read: {error}")
+        return None
+
+
+def _check_migrated_sum(
+    records: RunIndex,
+    check: Check,
+    mergers: _Mergers | None,
+    version: int,
+    merged_sum: NDArray[np.int64],
+) -> bool:
+    """Return whether the checksums could be compared.
+
+    A migration has converted the first part of the sum. Its entries have the original's checksums.
+    """
+    original_sum = _load_sum(records, check, MIGRATED_SUM_FILE)
+    parent_file = records.read_intact_version(version - 1)
+    if original_sum is None or parent_file is None or not (mergers and mergers.earlier):
+        return False
+    if (len(original_sum), len(merged_sum)) != (
+        mergers.earlier.word_count,
+        mergers.current.word_count,
+    ):
+        check.add_violation(
+            f"{MIGRATED_SUM_FILE} or the sum of version {version} has a wrong length"
+        )
+        return False
+    earlier_terms: list[tuple[int, Checksums]] = []
+    later_terms: list[tuple[int, Checksums]] = []
+    for index, numbers in list_manifest_numbers(records).items():
+        if version in numbers:
+            window = Window(records, index, [version])
+            for _, entry in window.entries:
+                sent = window.find_sent_row(entry)
+                is_later = sent and sent.time_us >= records.format_history.current_start_us
+                terms = later_terms if is_later else earlier_terms
+                terms.append((entry.weight, sent.checksums if sent else None))
+    parent, weight = parse_tensors(parent_file), sum(weight for weight, _ in earlier_terms)
+    later_sum = merged_sum - mergers.earlier.convert_words(
+        original_sum, mergers.current, parent, weight
+    )
+    are_compared = [
+        check_checksums(check, version, sum_checksums(terms), compute_checksums(part))
+        for terms, part in ((earlier_terms, original_sum), (later_terms, later_sum))
+    ]
+    return all(are_compared)
+
+
+def _check_weights(records: RunIndex, check: Check, merger: Merger, manifest: Manifest) -> None:
+    facts = records.facts
+    for entry in manifest.contributions:
+        staleness = manifest.version - 1 - entry.base_version
+        if staleness < 0:
+            continue
+        relay, origin = entry.parse_relay(), None
+        if relay is not None and relay < len(facts.relay_regions) and facts.region_names:
+            region = facts.relay_regions[relay]
+            origin = Origin(relay, region, facts.region_names[region])
+        try:
+            expected_weight = merger.get_weight(entry.clip_count, staleness, origin)
+        except JobError as error:
+            check.add_violation(f"the weight of {entry.id} cannot be recomputed: {error}")
+            continue
+        if entry.weight != expected_weight:
+            check.add_violation(
+                f"{entry.id} has weight {entry.weight} in version {manifest.version}, but "
+                f"clip_count {entry.clip_count} at staleness {staleness} gives {expected_weight}"
+            )
+
+
+def _recompute_version(
+    records: RunIndex,
+    check: Check,
+    merger: Merger,
+    manifest: Manifest,
+    merged_sum: NDArray[np.int64],
+    state: bytes,
+) -> bytes | None:
+    """Return the strategy's next state, or None if the version cannot be computed at all."""
+    version, entries = manifest.version, manifest.contributions
+    parent_file = records.read_intact_version(version - 1)
+    if parent_file is None or records.manifests[version - 1].digest != manifest.parent_digest:
+        return None  # P1 reports this.
+    try:
+        version_file, next_state = merger.commit(parent_file, state, merged_sum, entries, version)
+    except (JobError, ValueError) as error:
+        check.add_violation(f"version {version} cannot be recomputed: {error}")
+        return None
+    if compute_hex_digest(version_file) != manifest.digest:
+        factory = records.scenario.strategy.factory
+        hint = f" (or strategy.factory = {factory!r} has changed since the job)" if factory else ""
+        check.add_violation(f"version {version} does not follow from its parent and sum{hint}")
+    return next_state

@@ -1,0 +1,116 @@
+"""The first pass over a log: where each window's rows are, and the few rows that stay in memory."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from orbitsplit.records import events
+from orbitsplit.records.log import Frame, batch_frames, chain_rows
+from orbitsplit.records.row_tables import group_rows
+from orbitsplit.verify.adoptions import ADOPTION_TYPES, AdoptionLog
+from orbitsplit.verify.links import HANDOFF_KINDS, IntArray
+from orbitsplit.verify.manifests import ManifestHeader
+from orbitsplit.verify.window_plan import WindowPlan, read_column
+
+MOVE_FIELDS = ("time_us", "sensor", "relay", "attachment")
+_MAX_SKIPPED_BYTE_COUNT = 2048  # of other windows' frames within one range
+# Only a window has these, and the rows with a base version.
+_WINDOWED_TYPES = (
+    events.RelayAdopted,
+    events.SensorAdopted,
+    events.FramesRepeated,
+    events.ScheduleAccepted,
+    events.Transmission,
+)
+_UNREAD_TYPES = (events.BatteriesReported, events.SensorAvailability)
+
+
+class ScanContext(NamedTuple):
+    plan: WindowPlan
+    manifests: Mapping[int, ManifestHeader]
+    blob_digests: Collection[bytes]  # of the versions and their manifests
+
+
+class LogScan:
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.end = 0  # the offset up to which the log has been read
+        # By window, the byte ranges that hold its rows. They can hold other rows too.
+        self.ranges: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
+        self.rows: list[events.Row] = []  # of the rare types, in the order written
+        self.moves: list[IntArray] = []  # the columns of `MOVE_FIELDS`
+        self.adoptions = AdoptionLog()
+        self.last_transmission_us = 0  # its start
+        self._has_disk_row = False
+
+    def add_frames(self, frames: Iterable[Frame], context: ScanContext) -> None:
+        for batch in batch_frames(frames):
+            self._add_batch(batch, context)
+
+    def _add_batch(self, frames: list[Frame], context: ScanContext) -> None:
+        rows, plan = list(chain_rows(frames)), context.plan
+        frame_indices = np.repeat(np.arange(len(frames)), [len(frame[0]) for frame in frames])
+        located: list[IntArray] = []  # windows, and the frames that have a row of them
+        kept_indices: list[int] = []
+        for row_type, (indices, group) in group_rows(rows).items():
+            if row_type in ADOPTION_TYPES:
+                self.adoptions.add_rows(group, context.manifests)
+            if row_type in _WINDOWED_TYPES or "base_version" in row_type.__struct_fields__:
+                windows = plan.locate_rows(row_type, group)
+                located.append(np.stack((windows, frame_indices[indices])))
+            elif row_type is events.SensorMoved:
+                self.moves.append(np.stack([read_column(group, name) for name in MOVE_FIELDS]))
+            elif row_type is events.DiskChanged:
+                kept_indices += self._select_disk_changes(indices, group, context)
+            elif row_type not in _UNREAD_TYPES:
+                kept_indices += indices.tolist()
+            if row_type is events.Transmission:
+                located += self._locate_long_transmissions(plan, group, located[-1])
+                last_us = int(read_column(group, "time_us").max())
+                self.last_transmission_us = max(self.last_transmission_us, last_us)
+                kept_indices += indices[[row.kind in HANDOFF_KINDS for row in group]].tolist()
+        self.rows += map(rows.__getitem__, sorted(kept_indices))
+        offsets = np.array([self.end, *(frame[1] for frame in frames)])
+        if located:
+            self._add_ranges(np.hstack(located), offsets)
+        self.end = int(offsets[-1])
+
+    def _select_disk_changes(
+        self, indices: IntArray, rows: list[events.DiskChanged], context: ScanContext
+    ) -> list[int]:
+        """Return those that concern a version, and the log's first, which shows that it has any."""
+        digests = context.blob_digests
+        is_kept = [
+            any(digest in digests for digest in (*row.stored_digests, *row.deleted_digests))
+            for row in rows
+        ]
+        is_kept[0] |= not self._has_disk_row
+        self._has_disk_row = True
+        return list(itertools.compress(indices.tolist(), is_kept))
+
+    @staticmethod
+    def _locate_long_transmissions(
+        plan: WindowPlan, rows: list[Any], located: IntArray
+    ) -> list[IntArray]:
+        """A transmission also loads its link in the later windows that it reaches."""
+        is_long = plan.locate_times(read_column(rows, "end_us")) > located[0]
+        return [
+            np.array([[window], [located[1, index]]])
+            for index in np.flatnonzero(is_long).tolist()
+            for window in plan.list_windows(rows[index].time_us, rows[index].end_us)
+        ]
+
+    def _add_ranges(self, located: IntArray, offsets: IntArray) -> None:
+        windows, frames = located[:, np.lexsort(located[::-1])]
+        starts, ends = offsets[frames], offsets[frames + 1]
+        is_first = np.ones(len(windows), np.bool_)
+        is_first[1:] = (np.diff(windows) != 0) | (starts[1:] - ends[:-1] > _MAX_SKIPPED_BYTE_COUNT)
+        columns = (windows[is_first], starts[is_first], ends[np.roll(is_first, -1)])
+        for window, start, end in zip(*(column.tolist() for column in columns), strict=True):
+            ranges = self.ranges[window]
+            if ranges and start - ranges[-1][1] <= _MAX_SKIPPED_BYTE_COUNT:
+                start = ranges.pop()[0]
+            ranges.append((start, end))

@@ -1,0 +1,369 @@
+"""What the checks keep in memory of a whole run, and where its other rows are.
+
+Of `summary.json`, only `status`, `transmission_count` and `availability_sha256` are used: to decide
+whether work may still be open, and whether the link logs are whole and the job's own.
+"""
+
+import bisect
+import contextlib
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import BrokenExecutor
+from fnmatch import fnmatch
+from functools import cached_property
+from operator import attrgetter, itemgetter
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+import numpy as np
+
+from orbitsplit.errors import InputError
+from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
+from orbitsplit.process_pool import map_in_pool
+from orbitsplit.records import events
+from orbitsplit.records.format_history import read_format_history
+from orbitsplit.records.layout import (
+    HISTORY_LOG_PATTERN,
+    LINK_LOG_PATTERN,
+    READER_LOG,
+    RELAY_LOG_PATTERN,
+    RUN_FILE,
+    SCENARIO_FILE,
+    VERSION_DIRECTORY,
+    find_record_root,
+)
+from orbitsplit.records.log import batch_frames, chain_rows, read_frame_range
+from orbitsplit.records.row_tables import RowTable, group_rows
+from orbitsplit.records.run import LogReader, Run
+from orbitsplit.records.scheduled_rounds import resolve_schedules
+from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.files import resolve_files
+from orbitsplit.scenario.sections.network import DEFAULT_SLOT_MS
+from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.verify.adoptions import AdoptionLog
+from orbitsplit.verify.faults import FaultTimeline
+from orbitsplit.verify.interruptions import Interruptions
+from orbitsplit.verify.links import Transmissions, collect_transmissions
+from orbitsplit.verify.log_scan import LogScan, ScanContext
+from orbitsplit.verify.manifests import ManifestEntry, ManifestHeader, VersionEntry, read_header
+from orbitsplit.verify.measures import Adoption, list_commit_times
+from orbitsplit.verify.moves import Moves
+from orbitsplit.verify.verdict import RunState
+from orbitsplit.verify.window_plan import WindowPlan, count_window_versions
+
+RowType = TypeVar("RowType", bound=events.Row)
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+Count = Annotated[int, msgspec.Meta(ge=1)]
+
+# A live job's files grow, so each is read before the files that record its causes.
+_SCAN_ORDER = (LINK_LOG_PATTERN, READER_LOG, RELAY_LOG_PATTERN, HISTORY_LOG_PATTERN)
+_MANIFESTS_PER_TASK = 32
+
+
+class RunFacts(msgspec.Struct):
+    """The keys of `run.json` that the checks use."""
+
+    satellite_count: int
+    relay_count: int
+    sensor_count: int
+    relay_regions: list[int]
+    pass_window_s: float
+    buffer_names: list[str]
+    training_duration_s: float
+    update_byte_count: int
+    version_byte_count: int
+    round_duration_s: float | None = None  # None in early formats
+    slot_ms: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_SLOT_MS
+    frozen_names: list[str] = []
+    wide_buffer_names: list[str] = []
+    fine_buffer_names: list[str] = []
+    parameter_roles: ParameterRoles = NO_ROLES
+    parameter_aliases: dict[str, str] = {}
+    planned_pass_counts: dict[Annotated[str, msgspec.Meta(pattern=r"^\d+\.\d+$")], Count] = {}
+    region_names: list[str] = []
+    station_antenna_counts: list[int | None] = []
+    max_staleness_versions: Annotated[int, msgspec.Meta(ge=0)] = 0  # the value of "auto"
+    format_1_stop_time_s: float | None = None  # only in a continued run of format 1
+    contacts_start_us: int = 0  # Before it, an earlier release may have had other contacts and W.
+
+
+class RunIndex:
+    def __init__(self, run: Run, process_limit: int = 1) -> None:
+        self.run = run
+        self.node_table = run.node_table
+        self.facts = _convert_file(run, RUN_FILE, run.info, RunFacts)
+        # Not `load_scenario`: the job's input files need not exist where it is verified.
+        settings = resolve_files((), run.settings, run.path.absolute())
+        scenario = _convert_file(run, SCENARIO_FILE, settings, Scenario)
+        scenario = scenario.resolve_staleness(self.facts.max_staleness_versions)
+        self.scenario = scenario.resolve_slot(min(self.facts.slot_ms, DEFAULT_SLOT_MS))
+        self.format_history = read_format_history(run.info)
+        self.pass_window_us = to_microseconds(self.facts.pass_window_s)
+        self.slot_us = self.scenario.links.get_slot_us()
+        self.process_limit = process_limit
+
+        self.state = _read_state(run)
+        self.is_finished = self.state == "finished"
+        watermark = None if self.is_finished else run.read_watermark()
+        self.manifests: dict[int, ManifestHeader] = {}
+        self.manifest_errors: list[str] = []
+        self._read_manifests()
+        self.latest_version = max(self.manifests, default=0)
+        self._close_times_us = [to_microseconds(item.time_s) for item in self.manifests.values()]
+        self._version_numbers = list(self.manifests)
+        self.disk_entries: dict[int, VersionEntry] = {
+            number: item.disk_entry for number, item in self.manifests.items() if item.disk_entry
+        }
+        self.plan = WindowPlan(
+            self.manifests, count_window_versions(self.scenario, self.node_table.relay_count)
+        )
+        self.scans = self._scan_logs()
+        self._rows: defaultdict[type, list[Any]] = defaultdict(list)
+        self._collect_rows()
+
+        self.interruptions = Interruptions(
+            self.get_rows(events.LogsInterrupted)
+            + ([watermark.create_interruption(NEVER_US)] if watermark else []),
+            self._iterate_client_rows,
+            self._rows,
+        )
+        self.faults = FaultTimeline(
+            self.get_rows(events.FaultFired), self.get_rows(events.ColdStarted), self.node_table
+        )
+        # Cells run ahead of the global clock, so their rows do not show how far it has advanced.
+        last_times_us = [scan.last_transmission_us for scan in self.scans.values()]
+        self.end_us = max([0, *last_times_us, *self._close_times_us])
+        stops = self.get_rows(events.TrainingStopped)
+        if self.state != "unfinished":
+            last_rows = stops[-1:] + self.get_rows(events.ReaderAdopted)[-1:]
+            self.end_us = max([self.end_us, *(row.time_us for row in last_rows)])
+        self.stop_us = stops[-1].time_us if stops else self.end_us
+        self._halts_us: dict[int, int] = {}
+
+    def get_rows(self, row_type: type[RowType]) -> list[RowType]:
+        """Return the rows of a rare type: of `events.log` in time order, and others as written.
+
+        Only a `Window` has the rows with a base version, and the relays' and sensors' adoptions.
+        Of the transmissions, these are the handoffs'.
+        """
+        assert "base_version" not in row_type.__struct_fields__, row_type
+        return self._rows.get(row_type, [])
+
+    def map_items(
+        self, function: Callable[[Item], Result], items: Sequence[Item]
+    ) -> Iterator[Result]:
+        """Yield `function` of each item, in order. Forked processes compute them, if there are any."""
+        result_count, worker_count = 0, min(self.process_limit, len(items))
+        if worker_count > 1:
+            with contextlib.suppress(BrokenExecutor, BlockingIOError):  # killed, or not started
+                for result in map_in_pool(function, items, worker_count):
+                    result_count += 1
+                    yield result
+        yield from map(function, items[result_count:])
+
+    def list_windows(self, pattern: str) -> list[int]:
+        """Return the windows that have a row in a log whose name matches `pattern`."""
+        return sorted(set().union(*(scan.ranges for scan in self._list_scans(pattern))))
+
+    def read_window_rows(self, pattern: str, window: int) -> Iterator[events.Row]:
+        """Yield the window's rows, log by log in the order written, and any `ScheduleAccepted` nearby."""
+
+        def select_rows(rows: list[events.Row]) -> Iterator[events.Row]:
+            is_own = np.ones(len(rows), np.bool_)
+            for row_type, (indices, group) in group_rows(rows).items():
+                if row_type is not events.ScheduleAccepted:  # It follows its schedule.
+                    is_own[indices] = self.plan.locate_rows(row_type, group) == window
+            return itertools.compress(rows, is_own.tolist())
+
+        batches = (list(chain_rows(frames)) for frames in self._read_ranges(pattern, window))
+        return itertools.chain.from_iterable(map(select_rows, batches))
+
+    def read_transmissions(self, window: int) -> Transmissions:
+        """Return those that start in `window`, and the earlier ones that reach it."""
+        table = RowTable(events.Transmission)
+        for frames in self._read_ranges(LINK_LOG_PATTERN, window):
+            table.append_rows(
+                [row for row in chain_rows(frames) if type(row) is events.Transmission]
+            )
+        links = collect_transmissions(table)
+        firsts, lasts = map(self.plan.locate_times, (links.start_us, links.end_us))
+        return links.select_rows((firsts == window) | ((firsts < window) & (window <= lasts)))
+
+    def prepare_windows(self) -> None:
+        """Compute what all windows use, so that forked processes share it."""
+        self.moves  # noqa: B018
+        for time_us in self.faults.cold_starts_us:
+            self.find_halt_us(time_us)
+
+    @cached_property
+    def adoptions(self) -> AdoptionLog:
+        adoptions = AdoptionLog()
+        for scan in self._list_scans(HISTORY_LOG_PATTERN):
+            adoptions.add_log(scan.adoptions)
+        return adoptions
+
+    @cached_property
+    def moves(self) -> Moves:
+        return Moves([part for scan in self.scans.values() for part in scan.moves])
+
+    def list_first_adoptions(self) -> list[Adoption]:
+        """Return the reader's, and the relays' first of each version. A sensor's follows its relay's."""
+        return [*self.get_rows(events.ReaderAdopted), *self.adoptions.first_relay_rows.values()]
+
+    @cached_property
+    def commit_times_us(self) -> dict[int, int]:
+        """By version, when any client first saw it or a later one. Version 0 has time 0."""
+        sightings = list_commit_times(self.list_first_adoptions())
+        times_us = {0: 0}
+        for version in sorted({*self.manifests, *(number for _, number in sightings)} - {0}):
+            index = bisect.bisect_left(sightings, version, key=itemgetter(1))
+            # The reader saves a version before it logs that, so a kill can remove its row.
+            times_us[version] = (
+                sightings[index][0]
+                if index < len(sightings)
+                else max(to_microseconds(self.manifests[version].time_s), *times_us.values())
+            )
+        return times_us
+
+    @cached_property
+    def final_version(self) -> int:
+        """The version that the job's results describe. A later round may close before the stop."""
+        version = self.run.final_version
+        return self.find_latest_version(self.stop_us) if version is None else version
+
+    def iterate_inclusions(self, last_version: int) -> Iterator[tuple[int, int, int]]:
+        """Yield the relay, the version and the base version of each entry up to `last_version`."""
+        for version, manifest in self.manifests.items():
+            if version <= last_version:
+                is_valid = (manifest.relays >= 0) & (manifest.relays < self.node_table.relay_count)
+                relays, bases = manifest.relays[is_valid], manifest.base_versions[is_valid]
+                yield from zip(relays.tolist(), itertools.repeat(version), bases.tolist())
+
+    def find_latest_version(self, time_us: int) -> int:
+        """Return the last version whose round had closed by `time_us`."""
+        index = bisect.bisect_right(self._close_times_us, time_us)
+        return self._version_numbers[index - 1] if index else 0
+
+    def find_next_close_us(self, time_us: int) -> int:
+        """Return when the first round closed after `time_us`, or NEVER_US."""
+        index = bisect.bisect_right(self._close_times_us, time_us)
+        return self._close_times_us[index] if index < len(self._close_times_us) else NEVER_US
+
+    def find_halt_us(self, cold_start_us: int) -> int:
+        """Return how far the clock had advanced before it jumped ahead to `cold_start_us`."""
+        if cold_start_us not in self._halts_us:
+            self._halts_us[cold_start_us] = 0
+            for window in reversed(self.plan.list_windows(0, cold_start_us)):
+                times_us = self.read_transmissions(window).start_us
+                is_own = self.plan.locate_times(times_us) == window
+                if len(times_us := times_us[is_own & (times_us < cold_start_us)]):
+                    self._halts_us[cold_start_us] = int(times_us.max(initial=0))
+                    break
+        return self._halts_us[cold_start_us]
+
+    def has_work_gap(self, relay: int, base_version: int, end_us: int) -> bool:
+        """Return whether `relay` may have lost rows of its work on `base_version` by `end_us`."""
+        base = self.manifests.get(base_version)
+        return base is not None and self.interruptions.has_relay_gap(
+            relay, to_microseconds(base.time_s), end_us
+        )
+
+    def has_entry_gap(self, version: int, entry: ManifestEntry) -> bool:
+        """Return whether the relay of `entry` may have lost rows before the round closed."""
+        relay = entry.parse_relay()
+        return relay is not None and self.has_work_gap(
+            relay, entry.base_version, to_microseconds(self.manifests[version].time_s)
+        )
+
+    def read_intact_version(self, version: int) -> bytes | None:
+        """Return the file in `versions/` if it has the digest of its manifest."""
+        manifest = self.manifests.get(version)
+        if manifest and manifest.version_file_digest == manifest.digest:
+            with contextlib.suppress(FileNotFoundError):
+                return self.run.get_version_path(version).read_bytes()
+        return None
+
+    def _read_manifests(self) -> None:
+        paths = self.run.list_manifest_paths()
+        starts = range(0, len(paths), _MANIFESTS_PER_TASK)
+        batches = self.map_items(
+            lambda start: list(map(read_header, paths[start : start + _MANIFESTS_PER_TASK])), starts
+        )
+        for header in itertools.chain.from_iterable(batches):
+            if isinstance(header, str):
+                self.manifest_errors.append(header)
+            elif header.version != int(header.path.stem) or header.version in self.manifests:
+                self.manifest_errors.append(
+                    f"{VERSION_DIRECTORY}/{header.path.name} is a second manifest of version "
+                    f"{header.version}"
+                )
+            else:
+                self.manifests[header.version] = header
+
+    def _scan_logs(self) -> dict[str, LogScan]:
+        blob_digests = {
+            digest
+            for entry in self.disk_entries.values()
+            for digest in (entry.digest, entry.manifest_digest)
+        }
+        context, scans = ScanContext(self.plan, self.manifests, blob_digests), dict[str, LogScan]()
+        readers: dict[str, LogReader] = {}
+
+        def scan_log(name: str) -> LogScan:
+            scan = LogScan(name)
+            scan.add_frames(readers[name](), context)
+            return scan
+
+        for pattern in _SCAN_ORDER:
+            readers = self.run.list_log_readers(pattern)
+            names = sorted(readers.keys() - scans.keys())
+            scans.update(zip(names, self.map_items(scan_log, names), strict=True))
+        return dict(sorted(scans.items()))
+
+    def _collect_rows(self) -> None:
+        rows = [row for scan in self.scans.values() for row in scan.rows]
+        self.disk_rows = sorted(  # The order across their types matters.
+            (row for row in rows if isinstance(row, events.DiskChanged | events.DiskListed)),
+            key=attrgetter("time_us"),
+        )
+        for row in (*rows, *sorted(self.run.read_events(), key=attrgetter("time_us"))):
+            self._rows[type(row)].append(row)
+
+    def _list_scans(self, pattern: str) -> list[LogScan]:
+        return [scan for name, scan in self.scans.items() if fnmatch(name, pattern)]
+
+    def _read_ranges(self, pattern: str, window: int) -> Iterator[list[Any]]:
+        """Yield batches of the frames that hold the rows of `window`."""
+        root = find_record_root(self.run.path, pattern)
+        return batch_frames(
+            itertools.chain.from_iterable(
+                read_frame_range(root / scan.name, *byte_range)
+                for scan in self._list_scans(pattern)
+                for byte_range in scan.ranges.get(window, ())
+            )
+        )
+
+    def _iterate_client_rows(self) -> Iterator[events.Row]:
+        """Yield the scanned history again, in no particular order."""
+        root = find_record_root(self.run.path, HISTORY_LOG_PATTERN)
+        rows = itertools.chain.from_iterable(
+            chain_rows(read_frame_range(root / scan.name, 0, scan.end))
+            for scan in self._list_scans(HISTORY_LOG_PATTERN)
+        )
+        return resolve_schedules(rows)
+
+
+def _read_state(run: Run) -> RunState:
+    summary = run.summary
+    if summary is None:
+        return "unfinished"
+    return "failed" if summary.get("status") == "failed" else "finished"
+
+
+def _convert_file(run: Run, name: str, content: object, target: type[Result]) -> Result:
+    try:
+        return msgspec.convert(content, target)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{run.path / name}: {error}") from error
