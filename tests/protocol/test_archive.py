@@ -20,6 +20,7 @@ from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import JobError
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.archive import layout
 from orbitsplit.protocol.archive.holder import ArchiveHolder
 from orbitsplit.protocol.archive.index import ArchiveIndex
 from orbitsplit.protocol.archive.layout import get_shard_index, iterate_shard_versions
@@ -93,7 +94,8 @@ def test_every_version_is_in_exactly_one_shard():
 
 
 @pytest.mark.parametrize("version_count", [1000, 100_000])
-def test_a_long_job_is_spread_over_the_constellation_in_a_small_record(world, version_count):
+def test_a_long_job_is_spread_over_the_constellation_in_a_small_record(tmp_path, version_count):
+    world = build_world(create_ring_scenario(tmp_path, satellite_count=80, crosslink_kbit_s=100))
     context, network = create_context(world, 0), RecordingNetwork()
     record = create_first_write(world).record
     index = ArchiveIndex(context, network, PeerMonitor(context, network), record)
@@ -107,6 +109,18 @@ def test_a_long_job_is_spread_over_the_constellation_in_a_small_record(world, ve
     )
     assert max(loads.values()) < version_count / 10
     assert len(encode(index.archive)) < 1000
+
+
+@pytest.mark.parametrize("crosslink_kbit_s", [2000, 10_000, 1e6])
+def test_fast_crosslinks_get_only_the_shards_that_a_repair_needs(tmp_path, crosslink_kbit_s):
+    scenario = create_ring_scenario(tmp_path, satellite_count=80, crosslink_kbit_s=crosslink_kbit_s)
+    world = build_world(scenario)
+    shard_count = layout.create_archive(world).max_shard_count
+    archive_us = layout.SHARDED_VERSION_COUNT * layout.compute_hop_us(world)
+    assert archive_us / shard_count <= world.timing.pass_window_us
+    assert shard_count == layout.MIN_SHARD_COUNT or (
+        archive_us / (shard_count - 1) > world.timing.pass_window_us
+    )
 
 
 def test_a_version_stays_in_the_record_once_a_holder_is_known_to_have_restarted(world):

@@ -157,6 +157,19 @@ def test_packed_value_has_the_slices_and_the_stored_form_of_its_bytes(tmp_path, 
     assert files[0] == files[1]
 
 
+def test_short_lived_values_cause_no_rewrite_of_a_large_index(tmp_path):
+    node_disk, expected = NodeDisk(tmp_path), {f"version/{index}": b"x" for index in range(500)}
+    node_disk.commit(expected, needs_sync=True)
+    index = node_disk._root.index
+    for step in range(300):
+        node_disk.commit({f"blob/{step}": b"y", f"blob/{step - 1}": None}, needs_sync=step % 2)
+    for value in (None, b"z", None):  # The index still has this key.
+        node_disk.commit({"version/7": value, "blob/299": None}, needs_sync=True)
+    del expected["version/7"]
+    assert index and node_disk._root.index == index
+    assert read_disk(tmp_path) == expected
+
+
 def test_closed_disks_are_compacted_unless_they_are_damaged(tmp_path):
     for name in ("intact", "damaged"):
         node_disk = NodeDisk(tmp_path / name)

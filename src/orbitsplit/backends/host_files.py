@@ -1,8 +1,9 @@
 """A host's files: its nodes' disks and its logs, with a bounded number of them open."""
 
 import contextlib
+import itertools
 import shutil
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -20,6 +21,8 @@ from orbitsplit.simulation.drivers import format_history_name
 from orbitsplit.simulation.sensor_group import format_group_name
 from orbitsplit.simulation.storage import DiskLostError
 from orbitsplit.simulation.world import World
+
+RESTORED_BATCH_KEY_COUNT = 96
 
 
 class LogFiles:
@@ -155,18 +158,24 @@ class RunFiles:
         return {int(path.name): read_snapshot(path) for path in paths}
 
     def replace_disk(
-        self, node: int, values: Mapping[str, bytes], snapshots: Mapping[int, Mapping[str, bytes]]
+        self,
+        node: int,
+        values: Iterable[tuple[str, bytes]],
+        snapshots: Mapping[int, Mapping[str, bytes]],
     ) -> None:
         directory = self._get_directory(SNAPSHOT_DIRECTORY, node)
         shutil.rmtree(directory, ignore_errors=True)
-        for period, content in (*snapshots.items(), (None, values)):
-            self.close_disk(node, 0, "empty")
-            if content:
-                self._get_disk(node).commit(content, needs_sync=period is None)
-                self._finish_commit(node)
-            if period is not None:
-                directory.mkdir(parents=True, exist_ok=True)
-                self._get_disk(node).copy_to(directory / str(period))
+        for period, snapshot in snapshots.items():
+            directory.mkdir(parents=True, exist_ok=True)
+            write_atomically(directory / str(period), encode_disk(snapshot))
+        self.close_disk(node, 0, "empty")
+        items = iter(values)  # A long job's archive need not fit in memory.
+        batch = dict(itertools.islice(items, RESTORED_BATCH_KEY_COUNT))
+        while batch:
+            following = dict(itertools.islice(items, RESTORED_BATCH_KEY_COUNT))
+            self._get_disk(node).commit(batch, needs_sync=not following)
+            self._finish_commit(node)
+            batch = following
 
     def read_file(self, name: str) -> bytes:
         return self._logs.read_file(name)

@@ -40,6 +40,7 @@ from orbitsplit.records.sync_queue import Sync, get_sync_queue
 from orbitsplit.simulation.storage import DiskLostError
 
 MIN_RECLAIMED_BYTES = 64 * 1024  # A smaller gain is not worth the syncs of a compaction.
+MIN_RECLAIMED_FRACTION = 1 / 16  # Nor is a long job's archive rewritten for a few deleted values.
 _ZERO_BLOCK = memoryview(bytes(BLOCK_BYTES))
 
 
@@ -149,13 +150,17 @@ class NodeDisk:
         """Write a snapshot to `path`, for `read_snapshot`."""
         write_atomically(path, encode_disk(self._read_all()))
 
+    def has_reclaimable_space(self) -> bool:
+        used_block_count = sum(item.end_block - item.block for item in self._extents.values())
+        file_bytes = self._fingerprint[1] if self._fingerprint else 0
+        free_bytes = file_bytes - used_block_count * BLOCK_BYTES
+        return free_bytes >= max(MIN_RECLAIMED_BYTES, MIN_RECLAIMED_FRACTION * file_bytes)
+
     def compact(self) -> None:
         """Give the blocks of deleted values back to the file system."""
         self.finish_commit()
         self._check_fingerprint()
-        used_block_count = sum(item.end_block - item.block for item in self._extents.values())
-        file_bytes = self._fingerprint[1] if self._fingerprint else 0
-        if file_bytes - used_block_count * BLOCK_BYTES < MIN_RECLAIMED_BYTES:
+        if not self.has_reclaimable_space():
             return
         with self._error_translator:
             if self._extents:
@@ -192,6 +197,7 @@ class NodeDisk:
         self._is_directory_synced = False
         self._free_blocks = FreeBlocks(filter(None, (self._root.index, *self._extents.values())))
         self._pinned_extents: list[Extent] = []  # deleted, but part of the last synced commit
+        self._unindexed_keys: set[str] = set()  # Their deletion needs no entry in the root.
 
     def _read_all(self) -> dict[str, bytes]:
         return {key: value for key in self.list_keys() if (value := self.read(key)) is not None}
@@ -206,11 +212,17 @@ class NodeDisk:
         }
         replaced = [self._extents[key] for key in stores if key in self._extents]
         sequence, index = self._root.sequence + 1, self._root.index
-        changes = self._root.changes | added
-        if index is None:
-            changes = {key: extent for key, extent in changes.items() if extent}
+        unindexed, changes = self._unindexed_keys, self._root.changes
+        unindexed.update(key for key in added if key not in self._extents and key not in changes)
+        changes = {
+            key: extent
+            for key, extent in (changes | added).items()
+            if extent or not (index is None or key in unindexed)
+        }
+        unindexed.intersection_update(changes)
         root = Root(sequence, sequence if needs_sync else self._synced_sequence, index, changes)
         if len(block := encode_root(root)) > BLOCK_BYTES:
+            unindexed.clear()
             extents = dict(self._extents)
             apply_changes(extents, added)
             replaced += [index] if index else []
@@ -317,9 +329,14 @@ def compact_disks(nodes_directory: Path) -> None:
     for path in nodes_directory.glob(f"*/{DISK_FILE}"):
         with contextlib.suppress(DiskLostError, JobError, OSError):  # Only space is at stake.
             with open_disk_file(path) as reader:
-                reader.read_all()
-            if not reader.is_damaged:
-                NodeDisk(path.parent).compact()
+                if reader.is_damaged:  # `NodeDisk` would empty a file without a valid root.
+                    continue
+            disk = NodeDisk(path.parent)
+            try:
+                if disk.has_reclaimable_space() and all(map(disk.has_value, reader.keys)):
+                    disk.compact()
+            finally:
+                disk.release_descriptors()
 
 
 def erase_disk(directory: Path) -> None:

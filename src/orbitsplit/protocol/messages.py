@@ -216,6 +216,7 @@ class Announcement(Message, frozen=True, omit_defaults=True):
     term: Term
     replicas: tuple[int, ...]
     idle_regions: tuple[int, ...] = ()  # The term needs no part of their interrupted uploads.
+    version: int = 0  # one that has committed, which makes the records of earlier ones useless
 
 
 class SlowSatellites(Message, frozen=True):

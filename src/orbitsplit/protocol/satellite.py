@@ -85,6 +85,8 @@ class Satellite:
         aggregator = self._aggregator
         match message:
             case m.Announcement():
+                if self._context.node not in message.replicas:
+                    self._replica.release_superseded_blobs(message.version)
                 if self._submitter.handle_announcement(message):
                     self._gateway.restart_version_query()
                 else:

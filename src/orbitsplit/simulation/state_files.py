@@ -6,7 +6,7 @@ all checkpoints share. A disk's archive is only listed, because `versions/` has 
 
 import contextlib
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import partial
 from typing import Any
 
@@ -224,11 +224,11 @@ class StateReader:
     def read_disk_values(self, name: str) -> dict[str, bytes]:
         """Return the content of a node's disk. Unlike its state, any build can read that."""
         unit: SavedUnit = read_checked(self._files, f"{self._directory}/{name}", SavedUnit)
-        return self._load_values(unit.disk.values, unit.disk.versions) if unit.disk else {}
+        return dict(self._load_values(unit.disk.values, unit.disk.versions)) if unit.disk else {}
 
     def restore_disk(self, storage: Storage, node: int, disk: SavedDisk) -> None:
         snapshots = {
-            period: self._load_values(saved, disk.snapshot_versions[period])
+            period: dict(self._load_values(saved, disk.snapshot_versions[period]))
             for period, saved in disk.snapshots.items()
         }
         storage.replace_disk(node, self._load_values(disk.values, disk.versions), snapshots)
@@ -241,17 +241,14 @@ class StateReader:
     def read_body(self, key: DetachedBody) -> object:
         return read_checked(self._files, format_body_name(self._directory, key), SatelliteMessage)
 
-    def _load_values(self, saved: SavedValues, versions: NodeRanges) -> dict[str, bytes]:
-        values = {
-            key: read_blob_file(self._files, data) if is_blob else data
-            for key, (is_blob, data) in saved.items()
-        }
+    def _load_values(self, saved: SavedValues, versions: NodeRanges) -> Iterator[tuple[str, bytes]]:
+        for key, (is_blob, data) in saved.items():
+            yield key, read_blob_file(self._files, data) if is_blob else data
         for number in unpack_nodes(versions):
             version = read_manifest_file(self._files, number)
             file = read_version_file(self._files, number, version.info.digest)
-            values |= encode_archived_version(msgspec.structs.replace(version, file=file))
             self.catalog.add_version(version.info)
-        return values
+            yield from encode_archived_version(msgspec.structs.replace(version, file=file)).items()
 
 
 def encode_blob_file(data: bytes) -> bytes:

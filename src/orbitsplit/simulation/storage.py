@@ -1,6 +1,6 @@
 """What a host needs of its machine: its nodes' disks, the logs and a checkpoint's files."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Protocol
 
 from orbitsplit.errors import RestartError
@@ -37,7 +37,10 @@ class Storage(Protocol):
         """Return, by period, the earlier contents that an `old` disk can have."""
 
     def replace_disk(
-        self, node: int, values: Mapping[str, bytes], snapshots: Mapping[int, Mapping[str, bytes]]
+        self,
+        node: int,
+        values: Iterable[tuple[str, bytes]],
+        snapshots: Mapping[int, Mapping[str, bytes]],
     ) -> None:
         """Give the disk exactly `values`, synced, and the result of `read_snapshots`."""
 

@@ -160,7 +160,10 @@ class _MemoryStorage:
         return {}
 
     def replace_disk(
-        self, node: int, values: Mapping[str, bytes], snapshots: Mapping[int, Mapping[str, bytes]]
+        self,
+        node: int,
+        values: Iterable[tuple[str, bytes]],
+        snapshots: Mapping[int, Mapping[str, bytes]],
     ) -> None:
         self._disks[node] = dict(values)
 

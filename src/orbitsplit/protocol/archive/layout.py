@@ -7,6 +7,9 @@ from orbitsplit.protocol.context import Environment
 from orbitsplit.units import compute_transmission_us
 
 MAX_SHARD_COUNT = 32  # bounds the record's size
+# Each holder is polled twice in every W, so fast crosslinks get only the shards that repairs need:
+# in a job of `SHARDED_VERSION_COUNT` versions, one crosslink carries a shard within W.
+MIN_SHARD_COUNT, SHARDED_VERSION_COUNT = 4, 10_000
 MAX_STRIPE_LENGTH = 32  # a job with fewer versions involves only three holders
 MIN_BACKLOG_LIMIT, MAX_BACKLOG_LIMIT = 2, 8
 # In each W, the holders together read this much of each of the archive's three copies.
@@ -38,9 +41,14 @@ def compute_scrub_period_us(environment: Environment, version_count: int) -> int
 
 def create_archive(environment: Environment) -> Archive:
     """Return an archive without shards, whose stripes cross a crosslink within half a window."""
-    length = environment.timing.pass_window_us // (2 * compute_hop_us(environment))
-    shard_count = min(len(environment.node_table.core_nodes) // ARCHIVE_COPY_COUNT, MAX_SHARD_COUNT)
-    return Archive(min(max(length, 1), MAX_STRIPE_LENGTH), max(shard_count, 1), ())
+    window_us, hop_us = environment.timing.pass_window_us, compute_hop_us(environment)
+    shard_count = min(
+        max(-(-SHARDED_VERSION_COUNT * hop_us // window_us), MIN_SHARD_COUNT),
+        len(environment.node_table.core_nodes) // ARCHIVE_COPY_COUNT,
+        MAX_SHARD_COUNT,
+    )
+    length = min(max(window_us // (2 * hop_us), 1), MAX_STRIPE_LENGTH)
+    return Archive(length, max(shard_count, 1), ())
 
 
 def get_shard_index(archive: Archive, number: int) -> int:

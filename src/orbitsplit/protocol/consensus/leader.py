@@ -27,6 +27,9 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.network import Network
 from orbitsplit.records.events import HandoffStarted, ReplicasChanged, TermStarted
 
+# The former replicas of a shorter job hold too little to be worth a field in every announcement.
+MIN_ANNOUNCED_VERSION = 32
+
 
 class TermLeader:
     def __init__(
@@ -224,9 +227,11 @@ class TermLeader:
         if satellites := self._uninformed_satellites:
             self._uninformed_satellites = self._network.find_unreachable(satellites)
             replicas = tuple(member.satellite for member in confirmed.members)
+            number = confirmed.round.versions[-1].number
+            version = number if number >= MIN_ANNOUNCED_VERSION else 0
             self._network.multicast(
                 satellites - self._uninformed_satellites,
-                Announcement(self.term, replicas, self._idle_regions),
+                Announcement(self.term, replicas, self._idle_regions, version),
             )
         self.monitor.announce_slow_satellites()
 

@@ -55,6 +55,7 @@ class Replica:
         self._pending: Record | None = None  # of the current term, while it lacks blobs
         self._absent_digests: list[bytes] = []  # those of `_pending` that the disk lacks
         self._corrupt_digests: list[bytes] = []  # those of `record` that failed the last scrub
+        self._released_position = NO_POSITION  # of the record whose round's blobs are deleted
 
     def get_position(self) -> Position:
         return self.record.get_position() if self.record else NO_POSITION
@@ -79,7 +80,7 @@ class Replica:
         for digest in digests:
             if (blob := read_blob(context.read, digest)) is not None:
                 blobs[digest] = blob
-            elif self.record and digest in self.record.list_blob_digests():
+            elif digest in self._list_held_digests():
                 context.count_branch("corrupt_blob_found")
                 context.emit_observation(CorruptionDetected(context.now_us, context.node))
                 break
@@ -97,12 +98,26 @@ class Replica:
         if not has_intact_record:
             context.store_value(RECORD_KEY, prefix_digest(encode(self.record)))
         self._corrupt_digests = [
-            digest
-            for digest in self.record.list_blob_digests()
-            if not self._has_intact_blob(digest)
+            digest for digest in self._list_held_digests() if not self._has_intact_blob(digest)
         ]
         self._store_repaired_blobs()
         return self.assembler.find_missing(self._corrupt_digests)
+
+    def release_superseded_blobs(self, version: int) -> None:
+        """Delete the strategy's state and the sums of a record that precedes committed `version`.
+
+        No election or cold start can adopt that record. Its versions stay, as further copies.
+        """
+        record = self._disk_record
+        if record is None or record.get_position() == self._released_position:
+            return
+        state = record.round
+        if state.versions and state.versions[-1].number < version:
+            self._context.count_branch("superseded_blobs_released")
+            self._released_position, self._corrupt_digests = record.get_position(), []
+            for digest in (state.state_digest, state.merged_sum_digest, state.open_sum_digest):
+                if digest and digest not in self._archived_digests:
+                    self._context.delete_value(format_blob_key(digest))
 
     def accept_term(self, term: Term) -> bool:
         """Ignore terms below `term` from now on, unless the current one is higher."""
@@ -202,6 +217,11 @@ class Replica:
 
     def _accept_record(self, record: Record) -> bool:
         return self.member in record.list_voters() and self.accept_term(record.term)
+
+    def _list_held_digests(self) -> list[bytes]:
+        """Return the blobs that this replica must keep intact."""
+        is_held = self.record and self.record.get_position() != self._released_position
+        return self.record.list_blob_digests() if self.record and is_held else []
 
     def _store_repaired_blobs(self) -> None:
         for digest in list(self._corrupt_digests):
