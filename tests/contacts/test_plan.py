@@ -268,3 +268,11 @@ def test_components_match_the_transitive_closure(build_crosslink_plan, link_coun
     components = {tuple(np.flatnonzero(row).tolist()) for row in closure}
     expected = sorted(map(list, components), key=lambda members: (-len(members), members))
     assert plan.find_components(0) == expected
+
+
+def test_cache_holds_only_the_first_and_the_current_blocks(build_world, tmp_path):
+    plan = build_world({}, tmp_path)[2]
+    for hour in (*range(15), *range(100, 110)):  # A resumed job skips the hours between.
+        plan.prepare_until((hour + 1) * BLOCK_US, hour * BLOCK_US)
+    indices = sorted(int(path.stem) for path in tmp_path.glob("*/*.bin"))
+    assert indices == [*range(8), *range(106, 111)]

@@ -31,7 +31,9 @@ def test_job_on_several_machines_saves_at_commits_as_often_as_is_cheap(
     monkeypatch.setattr(checkpointer, "save_simulation", save_simulation)
     monkeypatch.setattr(checkpointer, "fork_child", lambda main: (0, None))
     results.versions = []
-    saver = checkpointer.Checkpointer(Mock(checkpoints=[]), results, Mock(), 40, False, is_frequent)
+    saver = checkpointer.Checkpointer(
+        Mock(checkpoints=[]), results, Mock(), Mock(), 40, False, is_frequent
+    )
     for clock.now_s in range(91):  # A version commits every 3 s.
         results.versions, saver._pending = range(clock.now_s // 3), None
         saver.save_if_due(Mock(is_stop_pending=lambda: False), has_unplanned_faults=False)

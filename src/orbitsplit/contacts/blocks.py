@@ -37,6 +37,7 @@ from orbitsplit.units import SECOND_US
 
 BLOCK_US = 3600 * SECOND_US
 RETAINED_BLOCK_COUNT = 6
+PERMANENT_BLOCK_COUNT = 8  # in the cache directory, because each job of a sweep begins with them
 # Increase this when the file layout or the computation of contacts changes.
 CACHE_FORMAT_VERSION = 4
 _ROW_DTYPES = (CONTACT_DTYPE, CONTACT_DTYPE, REGION_PASS_DTYPE, np.dtype(np.uint8))
@@ -154,6 +155,20 @@ class BlockStore:
     def get_block(self, index: int) -> Block:
         block = self._blocks.pop(index, None) or self._map_block(index) or self._build_block(index)
         return retain_entry(self._blocks, index, block)
+
+    def get_contacts(self, index: int) -> Rows:
+        """Return the `contacts` of block `index`. It adds no block to the cache."""
+        if block := self._blocks.get(index) or self._map_block(index):
+            return block.contacts
+        range_us = (index * BLOCK_US, (index + 1) * BLOCK_US)
+        contacts = select_overlapping(self.source.compute_contacts(*range_us), *range_us)
+        return select_rows(contacts, order_contacts(contacts))
+
+    def evict_block(self, index: int) -> None:
+        """A process that has mapped it keeps it. Another one, as of a later job, computes it again."""
+        if self.directory is not None and index >= PERMANENT_BLOCK_COUNT:
+            with contextlib.suppress(OSError):
+                (self.directory / f"{index}.bin").unlink()
 
     def get_ground_contacts(self, index: int) -> Rows:
         """Return the uplinks and downlinks of block `index`, in any order.

@@ -57,6 +57,7 @@ DIAMETER_SAMPLE_COUNT = 64  # of the times at which a plan file's crosslinks cha
 # The timeouts have room for the variation of a moving constellation's hop diameter.
 DIAMETER_TOLERANCE = 1.25
 RISE_SEARCH_US = 1200 * SECOND_US
+PAST_BLOCK_COUNT = 3  # that stay in the cache, for lookups of recent times
 MAX_WINDOW_BLOCK_COUNT = 24
 MIN_WINDOW_BLOCK_COUNT = 4
 SUFFICIENT_REGION_PASS_COUNT = 500
@@ -87,7 +88,7 @@ class ContactPlan:
         self._failure_key = hashlib.sha256(f"contact-failures:{seed}".encode()).digest()
         self._failure_fraction = failure_fraction
         self._early_end_fraction = early_end_fraction
-        self._prepared_block_count = 0
+        self._prepared_indices = range(0)
         self._block_index, self._block = 0, blocks.get_block(0)
         source = blocks.source
         source = source.source if isinstance(source, AlwaysConnectedSource) else source
@@ -121,11 +122,19 @@ class ContactPlan:
             return None
         return int(select_uplinks(source.contacts, self.node_table)["end_us"].max())
 
-    def prepare_until(self, until_us: int) -> None:
-        """Compute the plan through `until_us`, so that other processes find it in the cache."""
-        while self._prepared_block_count * BLOCK_US <= until_us:
-            self.blocks.get_block(self._prepared_block_count)
-            self._prepared_block_count += 1
+    def prepare_until(self, until_us: int, now_us: int = 0) -> None:
+        """Compute the plan through `until_us`, so that other processes find it in the cache.
+
+        The blocks well before `now_us` are skipped, or leave the cache.
+        """
+        first_index = max(now_us // BLOCK_US - PAST_BLOCK_COUNT, 0)
+        prepared = self._prepared_indices
+        for index in range(prepared.start, min(first_index, prepared.stop)):
+            self.blocks.evict_block(index)
+        stop_index = max(until_us // BLOCK_US + 1, prepared.stop)
+        for index in range(max(prepared.stop, first_index), stop_index):
+            self.blocks.get_block(index)
+        self._prepared_indices = range(max(first_index, prepared.start), stop_index)
 
     def get_contact(self, source_node: int, destination_node: int, time_us: int) -> Contact | None:
         """Return the contact that is planned to be open at `time_us`."""
@@ -309,19 +318,25 @@ class ContactPlan:
         """
         unfinished = np.empty(0, CONTACT_DTYPE)
         for index in range(until_us // BLOCK_US + 1):
-            start_us, end_us = index * BLOCK_US, (index + 1) * BLOCK_US
-            contacts = self.blocks.get_block(index).contacts
-            contacts = select_rows(contacts, contacts["start_us"] <= until_us)
-            if real and (self._failure_fraction or self._early_end_fraction):
-                contacts["end_us"] = [self.get_real_end_us(Contact(*r)) for r in contacts.tolist()]
-            # The part of a contact before this block was described by the preceding blocks.
-            contacts["start_us"] = contacts["start_us"].clip(min=start_us)
-            contacts = select_rows(contacts, contacts["start_us"] < contacts["end_us"])
-            contacts = merge_overlapping(concatenate_contacts([unfinished, contacts]))
-            is_unfinished = contacts["end_us"] > end_us
-            unfinished = select_rows(contacts, is_unfinished)
-            yield select_rows(contacts, ~is_unfinished)
+            contacts, unfinished = self.split_block(index, unfinished, until_us, real=real)
+            yield contacts
         yield unfinished
+
+    def split_block(
+        self, index: int, unfinished: Rows, until_us: int, *, real: bool
+    ) -> tuple[Rows, Rows]:
+        """Join block `index` to the `unfinished` contacts. Return those that end in it, and the rest."""
+        start_us, end_us = index * BLOCK_US, (index + 1) * BLOCK_US
+        contacts = self.blocks.get_contacts(index)
+        contacts = select_rows(contacts, contacts["start_us"] <= until_us)
+        if real and (self._failure_fraction or self._early_end_fraction):
+            contacts["end_us"] = [self.get_real_end_us(Contact(*r)) for r in contacts.tolist()]
+        # The part of a contact before this block was described by the preceding blocks.
+        contacts["start_us"] = contacts["start_us"].clip(min=start_us)
+        contacts = select_rows(contacts, contacts["start_us"] < contacts["end_us"])
+        contacts = merge_overlapping(concatenate_contacts([unfinished, contacts]))
+        is_unfinished = contacts["end_us"] > end_us
+        return select_rows(contacts, ~is_unfinished), select_rows(contacts, is_unfinished)
 
     def write_contacts_csv(self, path: Path, until_us: int) -> None:
         """Write the contacts that really opened by `until_us`."""

@@ -1,5 +1,6 @@
 """Writers of contact plans. ION and HDTN number the nodes from 1: satellites, then relays."""
 
+import itertools
 import json
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -14,6 +15,7 @@ from orbitsplit.records.node_table import NodeTable
 from orbitsplit.units import SECOND_US
 
 EXPORT_FORMATS = ("csv", "ion", "hdtn")
+CSV_HEADER = "source,destination,start_s,end_s,kbit_s,delay_s\n"
 
 
 def write_plan(
@@ -23,29 +25,26 @@ def write_plan(
     if format_name not in EXPORT_FORMATS:
         raise InputError(f"format = {format_name!r} must be one of {', '.join(EXPORT_FORMATS)}")
     if format_name == "csv":
-        texts = _format_csv(batches, node_table)
+        texts: Iterable[str] = itertools.chain(
+            [CSV_HEADER], (format_csv_rows(rows, node_table) for rows in batches)
+        )
     else:
         texts = _format_ion(batches) if format_name == "ion" else _format_hdtn(batches)
     with path.open("w", encoding="utf-8", newline="") as stream:
         stream.writelines(texts)
 
 
-def _format_csv(batches: Iterable[Rows], node_table: NodeTable) -> Iterator[str]:
-    yield "source,destination,start_s,end_s,kbit_s,delay_s\n"
+def format_csv_rows(rows: Rows, node_table: NodeTable) -> str:
     formatters = (
         (node_table.format_name,) * 2 + (_format_seconds,) * 2 + (_format_number, _format_seconds)
     )
-    for rows in batches:
-        columns = []
-        for name, format_value in zip(rows.dtype.names or (), formatters, strict=True):
-            # A column has few distinct values, so each is formatted once.
-            values, indices = np.unique(rows[name], return_inverse=True)
-            texts: NDArray[np.object_] = np.array(
-                [format_value(v) for v in values.tolist()], object
-            )
-            columns.append(texts[indices].tolist())
-        if len(rows):
-            yield "\n".join(map(",".join, zip(*columns, strict=True))) + "\n"
+    columns = []
+    for name, format_value in zip(rows.dtype.names or (), formatters, strict=True):
+        # A column has few distinct values, so each is formatted once.
+        values, indices = np.unique(rows[name], return_inverse=True)
+        texts: NDArray[np.object_] = np.array([format_value(v) for v in values.tolist()], object)
+        columns.append(texts[indices].tolist())
+    return "\n".join(map(",".join, zip(*columns, strict=True))) + "\n" if len(rows) else ""
 
 
 def _format_seconds(time_us: int) -> str:

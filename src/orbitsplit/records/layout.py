@@ -24,6 +24,7 @@ METRICS_FILE = "metrics.csv"
 PROBE_CLIPS_FILE = "probe-clips.safetensors"
 PROBE_LOGITS_FILE = "probe-logits.csv"
 CONTACTS_FILE = "contacts.csv"
+PARTIAL_CONTACTS_FILE = "contacts.partial.csv"  # its beginning, until the job ends
 MEASURES_FILE = "measures.json"
 REPORT_FILE = "report.html"
 PLAN_FILE = "plan.json"

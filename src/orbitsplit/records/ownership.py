@@ -21,7 +21,7 @@ _ROOT_NAMES = (
     *(layout.BACKUP_DIRECTORY, layout.REWOUND_DIRECTORY, layout.TRASH_DIRECTORY),
     *(layout.CLUSTER_ID_FILE, layout.CLUSTER_AGENTS_FILE, layout.REPLAY_FAILURE_FILE),
     *(layout.OPENED_FILE_LOG, layout.MACHINE_FILE, layout.FINAL_WATERMARK_FILE),
-    *(layout.PROBE_CLIPS_FILE, layout.PROBE_LOGITS_FILE),
+    *(layout.PROBE_CLIPS_FILE, layout.PROBE_LOGITS_FILE, layout.PARTIAL_CONTACTS_FILE),
     *(layout.UNPACKED_COPY_FILE, layout.MIGRATED_SUM_FILE, layout.WRITTEN_LENGTHS_FILE),
 )
 # By each directory that may also hold the user's files: the names of the job's own entries. One

@@ -53,6 +53,7 @@ def restore_simulation(
     """Return the simulation in `directory`, whose nodes now run on the new `backend`."""
     reader = StateReader(files, directory, _list_references(world, backend, observer))
     simulation: Simulation = reader.read_unit(MAIN_LOOP_UNIT_NAME)[0]
+    simulation.faults.load_scenario()
     simulation.reserve_time()
     command = control.RestoreState(directory, simulation.supervisor.command_log)
     backend.apply_commands(simulation.now_us, [command])

@@ -11,11 +11,42 @@ from msgspec.structs import replace
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.policies import create_generator, draw_sample
 from orbitsplit.records.events import FaultFired, HandoffArrived, HandoffStarted
+from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.control import Fault
 from orbitsplit.simulation.fault_targets import ROLE_TARGETS, list_target_nodes
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_microseconds
+
+
+@dataclass
+class FaultSpan:
+    """A fault, and the versions between which a job with forks has it."""
+
+    fault: Fault
+    first_version: int | None  # of a fork's new fault
+    end_version: int | None = None  # of a fault that a fork removed
+    row_index: int = 0  # in the scenario's `faults`, or above those for a fault that a fork removed
+
+
+def list_fault_spans(scenario: Scenario) -> list[FaultSpan]:
+    """A fork's list begins with that of its source up to the fork."""
+    spans: list[FaultSpan] = []
+    current: list[FaultSpan] = []
+    for phase in scenario.list_phases():
+        version = phase.before_fork[-1].version if phase.before_fork else None
+        removed, current = current, []
+        for fault in phase.faults:
+            kept = next((span for span in removed if span.fault == fault), None)
+            removed = [span for span in removed if span is not kept]
+            current.append(kept or FaultSpan(fault, version))
+            spans += [] if kept else current[-1:]
+        for span in removed:
+            span.end_version = version
+    ended = [span for span in spans if span.end_version is not None]
+    for row_index, span in enumerate(current + ended):
+        span.row_index = row_index
+    return spans
 
 
 @dataclass
@@ -25,9 +56,9 @@ class FaultState:
     fixed_nodes: list[int]  # of the targets that are not roles
     is_on_ground: bool
     armed_us: int
-    row_index: int  # in the scenario's `faults`, or above those for a fault that a fork removed
-    first_version: int | None  # of a fork's new fault, until that version is published
-    end_version: int | None = None  # of a fault that a fork removed
+    row_index: int
+    first_version: int | None  # of its span, until that version is published
+    end_version: int | None
     event_count: int = 0  # of the trigger, since it was armed
 
     def awaits_trigger(self, trigger: str | None) -> bool:
@@ -67,20 +98,18 @@ class FaultSchedule:
         self._progress = progress
         self._slot_us = world.timing.slot_us
         self._states: list[FaultState] = []
-        current: list[FaultState] = []
-        for phase in world.scenario.list_phases():
-            version = phase.before_fork[-1].version if phase.before_fork else None
-            removed, current = current, []
-            for fault in phase.faults:
-                kept = next((state for state in removed if state.fault == fault), None)
-                removed = [state for state in removed if state is not kept]
-                current.append(kept or self._add_state(fault, version))
-            for state in removed:
-                state.end_version = version
-        ended = [state for state in self._states if state.end_version is not None]
-        for row_index, state in enumerate(current + ended):
-            state.row_index = row_index
         self._pending: list[PendingFault] = []
+        self.load_scenario()
+
+    def load_scenario(self) -> None:
+        """Take the world's faults. After a restore, they may be those of a fork of the saved job."""
+        saved_states = self._states
+        spans = list_fault_spans(self._world.scenario)
+        self._states = [self._create_state(index, span) for index, span in enumerate(spans)]
+        for saved, state in zip(saved_states, self._states, strict=False):
+            if saved.fault == state.fault and saved.first_version in (None, state.first_version):
+                state.armed_us, state.event_count = saved.armed_us, saved.event_count
+                state.first_version = saved.first_version
 
     def skip_fired(self, rows: list[FaultFired], now_us: int) -> None:
         """Continue a resumed job, in which the faults of `rows` have fired."""
@@ -192,16 +221,14 @@ class FaultSchedule:
         ]
         return [item for item in rows if item.nodes]
 
-    def _add_state(self, fault: Fault, first_version: int | None) -> FaultState:
-        world, index = self._world, len(self._states)
+    def _create_state(self, index: int, span: FaultSpan) -> FaultState:
+        world, fault = self._world, span.fault
         targets = [target for target in fault.targets if target not in ROLE_TARGETS]
         nodes = [node for target in targets for node in list_target_nodes(world, target)]
         is_on_ground = any(map(world.node_table.is_cell_node, nodes))
         armed_us = self._to_slot(fault.at_s)
-        self._states.append(
-            FaultState(index, fault, nodes, is_on_ground, armed_us, index, first_version)
-        )
-        return self._states[-1]
+        versions = span.first_version, span.end_version
+        return FaultState(index, fault, nodes, is_on_ground, armed_us, span.row_index, *versions)
 
     def _schedule_fault(self, state: FaultState, time_us: int) -> None:
         """A trigger's victims have their roles at its event; others have them after the delay."""

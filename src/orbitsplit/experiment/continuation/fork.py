@@ -6,7 +6,6 @@ replays the source's history, from one of its checkpoints if it can, and must re
 
 import contextlib
 import math
-import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -16,7 +15,6 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.continuation.rewind import Rewind, write_rewind
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
-from orbitsplit.experiment.job.checkpoint_retention import select_start_points
 from orbitsplit.experiment.job_snapshot import JobSnapshot, SnapshotStore
 from orbitsplit.experiment.migration.settings import (
     read_kept_defaults,
@@ -111,6 +109,11 @@ def initialize_fork(
     """
     if read_stored_job(directory).has_begun or (directory / layout.METRICS_FILE).exists():
         return
+    from orbitsplit.experiment.continuation.fork_checkpoints import (
+        copy_checkpoints,  # It imports NumPy.
+        copy_files,
+    )
+
     source = Run(source_path)
     initialize_run_directory(directory, scenario, inputs)
     write_kept_defaults(directory, read_kept_defaults(source_path))
@@ -123,8 +126,8 @@ def initialize_fork(
         if number and scenario.training.scheme != "central":
             names.append(f"{layout.AUDIT_DIRECTORY}/{stem}.safetensors")
     try:
-        _copy_files(source, directory, [*names, layout.READER_LOG])
-        _copy_checkpoints(source, directory, scenario, version)
+        copy_files(source, directory, [*names, layout.READER_LOG])
+        copy_checkpoints(source, _read_scenario(source), directory, scenario, version)
     except OSError as error:
         raise InputError(f"--fork {source.path}: {error}") from error
     sync_tree(directory)
@@ -182,32 +185,3 @@ def _keep_fixed_point_bits(scenario: Scenario, original: Scenario) -> Scenario:
     ):
         return replace(scenario, training=replace(training, fixed_point_bits=bit_count))
     return scenario
-
-
-def _copy_files(source: Run, directory: Path, names: list[str]) -> None:
-    for name in names:
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copyfile(source.find_record_path(name), directory / name)
-
-
-def _copy_checkpoints(source: Run, directory: Path, scenario: Scenario, version: int) -> None:
-    """Copy the checkpoints on which the new settings can have had no effect, for later forks too."""
-    from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
-
-    original = _read_scenario(source)
-    # Cells run ahead until the next fault, and payloads are saved from the start.
-    has_same_faults = all(
-        phase.faults == original.faults for phase in (*original.list_phases(), scenario)
-    )
-    if not has_same_faults or scenario.record.payloads or original.record.payloads:
-        return
-    store = CheckpointStore(source.path)
-    store.load_checkpoints()
-    # Once the version before `version` is published, the round after `version` may have opened.
-    usable = [
-        entry
-        for entry in store.checkpoints
-        if entry.version_count < version and not entry.is_stopped
-    ]
-    names = {name for entry in select_start_points(usable) for name in entry.list_paths()}
-    _copy_files(source, directory, sorted(names))

@@ -7,13 +7,14 @@ import contextlib
 import itertools
 import os
 import shutil
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
 from orbitsplit.backends.build_identity import BUILD_DIGEST
 from orbitsplit.backends.host_files import LogFiles
+from orbitsplit.contacts.contact_file import ContactPosition
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.checkpoint_retention import select_retained
 from orbitsplit.learning.metrics import Evaluation
@@ -52,6 +53,7 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     manifest_chain: bytes = b""  # of its versions, whose files it refers to
     # Blobs with the evaluations, in chunks. Checkpoints share all but the last.
     evaluation_digests: list[bytes] = []
+    contact_position: ContactPosition = ContactPosition()
 
     def list_paths(self) -> list[str]:
         """Return its files, its blobs and the logs that it covers, relative to the run."""
@@ -77,8 +79,8 @@ class CheckpointStore:
         self.files = LogFiles(run_directory, open_limit=0)
         self.checkpoints: list[Checkpoint] = []  # the intact ones, oldest first
 
-    def load_checkpoints(self) -> None:
-        """Find the checkpoints that this release can restore. It changes no file."""
+    def load_checkpoints(self, is_selected: Callable[[Checkpoint], bool] = lambda _: True) -> None:
+        """Find the selected checkpoints that this release can restore. It changes no file."""
         self.checkpoints = []
         intact_digests: set[bytes] = set()
         chains, chain_iterator = [b""], _iterate_manifest_chains(Run(self._directory))
@@ -87,7 +89,7 @@ class CheckpointStore:
                 checkpoint: Checkpoint = read_checked(
                     self.files, f"{name}/{CHECKPOINT_MANIFEST_FILE}", Checkpoint
                 )
-                if checkpoint.source_digest != BUILD_DIGEST:
+                if checkpoint.source_digest != BUILD_DIGEST or not is_selected(checkpoint):
                     continue
                 count = checkpoint.version_count
                 chains += itertools.islice(chain_iterator, max(count + 1 - len(chains), 0))

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S
+from orbitsplit.contacts.contact_file import ContactFile
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.checkpoint_retention import is_span_uncovered
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
@@ -42,6 +43,7 @@ class Checkpointer:
         store: CheckpointStore,
         results: Results,
         syncer: LogSyncer,
+        contacts: ContactFile,
         interval_s: float,
         is_resumed: bool,
         is_frequent: bool,
@@ -49,6 +51,7 @@ class Checkpointer:
         self._store = store
         self._results = results
         self._syncer = syncer
+        self._contacts = contacts
         self._interval_s = interval_s
         self._is_frequent = is_frequent
         self._version_count = len(results.versions)  # after the last slot
@@ -78,6 +81,7 @@ class Checkpointer:
                 version_count=len(self._results.versions),
                 is_stopped=simulation.stop_reason is not None,
                 has_unplanned_faults=has_unplanned_faults,
+                contact_position=self._contacts.position,
                 manifest_chain=self._results.manifest_chain,
                 evaluation_digests=store.write_evaluations(self._results.evaluations),
                 log_byte_counts=self._syncer.check_logs(),

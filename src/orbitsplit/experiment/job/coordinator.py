@@ -26,6 +26,7 @@ from orbitsplit.backends.recovery import list_satellite_disks, read_versions
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.speculation.speculator import Speculator
 from orbitsplit.backends.standing_hosts import StandingSpawner
+from orbitsplit.contacts.contact_file import ContactFile, ContactPosition, reopen_contact_file
 from orbitsplit.errors import (
     HostDiskFullError,
     InputError,
@@ -75,7 +76,6 @@ from orbitsplit.records.layout import (
     AVAILABILITY_LOG,
     CHECKPOINT_REQUEST_FILE,
     CLOCK_FILE,
-    CONTACTS_FILE,
     EVENT_LOG,
     HISTORY_DIRECTORY,
     LINK_DIRECTORY,
@@ -189,6 +189,8 @@ class JobCoordinator:
         self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
         self._needs_checkpoint = self._is_checkpoint_requested = self._has_lost_disks = False
         world.prepare_until(0)
+        position = checkpoint.contact_position if checkpoint else ContactPosition()
+        self._contacts = ContactFile(world.plan, run_directory, position)
         self._prefetcher = PlanPrefetcher(world.plan)
         kept_count = (
             start.replay.version_count
@@ -208,7 +210,13 @@ class JobCoordinator:
             self._results.load_versions(None, ())
         interval_s = world.scenario.runtime.checkpoint_interval_s
         self._checkpointer = Checkpointer(
-            store, self._results, self._syncer, interval_s, start != StartPoint(), spans_machines
+            store,
+            self._results,
+            self._syncer,
+            self._contacts,
+            interval_s,
+            start != StartPoint(),
+            spans_machines,
         )
 
     def run(
@@ -258,9 +266,7 @@ class JobCoordinator:
             compact_disks(self._directory / NODE_DIRECTORY)
         if self._simulation:
             end_us = self._simulation.now_us
-            world.plan.write_contacts_csv(
-                self._directory / CONTACTS_FILE, end_us + world.timing.slot_us
-            )
+            self._contacts.finish_file(end_us + world.timing.slot_us)
         try:
             self._results.finish_evaluations()
             if not failure:
@@ -353,6 +359,7 @@ class JobCoordinator:
             self._checkpointer.advance_watermark(self._simulation.now_us - lag_us)
             horizon_us = self._world.get_plan_horizon_us(self._simulation.now_us)
             self._prefetcher.prefetch_block(horizon_us)
+            self._contacts.write_past_blocks(self._simulation.now_us)
         if self._cluster:
             self._cluster.prepare_world(until_us)
 
@@ -531,8 +538,8 @@ def _create_directories(world: World, run_directory: Path) -> None:
         (run_directory / name).mkdir(parents=True, exist_ok=True)
     sync_directory(run_directory / NODE_DIRECTORY)
     sync_parent(run_directory)
-    for name in (SUMMARY_FILE, CONTACTS_FILE):  # an interruption may have truncated it
-        (run_directory / name).unlink(missing_ok=True)
+    (run_directory / SUMMARY_FILE).unlink(missing_ok=True)  # An interruption may have truncated it.
+    reopen_contact_file(run_directory)
 
 
 def _write_json(path: Path, content: object) -> None:
