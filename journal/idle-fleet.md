@@ -45,4 +45,5 @@ The hour that holds the last commit carries 13 to 14 MB, because a region counts
 - After an outage of the lab's relays, satellites repeated interrupted uploads to each new term: 29 MB an hour, which also counted as work.
 - A version query that crossed a handoff started a link test of 1.3 MB, which alone exceeded the margin.
 - A training whose sensors fell asleep was extended until the next day.
-- Seed 11021299 now misses rule 1 by 3.6 s. Its upload resumes at the same time and offset, but loses more frames. Of 16 other draws of the losses, 9 miss, against 2 before; that difference is unexplained.
+- Seed 11021299 now misses rule 1 by 3.6 s. Its upload resumes at the same time and offset, but loses more frames. It repeats two more frames, of 3.7 s each, where the former run had 1.9 s of slack.
+  Of 16 other draws of the losses, 9 missed against 2 before, which suggested a regression. Of 100 further draws, 25 miss against 15, which chance can explain (p = 0.11). Rule 1 has no allowance for lost frames.
