@@ -96,7 +96,7 @@ class SweepEndedError(Exception):
     ("function", "shares_workers"),
     [
         ("create_standard", True),
-        ("create_residual", True),
+        ("create_residual", False),
         ("create_cached", False),
         ("create_patched", False),
         ("create_hooked", False),

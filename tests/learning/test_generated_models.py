@@ -15,16 +15,9 @@ from torch import nn
 from torch.nn import functional
 
 from orbitsplit.learning import kernels
-from orbitsplit.learning.models import torch_model
-from orbitsplit.learning.models.layer_stages import (
-    ConvolutionStage,
-    Normalization,
-    PointwiseStage,
-    WindowStage,
-)
+from orbitsplit.learning.executor import convolution, scheduling
+from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.models.stages import Division, ReluStage
-from orbitsplit.learning.models.tap_convolution import TapConvolutionStage
-from orbitsplit.learning.models.torch_layers import Layer, describe_activation
 from orbitsplit.learning.models.torch_model import TracedModel
 from orbitsplit.learning.models.torch_stage import TorchStage
 
@@ -163,6 +156,35 @@ def draw_model(generator, shape):
     return model, generator.randint(1, 6)
 
 
+def split_model(model, cut, shape, class_count=CLASS_COUNT):
+    traced = TracedModel(model, cut, shape, class_count)
+    return traced.split(Division(traced.count_kernel_layers(2)))
+
+
+def list_plans(split):
+    stages = split.front.stages + split.back.stages
+    return [plan for each in stages if type(each) is TiledStage for plan in each.plans.values()]
+
+
+def list_reasons(split):
+    """Return why passes have run in PyTorch as a whole."""
+    stages = split.front.stages + split.back.stages
+    reasons = [plan for plan in list_plans(split) if isinstance(plan, str)]
+    return reasons + [stage.name for stage in stages if isinstance(stage, TorchStage)]
+
+
+def list_torch_operators(split):
+    return sorted({name for plan in list_plans(split) for name in plan.torch_operators})
+
+
+def create_stage(module, shape):
+    """Return the stage of `module` alone, with a gradient for its input."""
+    head = nn.Linear(module(torch.zeros(2, *shape))[0].numel(), CLASS_COUNT)
+    gain = Block(lambda self, inputs: inputs * self.parts[0].weight.sum(), nn.Linear(1, 1))
+    model = nn.Sequential(gain, module, nn.Flatten(), head)
+    return TracedModel(model, 1, shape, CLASS_COUNT).split(Division((1, 1))).back.stages[0]
+
+
 def take_step(split, images, logit_gradient, part_count):
     """Return the results of one step, in which the back receives `part_count` separate buffers."""
     front, back = split.front, split.back
@@ -186,7 +208,7 @@ def take_autograd_step(model, images, logit_gradient):
     logits = model.train()(images)
     logits.backward(torch.tensor(logit_gradient, dtype=dtype))
     results = {"logits": logits, "evaluated": model.eval()(images), **model.state_dict()}
-    for name, parameter in model.named_parameters():
+    for name, parameter in model.named_parameters(remove_duplicate=False):
         if parameter.requires_grad:
             results[f"gradient of {name}"] = parameter.grad
     return {name: value.detach().numpy() for name, value in results.items()}
@@ -203,8 +225,12 @@ def are_close(results, expected, tolerance):
 
 @pytest.mark.filterwarnings("ignore:Using padding='same'")
 @settings(max_examples=120, derandomize=True)
-@given(st.integers(0, 2**32), st.booleans())
-def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed, uses_graphs):
+@given(
+    st.integers(0, 2**32),
+    st.sampled_from([1, 2000, scheduling.TILE_VALUE_COUNT]),
+    st.sampled_from([0.1, 10]),
+)
+def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed, tile_size, memory_cost):
     generator = random.Random(seed)
     torch.manual_seed(seed)
     shape = (generator.choice([1, 3, 18]), *draw_pair(generator, 6, 20))
@@ -219,14 +245,11 @@ def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed, uses
     rounded = take_autograd_step(copy.deepcopy(model), images, logit_gradient)
     assume(are_close(rounded, expected, 2e-5))
     with pytest.MonkeyPatch.context() as patch:
-        if not uses_graphs:
-            patch.setattr(torch_model, "derive_graph", lambda layer: None)
-        split = TracedModel(model, cut, shape, CLASS_COUNT).split(Division(True, True))
-    stages = split.front.stages + split.back.stages
-    if not any(isinstance(layer, Block) for layer in model):
-        assert not any(isinstance(stage, TorchStage) for stage in stages), model
-    results = take_step(split, images, logit_gradient, 1)
-    assert not any(getattr(stage, "abandoned_pass_count", 0) for stage in stages), model
+        patch.setattr(scheduling, "TILE_VALUE_COUNT", tile_size)
+        patch.setattr(scheduling, "MEMORY_CYCLE_COUNT", memory_cost)
+        split = split_model(model, cut, shape)
+        results = take_step(split, images, logit_gradient, 1)
+    assert not list_reasons(split), model
     assert are_close(results, expected, 2e-4), model
     for name, value in take_step(split, images, logit_gradient, 3).items():
         np.testing.assert_array_equal(value, results[name], name)
@@ -236,8 +259,7 @@ def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed, uses
 def test_an_activation_is_accurate_everywhere_and_propagates_nan(module):
     values = np.concatenate([np.linspace(-12, 12, 1000), [1e-6, -1e-6, 0, 3, -3, 6, 300, -300]])
     inputs = values.astype(np.float32)[None]
-    model = nn.Sequential(nn.Conv2d(1, 1, 1), module, nn.Flatten(), nn.Linear(inputs.size, 2))
-    stage = TracedModel(model, 1, (1, 1, inputs.size), 2).split(Division(True, True)).back.stages[0]
+    stage = create_stage(module, (inputs.size,))
     leaf = torch.tensor(inputs, dtype=torch.float64, requires_grad=True)
     expected = module(leaf)
     expected.sum().backward()
@@ -252,18 +274,34 @@ def test_an_activation_is_accurate_everywhere_and_propagates_nan(module):
 def test_maximum_pooling_propagates_nan(index):
     inputs = np.arange(4, dtype=np.float32)
     inputs[index] = np.nan
-    assert np.isnan(WindowStage((1, 2, 2), [[(0, 2, 2)]] * 2, True).evaluate(inputs, {})).all()
+    assert np.isnan(create_stage(nn.MaxPool2d(2), (1, 2, 2)).evaluate(inputs, {})).all()
+
+
+@pytest.mark.parametrize(
+    "geometry", [(2,), (3, 2, 1), ((2, 3), 1, 1, (2, 1)), (3, 2, 0, 1, False, True)]
+)
+def test_maximum_pooling_breaks_ties_as_pytorch_does(geometry):
+    torch.manual_seed(0)
+    module, leaf = nn.MaxPool2d(*geometry), torch.randint(3, (3, 19, 8, 7)).float().requires_grad_()
+    expected = module(leaf)
+    expected.backward(gradient := torch.randint_like(expected, 9))
+    inputs, gradient = (
+        each.detach().permute(0, 2, 3, 1).numpy().copy() for each in (leaf, gradient)
+    )
+    stage = create_stage(module, leaf.shape[1:])
+    output, context = stage.forward(inputs, {}, 0)
+    np.testing.assert_array_equal(output, expected.detach().permute(0, 2, 3, 1))
+    result = stage.backward(context, gradient, {}, True)
+    np.testing.assert_array_equal(result.ravel(), leaf.grad.permute(0, 2, 3, 1).ravel())
 
 
 def test_kernels_refuse_wrong_sizes():
     inputs = np.zeros(16, np.float32)
-    stage = ConvolutionStage("0", (1, 4, 4), (2, 2, 2), (3, 3))
-    with pytest.raises(ValueError, match="weight has 64 bytes, expected 72"):
-        stage.evaluate(inputs, {"0.weight": inputs})
-    with pytest.raises(ValueError, match="weight is None"):
-        stage.evaluate(inputs, {})
-    with pytest.raises(ValueError, match="window 0 of axis 0 exceeds the input"):
-        WindowStage((1, 4, 4), [[(0, 5, 5)]] * 2, True).evaluate(inputs, {})
+    stage = create_stage(nn.Conv2d(1, 2, 3, bias=False), (1, 4, 4))
+    with pytest.raises(ValueError, match="tensor has 64 bytes, expected 72"):
+        stage.evaluate(inputs, {"1.weight": inputs})
+    with pytest.raises(ValueError, match="inputs has 60 bytes, expected a multiple of 64"):
+        stage.evaluate(inputs[1:], {"1.weight": np.zeros(18, np.float32)})
 
 
 @pytest.mark.parametrize("module", ACTIVATIONS, ids=str)
@@ -271,12 +309,11 @@ def test_an_activation_masks_a_non_finite_gradient_where_pytorch_does(module):
     inputs = torch.linspace(-7, 7, 16)[None].requires_grad_()
     gradient = torch.full_like(inputs, torch.nan)
     module(inputs).backward(gradient)
-    activation = describe_activation(Layer("", module, (16,), (16,)))
-    stages = [PointwiseStage((16,), Normalization(), activation)]
+    stages = [create_stage(module, (16,))]
     for stage in stages + [ReluStage(16)] * (type(module) is nn.ReLU):
         _, context = stage.forward(inputs.detach().numpy(), {}, 0)
         actual = stage.backward(context, gradient.numpy(), {}, True)
-        np.testing.assert_array_equal(actual, inputs.grad)
+        np.testing.assert_array_equal(actual.ravel(), inputs.grad.ravel())
 
 
 @pytest.mark.parametrize(
@@ -287,13 +324,10 @@ def test_an_activation_masks_a_non_finite_gradient_where_pytorch_does(module):
 def test_dropout_draws_the_masks_of_pytorch(dropout):
     model = nn.Sequential(nn.Conv2d(1, 4, 1), dropout, nn.Dropout(), nn.Flatten(), nn.Linear(36, 3))
     traced, images = TracedModel(model, 1, (1, 3, 3), 3), torch.randn(4, 1, 3, 3).numpy()
-    native, plain = (traced.split(Division(is_fast, is_fast)) for is_fast in (True, False))
+    native, plain = (traced.split(Division(counts)) for counts in ((1, 4), (0, 0)))
     gradient = torch.randn(4, 3).numpy()
     assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
-    torch_stages = [stage for stage in native.back.stages if isinstance(stage, TorchStage)]
-    assert [stage.abandoned_pass_count for stage in torch_stages] == [0] * isinstance(
-        dropout, Block
-    )
+    assert not list_reasons(native)
 
 
 @pytest.mark.parametrize(
@@ -307,19 +341,44 @@ def test_dropout_draws_the_masks_of_pytorch(dropout):
     ],
 )
 @pytest.mark.parametrize("group_count", [1, 2])
-@pytest.mark.parametrize("is_intercepted", [False, True])
-def test_a_large_convolution_equals_autograd(size, geometry, group_count, is_intercepted):
+@pytest.mark.parametrize("output_count", [200, 128])
+def test_a_large_convolution_equals_autograd(size, geometry, group_count, output_count):
     torch.manual_seed(0)
-    large = nn.Conv2d(256, 200, *geometry, groups=group_count, bias=size[0] == 1)
-    large = Block(lambda self, x: self.parts[0](x), large) if is_intercepted else large
+    large = nn.Conv2d(256, output_count, *geometry, groups=group_count, bias=size[0] == 1)
     head = nn.Linear(large(torch.zeros(1, 256, *size)).numel(), 3)
     model = nn.Sequential(nn.Conv2d(1, 256, 1), large, nn.Tanh(), nn.Flatten(), head)
     images, gradient = torch.randn(4, 1, *size).numpy(), torch.randn(4, 3).numpy()
     expected = take_autograd_step(copy.deepcopy(model).double(), images, gradient)
-    split = TracedModel(model, 1, (1, *size), 3).split(Division(True, True))
+    split = split_model(model, 1, (1, *size))
     assert are_close(take_step(split, images, gradient, 2), expected, 1e-4)
-    stage = split.back.stages[0]
-    if group_count == 1 and not is_intercepted and size != (5, 4):
-        assert isinstance(stage, TapConvolutionStage)
-    else:
-        assert not getattr(stage, "abandoned_pass_count", 0)
+    assert not list_reasons(split) and not list_torch_operators(split)
+
+
+@pytest.mark.parametrize("channel_counts", [(12, 16), (16, 40), (35, 20), (64, 64), (16, 80)])
+@pytest.mark.parametrize(
+    ("size", "padding"), [((8, 8), 1), ((15, 22), 1), ((10, 14), 0), ((6, 10), 2)]
+)
+def test_a_winograd_convolution_equals_autograd(monkeypatch, channel_counts, size, padding):
+    torch.manual_seed(0)
+    monkeypatch.delattr(convolution._Convolution, "_emit_input_gradient")
+    layer = nn.Conv2d(*channel_counts, 3, padding=padding, bias=padding == 1)
+    head = nn.Linear(layer(torch.zeros(1, channel_counts[0], *size)).numel(), 3)
+    model = nn.Sequential(nn.Conv2d(1, channel_counts[0], 1), layer, nn.Tanh(), nn.Flatten(), head)
+    images, gradient = torch.randn(5, 1, *size).numpy(), torch.randn(5, 3).numpy()
+    expected = take_autograd_step(copy.deepcopy(model).double(), images, gradient)
+    assert are_close(
+        take_step(split_model(model, 1, (1, *size)), images, gradient, 2), expected, 2e-5
+    )
+
+
+@pytest.mark.parametrize("layer_type", [nn.BatchNorm2d, lambda count: nn.GroupNorm(2, count)])
+def test_statistics_are_exact_although_the_mean_dwarfs_the_deviation(layer_type):
+    torch.manual_seed(0)
+    module, images = layer_type(8), 1000 + torch.randn(6, 8, 30, 30)
+    tensors = {
+        f"1.{name}": value.float().numpy().copy() for name, value in module.state_dict().items()
+    }
+    stage = create_stage(copy.deepcopy(module), images.shape[1:])
+    output, _ = stage.forward(images.permute(0, 2, 3, 1).numpy().copy(), tensors, 0)
+    expected = module.double()(images.double()).detach().permute(0, 2, 3, 1)
+    np.testing.assert_allclose(output, expected, atol=2e-4)

@@ -150,35 +150,6 @@ def draw_integers(generator, shape):
     return np.float32(generator.integers(-2, 3, shape))
 
 
-@property_settings
-@given(conv_shapes, sample_counts, seeds)
-def test_pooling_equals_pytorch_including_ties(shape, sample_count, seed):
-    height, width, channel_count, _, channels_first_output = shape
-    generator = np.random.default_rng(seed)
-    inputs = draw_integers(generator, (sample_count, height, width, channel_count))
-    leaf = torch.tensor(inputs, requires_grad=True)
-    expected = functional.max_pool2d(functional.relu(leaf.permute(0, 3, 1, 2)), 2)
-    if not channels_first_output:
-        expected = expected.permute(0, 2, 3, 1)
-    output_gradient = draw_integers(generator, expected.shape)
-    expected.backward(torch.tensor(output_gradient))
-    pooling = kernels.Pooling(height, width, channel_count, channels_first_output)
-    output, mask = pooling.forward(list(inputs))
-    assert_array_equal(output, expected.detach())
-    assert_array_equal(pooling.backward(mask, output_gradient), leaf.grad)
-
-
-def test_pooling_propagates_nan():
-    inputs = np.zeros((1, 4, 4, 1), np.float32)
-    inputs[0, 0, 1] = np.nan
-    assert_array_equal(kernels.Pooling(4, 4, 1).forward(inputs)[0].ravel(), [np.nan, 0, 0, 0])
-
-
-def test_pooling_refuses_wrong_sizes():
-    with pytest.raises(ValueError, match="mask has 3 bytes, expected 4"):
-        kernels.Pooling(4, 4, 1).backward(np.zeros(3, np.uint8), np.zeros(4, np.float32))
-
-
 @pytest.mark.parametrize(
     "shape",
     [(32, 32, 1, 16, False), (16, 16, 16, 32, False), (8, 8, 32, 64, True), (1024, 30, True)],

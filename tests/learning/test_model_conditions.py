@@ -8,8 +8,8 @@ from tests.learning.test_user_models import DEFINITIONS, assert_same_state, trai
 from torch.nn import functional
 
 from orbitsplit.errors import InputError, JobError
+from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.layout import format_tensors, parse_tensors
-from orbitsplit.learning.models import layer_stages
 from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.learning.training.sessions import BatchSampler
 from orbitsplit.user_code.factories import load_factory
@@ -212,7 +212,7 @@ def compute_loss(learner, version):
 def test_instance_norm_of_one_clip(create_layer_learner, train_version, layer):
     learner = create_layer_learner(layer, overrides={"training.batch_size": 1})
     assert_same_state(train_version(learner, [0])[0], train_in_pytorch(learner, [0]))
-    assert learner.setup.model.division.uses_kernel_mode
+    assert learner.setup.model.division.uses_kernels
 
 
 def test_late_torchscript_function_gets_the_default_layout(create_layer_learner, train_version):
@@ -232,10 +232,12 @@ def test_check_uses_the_batch_sizes_of_the_job(create_layer_learner, clip_count,
 
 
 def test_check_refuses_a_kernel_with_an_error_of_1_percent(create_layer_learner, monkeypatch):
-    backward = layer_stages.FlattenStage.backward
+    backward = TiledStage.backward
     assert create_layer_learner("Tanh()").setup.model.division.uses_kernels
     monkeypatch.setattr(
-        layer_stages.FlattenStage, "backward", lambda *arguments: backward(*arguments) * 1.01
+        TiledStage,
+        "backward",
+        lambda stage, context, gradient, *rest: backward(stage, context, gradient * 1.01, *rest),
     )
     assert not create_layer_learner("Tanh()").setup.model.division.uses_kernels
 

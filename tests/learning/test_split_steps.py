@@ -170,24 +170,24 @@ def test_unusual_layers_equal_unsplit(create_learner, train_version, write_model
         (
             "Sequential(Conv2d(2, 4, 5, padding=2, bias=False), BatchNorm2d(4)),"
             " ReLU(inplace=True), MaxPool2d(2), Flatten(), Linear(120, 5)",
-            "convolution pointwise | pooling linear",
+            "tiled | tiled",
         ),
         (
             "Sequential(Conv2d(2, 4, 3, 2), ReLU(inplace=True)), Conv2d(4, 3, 2), GELU(), Flatten(),"
             " Linear(36, 5)",
-            "convolution pointwise | convolution pointwise flatten linear",
+            "tiled | tiled",
         ),
         (
             "Sequential(Conv2d(2, 4, 2), ReLU(), MaxPool2d(2)), Flatten(), Linear(80, 5)",
-            "convolution pooling | flatten linear",
+            "tiled | tiled",
         ),
-        ("Conv2d(2, 3, (3, 1)), Flatten(), Linear(300, 5)", "convolution | flatten linear"),
+        ("Conv2d(2, 3, (3, 1)), Flatten(), Linear(300, 5)", "tiled | tiled"),
         (
             "Conv2d(2, 3, 3, padding=(1, 0)), Flatten(), Linear(288, 5)",
-            "convolution | flatten linear",
+            "tiled | tiled",
         ),
-        ("Conv2d(2, 3, 3, dilation=2), Flatten(), Linear(144, 5)", "convolution | flatten linear"),
-        ("Flatten(), utils.parametrizations.weight_norm(Linear(240, 5))", "flatten | torch"),
+        ("Conv2d(2, 3, 3, dilation=2), Flatten(), Linear(144, 5)", "tiled | tiled"),
+        ("Flatten(), utils.parametrizations.weight_norm(Linear(240, 5))", "tiled | tiled"),
     ],
 )
 def test_matching_layers_use_kernels_and_equal_unsplit(

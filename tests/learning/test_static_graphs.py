@@ -7,29 +7,50 @@ import copy
 
 import pytest
 import torch
-from tests.learning.test_generated_models import are_close, take_autograd_step, take_step
+from tests.learning.test_generated_models import (
+    are_close,
+    list_reasons,
+    split_model,
+    take_autograd_step,
+    take_step,
+)
 from torch import nn
 
+from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
-from orbitsplit.learning.models.torch_stage import TorchStage
 from orbitsplit.user_code.factories import load_factory
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 
 SHAPE = (4, 6, 5)
 SOURCE = """
-import random
+import datetime, os, random, time
+import numpy as np
 import torch
 from torch import nn
 from torch.nn import functional as F
+from torch.utils.checkpoint import checkpoint
 
 SCALE = 0.5
 CALLS = []
 
 def swish(x, scale=1):
     return x * torch.sigmoid(scale * x)
+
+@torch.jit.script
+def scripted(x):
+    return x * 2
+
+class Reversal(torch.autograd.Function):
+    @staticmethod
+    def forward(context, x):
+        return x.clone()
+
+    @staticmethod
+    def backward(context, gradient):
+        return -gradient
 
 class Unit(nn.Sequential):
     def __init__(self):
@@ -52,6 +73,12 @@ class Block(nn.Module):
         self.dropout, self.unregistered = nn.Dropout(), [nn.Dropout()]
         self.always, self.hooked = AlwaysTraining(nn.Dropout()), nn.Tanh()
         self.hooked.register_forward_hook(lambda module, inputs, output: 2 * output)
+        self.register_buffer("average", torch.zeros(()))
+        self.register_buffer("window", torch.arange(5.0), persistent=False)
+        self.gru, self.lstm = nn.GRU(4, 3, 2, bidirectional=True), nn.LSTM(4, 3, batch_first=True)
+        self.encoder = nn.TransformerEncoderLayer(4, 2, 8, 0, batch_first=True)
+        self.temporal, self.tied = nn.Conv1d(4, 6, 3, 2, 2, 2, 2), nn.Linear(4, 4)
+        self.tied.weight = self.linear.weight
 
     @property
     def noise(self):
@@ -89,41 +116,86 @@ STATIC_BODIES = [
     "y = F.hardtanh(x, -0.1, 0.1); return y.amax((2, 3)) + y.amax(2).mean(2) + y.amax(3).mean(2)",
     "y = F.relu6(x * 90) + x * 0; return x * y.max(1, keepdim=True)[0] * y.amax(1, True)",
     "return x - self.conv(x).mean(1, keepdim=True) + x.mean(2, True) * x.mean(3)[..., None]",
-]
-OTHER_BODIES = [
     "with torch.no_grad():\n    y = self.conv(x)\nreturn x + y",
-    "torch.set_grad_enabled(True); return self.conv(x)",
     "return x + self.conv(x).detach()",
     "return self.conv(x) if self.training else x",
-    "return self.conv(x) if x.size(0) > 1 else x",
-    "return self.conv(x) / x.shape[0]",
-    "return self.conv(x) if x.sum() > -1e9 else x",
-    "return self.conv(x) * random.random()",
-    "return self.conv(x) * self.noise",
-    "return self.conv(x) * self.gain",
-    "self.conv.bias.data.zero_(); return self.conv(x)",
-    "self.last = 1; return self.conv(x)",
-    "CALLS.append(1); return self.conv(x)",
-    "if not self.depth:\n    global SCALE\nSCALE = 2; return self.conv(x)",
+    "return self.conv(x) if x.size(0) > 4 else x",
+    "return self.conv(x) / x.shape[0] * self.gain * self.window",
     "return self.conv(self.conv(x))",
     "self.norm(x); return self.conv(x)",  # updates the statistics
-    "y = self.conv(x); z = y.view(-1, 120); self.relu(y); return z",
-    "y = self.conv(x); z = self.dropout(y); self.relu(z); return y + z",
-    "return F.dropout(self.conv(x))",  # also in evaluation
-    "return self.unregistered[0](self.conv(x))",
-    "return self.always(self.conv(x))",
+    "return self.norm(self.conv(self.norm(x)))",
     "return self.hooked(self.conv(x))",
     "return torch.cat([x, self.conv(x)], 2)",
     "return torch.add(x, self.conv(x), alpha=2)",
     "return self.conv(x).mean((1, 2))",
     "return self.conv(x).mean(1).unsqueeze(1)",
-    "return x - self.conv(x).mean(0, keepdim=True)",
+    "return x - self.conv(x).mean(0, keepdim=True) + self.conv(x).sum() / 100",
     "return x * self.conv(x).max(1, keepdim=True).indices",
-    "return self.conv(x).mean((2, 3), keepdim=True).squeeze()",  # drops the axis of a single clip
-    "y = self.conv(x); self.relu(y[:, :2]); return y",
-    "return self.conv(x)[:, :, 1:]",
+    "return self.conv(x)[:, :, 1:, ::2] + x[:, 0, None, :5, 1:4]",
     "return self.conv(x).view(-1, 6, 4, 5)",
     "return F.max_pool2d(self.conv(x), 2, 2, 0, 1, True)",  # `ceil_mode`
+    "return F.pad(self.conv(x), (1, 0, 2, 1), value=0.5) + F.pad(x, (0, 1, 1, 2), 'reflect')",
+    "y = self.conv(x); return torch.where(y > 0, y, x).exp() / (1 + x * x)",
+    "return self.conv(x).roll(1, 0) + x[torch.arange(len(x)).flip(0)]",
+    "y = self.conv(x).flatten(1); return y @ y.t() @ y / 100",
+    "return F.conv2d(x, self.conv.weight * x.mean() - self.conv.weight.mean((1, 2, 3), True))",
+    "return self.tied(self.linear(x.permute(0, 2, 3, 1)).tanh()).softmax(1)",
+    "return self.gru(x.mean(2).permute(2, 0, 1))[0].transpose(0, 1)",
+    "return self.lstm(x.mean(2).transpose(1, 2))[1][0][0]",
+    "return self.encoder(x.flatten(2).mT)",
+    "return self.temporal(x.flatten(2)) ** 2",
+    "return F.layer_norm(self.conv(x), (6, 5)) + F.instance_norm(x, weight=self.conv.bias)",
+    "return torch.stack(self.conv(x).unbind(3), 1) * F.interpolate(x, (1, 1))[:, None, :, :, 0]",
+    "return torch.zeros_like(x).add_(self.conv(x)) + self.window[2].item()",
+]
+OTHER_BODIES = [
+    "return self.conv(x) if x.sum() > -1e9 else x",
+    "return self.conv(x) * x.mean().item()",
+    "return self.conv(x) * torch.tensor([x.detach().mean()])",
+    "return self.conv(x) * float(x.detach().numpy().mean())",
+    "return self.conv(x) * x.flatten().tolist()[0]",
+    "return self.conv(x) * self.gain.item()",
+    "return self.conv(x) * len(x[x > 0])",
+    "return self.conv(x) * len(x.nonzero())",
+    "try:\n    scale = x.mean().item()\nexcept BaseException:\n    scale = 1\nreturn x * scale",
+    "return self.conv(x) * random.random()",
+    "return self.conv(x) * np.random.rand()",
+    "return self.conv(x) * np.random.default_rng().random()",
+    "return self.conv(x) * torch.rand(()).item()",
+    "return self.conv(x) * torch.rand((), generator=torch.Generator())",
+    "torch.manual_seed(0); return self.dropout(x)",
+    "return self.conv(x) * self.noise",
+    "return self.conv(x) * (time.time() > 0)",
+    "return self.conv(x) * (datetime.datetime.now().year > 0)",
+    "return self.conv(x) * os.path.exists('/')",
+    "print(end=''); return self.conv(x)",
+    "self.conv.bias.data.zero_(); return self.conv(x)",
+    "self.conv.bias.data = self.conv.bias.data * 0.5; return self.conv(x)",
+    "self.average.lerp_(x.detach().mean(), 0.1); return self.conv(x)",
+    "self.average = self.average + 1; return self.conv(x)",
+    "self.window += 1; return self.conv(x)",
+    "return self.norm(x) + self.norm.running_mean.sum()",
+    "return self.norm(x) * self.norm.num_batches_tracked",
+    "self.last = x.detach(); return self.conv(x)",
+    "CALLS.append(1); return self.conv(x)",
+    "y = self.conv(x); z = y.view(-1, 120); self.relu(y); return z",
+    "y = self.conv(x); self.relu(y[:, :2]); return y",
+    "y = torch.zeros(x.shape); y[:, :2] = x[:, 2:]; return y",
+    "y = self.conv(x)\nwith torch.no_grad():\n    y.mul_(2)\nreturn y",
+    "y = self.conv(x)\nif y.requires_grad:\n    y.register_hook(torch.neg)\nreturn y",
+    "return Reversal.apply(self.conv(x))",
+    "return checkpoint(self.norm, x, use_reentrant=False)",
+    "return scripted(self.conv(x))",
+    "with torch.autocast('cpu', torch.bfloat16):\n    return x + self.conv(x)",
+    "return self.conv(x).double().exp().float()",
+]
+RANDOM_BODIES = [
+    "return F.dropout(self.conv(x), 0.2, self.training) + self.dropout(x)",
+    "return F.dropout(self.conv(x))",  # also in evaluation
+    "return self.unregistered[0](self.conv(x))",
+    "return self.always(self.conv(x))",
+    "self.dropout(x); return self.dropout(self.conv(x).transpose(1, 3))",
+    "return self.conv(x) * (torch.rand(len(x), 1, 1, 1) < 0.5) + torch.randn_like(x)",
 ]
 
 
@@ -140,14 +212,6 @@ def create_model(tmp_path):
     return create
 
 
-def split_model(model, cut=1):
-    return TracedModel(model, cut, SHAPE, 3).split(Division(True, True))
-
-
-def uses_pytorch(split):
-    return any(isinstance(stage, TorchStage) for stage in split.front.stages + split.back.stages)
-
-
 @pytest.mark.parametrize("cut", [1, 2])
 @pytest.mark.parametrize("body", STATIC_BODIES)
 def test_a_static_forward_runs_on_kernels_and_equals_autograd(create_model, body, cut):
@@ -156,36 +220,45 @@ def test_a_static_forward_runs_on_kernels_and_equals_autograd(create_model, body
     reference = copy.deepcopy(model).double()
     for parameter in reference.parameters():
         parameter.grad = torch.zeros_like(parameter)  # Most are unused.
-    split = split_model(model, cut)
-    assert not uses_pytorch(split)
+    split = split_model(model, cut, SHAPE)
     expected = take_autograd_step(reference, images, gradient)
     assert are_close(take_step(split, images, gradient, 2), expected, 1e-5)
+    assert not list_reasons(split)
 
 
 @pytest.mark.parametrize("body", OTHER_BODIES)
 def test_any_other_forward_runs_in_pytorch(create_model, body):
-    assert uses_pytorch(split_model(create_model(body)))
+    model = create_model(body)
+    state = copy.deepcopy(model.state_dict())
+    traced = TracedModel(model, 1, SHAPE, 3)
+    model.load_state_dict(state)
+    assert traced.count_kernel_layers(2) == (1, 0)
+    torch.testing.assert_close(model.state_dict(), state)
 
 
-def test_a_source_that_has_changed_since_its_import_is_not_used(create_model, tmp_path):
-    model, path = create_model("return self.conv(x) * 2"), tmp_path / "block.py"
-    assert not uses_pytorch(split_model(model))
-    path.write_text(path.read_text().replace("(x) * 2", "(x) * 3"))
-    assert uses_pytorch(split_model(model))
-
-
-def test_a_graph_draws_the_masks_of_pytorch(create_model):
-    model = create_model("return F.dropout(self.conv(x), 0.2, self.training) + self.dropout(x)")
-    traced = TracedModel(model.insert(2, nn.Dropout2d()), 1, SHAPE, 3)
-    native, plain = (traced.split(Division(is_fast, is_fast)) for is_fast in (True, False))
+@pytest.mark.parametrize("body", RANDOM_BODIES)
+def test_a_graph_draws_the_random_numbers_of_pytorch(create_model, body):
+    traced = TracedModel(create_model(body).insert(2, nn.Dropout2d()), 1, SHAPE, 3)
+    native, plain = (traced.split(Division(counts)) for counts in ((1, 4), (0, 0)))
     images, gradient = torch.randn(5, *SHAPE).numpy(), torch.randn(5, 3).numpy()
-    assert not uses_pytorch(native)
     assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
+    assert not list_reasons(native)
 
 
-def test_a_graph_that_other_code_can_reach_runs_in_pytorch(create_model):
+def test_layers_that_code_without_a_graph_can_reach_run_in_pytorch(create_model):
     model = create_model("return self.conv(x) * self.depth")
-    model[2].register_forward_hook(lambda *_: None)
-    assert TracedModel(model, 1, SHAPE, 3).allows_kernels
+    model[2].register_forward_hook(lambda *_: print(end=""))
+    assert TracedModel(model, 1, SHAPE, 3).count_kernel_layers(2) == (1, 1)
     model[2].register_forward_hook(lambda *_, block=model[1]: None)
-    assert not TracedModel(model, 1, SHAPE, 3).allows_kernels
+    assert TracedModel(model, 1, SHAPE, 3).count_kernel_layers(2) == (1, 0)
+
+
+def test_a_plan_is_not_used_after_pytorch_has_changed_what_it_assumes(create_model):
+    body = "if len(x) == 3:\n    self.depth = 5\nreturn self.conv(x) * self.depth"
+    split = split_model(create_model(body), 1, SHAPE)
+    images, gradient = torch.randn(4, *SHAPE).numpy(), torch.randn(4, 3).numpy()
+    take_step(split, images, gradient, 1)
+    assert not list_reasons(split)
+    take_step(split, images[:3], gradient[:3], 1)
+    with pytest.raises(JobError, match="attribute 'depth'"):
+        take_step(split, images, gradient, 1)

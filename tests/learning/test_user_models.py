@@ -9,8 +9,9 @@ from torch.nn import functional
 
 import orbitsplit
 from orbitsplit.errors import InputError
+from orbitsplit.learning.executor.program import INPUT_GRADIENT
 from orbitsplit.learning.layout import parse_tensors
-from orbitsplit.learning.models import layer_stages, torch_stage
+from orbitsplit.learning.models import torch_stage
 from orbitsplit.learning.training.sessions import BatchSampler
 from orbitsplit.user_code.factories import load_factory
 
@@ -339,10 +340,10 @@ def test_global_hook_is_refused(create_user_learner):
         create_user_learner("Tanh()", 1)
 
 
-def test_patched_class_runs_in_pytorch(create_user_learner, train_version, monkeypatch):
+def test_patched_class_is_recorded_with_its_patch(create_user_learner, train_version, monkeypatch):
     monkeypatch.setattr(nn.ReLU, "forward", lambda _, inputs: inputs.abs())
     learner = create_user_learner("conv()", 2)
-    assert learner.describe_model()["front_stages"] == ["convolution", "convolution", "torch"]
+    assert learner.describe_model()["front_stages"] == ["tiled"]
     assert_same_state(train_version(learner, [0])[0], train_in_pytorch(learner, [0]))
 
 
@@ -353,7 +354,7 @@ def test_comparison_finds_a_backward_pass_on_other_weights(create_user_learner, 
         with monkeypatch.context() as patch:
             patch.setattr(stage, "_bind_tensors", lambda *_, **__: None)
             patch.setattr(stage, "_store_tensors", lambda *_: None)
-            stage._model.train().zero_grad()
+            stage.model.train().zero_grad()
             return backward(stage, *arguments)
 
     monkeypatch.setattr(torch_stage.TorchStage, "backward", run_backward_without_binding)
@@ -372,7 +373,7 @@ def test_checkpointing_changes_no_digest_on_any_placement(
 
         class Block(nn.Sequential):
             def forward(self, inputs):
-                inputs.stride()  # Both variants then round as plain PyTorch does.
+                inputs.sum().item()  # Both variants then run in PyTorch.
                 run = super().forward
                 return checkpoint(run, inputs, use_reentrant=False) if self.recomputes else run(inputs)
 
@@ -476,8 +477,11 @@ def test_frozen_layers_take_no_backward_pass(
     layers = "Conv2d(2, 3, 3), Tanh(), Conv2d(3, 2, 3), Flatten()"
     factory = write_model(f"Sequential(*Sequential({layers}).requires_grad_(False), Linear(96, 5))")
     learner = create_learner({"model.factory": factory})
-    monkeypatch.delattr(layer_stages.NativeStage, "backward")
-    monkeypatch.delattr(layer_stages.PointwiseStage, "backward")
+    front, back = learner.setup.model.front.stages[0], learner.setup.model.back.stages[0]
+    monkeypatch.setattr(front, "backward", None)
+    plan = back.get_plan(learner.batch_size, True)
+    assert {region.name for region in plan.gradient_regions} == {"4.weight", "4.bias"}
+    assert INPUT_GRADIENT not in plan.program.value_counts
     version, update = train_version(learner)
     assert len(update.payload) == 4 * 97 * 5
     assert parse_tensors(version)["4.bias"].tobytes() not in learner.initial_version

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 import safetensors.torch
 import torch
-from tests.learning.test_generated_models import Block, take_step
+from tests.learning.test_generated_models import Block, list_reasons, take_step
 from tests.learning.test_user_models import assert_same_state, train_in_pytorch
-from tests.learning.written_models import FAST_LAYERS, LAYERS
+from tests.learning.written_models import LAYERS
 from torch import nn
 from torch.autograd.graph import saved_tensors_hooks
 from torch.nn import functional
@@ -18,6 +18,11 @@ from orbitsplit.learning import learner as learner_module
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
 from orbitsplit.user_code.factories import load_factory
+
+DYNAMIC_NAMES = {
+    *("ShapeCache", "EvaluationCache", "FrequencyMask", "ClippedWeights", "MeanTeacher"),
+    *("Spectrum", "WriteThroughView", "GradientReversal", "LateBranch"),
+}
 
 pytestmark = pytest.mark.filterwarnings("ignore:Using padding='same'")
 
@@ -45,11 +50,8 @@ def test_a_round_and_its_evaluation_equal_pytorch(
     assert learner.evaluate(version).loss == pytest.approx(expected_loss, abs=1e-5)
 
     split = learner.setup.model
-    assert split.division.uses_kernel_mode
-    if name in FAST_LAYERS:
-        stages = split.front.stages + split.back.stages
-        assert not split.division.plain_prefixes
-        assert not any(getattr(stage, "abandoned_pass_count", 0) for stage in stages)
+    assert split.division.uses_kernels
+    assert bool(list_reasons(split)) == (name in DYNAMIC_NAMES), list_reasons(split)
 
 
 def draw_then_read_strides(self, inputs):
@@ -63,19 +65,17 @@ def run_in_bfloat16(self, inputs):
 
 
 @pytest.mark.parametrize("function", [draw_then_read_strides, run_in_bfloat16])
-def test_an_abandoned_pass_leaves_no_trace(function):
+def test_a_rejected_recording_leaves_no_trace(function):
     block = Block(function, nn.Sequential(nn.Conv2d(2, 2, 1), nn.BatchNorm2d(2)))
     model = nn.Sequential(block, nn.Flatten(), nn.Linear(18, 3))
     traced = TracedModel(model, 1, (2, 3, 3), 3)
     images, gradient = torch.randn(4, 2, 3, 3).numpy(), torch.randn(4, 3).numpy()
-    fast, plain = (traced.split(Division(False, is_fast)) for is_fast in (True, False))
+    fast, plain = (traced.split(Division((count, 0))) for count in (1, 0))
     np.testing.assert_equal(*(take_step(split, images, gradient, 1) for split in (fast, plain)))
-    assert fast.front.stages[0].abandoned_pass_count == 2
+    assert not fast.front.stages[0].has_plan(len(images))
 
 
-def test_unpack_hook_around_a_pytorch_operator_abandons_the_pass():
-    """The backward pass of an intercepted pass is not seeded, so it must have no user's code."""
-
+def test_a_pass_with_an_unpack_hook_runs_in_pytorch():
     def square_with_noise(self, inputs):
         outputs = self.parts[0](inputs)
         with saved_tensors_hooks(lambda tensor: tensor, lambda tensor: tensor * random.random()):
@@ -84,8 +84,8 @@ def test_unpack_hook_around_a_pytorch_operator_abandons_the_pass():
     block = Block(square_with_noise, nn.Conv2d(2, 2, 1))
     traced = TracedModel(nn.Sequential(block, nn.Flatten(), nn.Linear(18, 3)), 1, (2, 3, 3), 3)
     images, gradient = torch.randn(4, 2, 3, 3).numpy(), torch.randn(4, 3).numpy()
-    fast, plain = (traced.split(Division(False, is_fast)) for is_fast in (True, False))
+    fast, plain = (traced.split(Division((count, 0))) for count in (1, 0))
     actual, expected = (take_step(split, images, gradient, 1) for split in (fast, plain))
     name = "gradient of 0.parts.0.weight"
     np.testing.assert_allclose(actual[name], expected[name], atol=1e-5)
-    assert fast.front.stages[0].abandoned_pass_count == 1
+    assert not fast.front.stages[0].has_plan(len(images))

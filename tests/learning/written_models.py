@@ -278,7 +278,7 @@ def create_exposed_layer():
 
 
 # These never leave the kernels' path.
-FAST_LAYERS = {
+LAYERS = {
     **{
         layer_type.__name__: layer_type
         for layer_type in (
@@ -299,7 +299,7 @@ FAST_LAYERS = {
     "transposed": lambda: nn.Sequential(nn.ConvTranspose2d(8, 4, 2, 2), nn.PReLU(4)),
     "exposed": create_exposed_layer,
 }  # fmt: skip
-LAYERS = FAST_LAYERS | {
+LAYERS |= {
     layer_type.__name__: layer_type
     for layer_type in (
         SelfAttention, Recurrent, ClippedWeights, MeanTeacher, Spectrum, WriteThroughView,

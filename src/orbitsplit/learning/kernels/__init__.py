@@ -210,24 +210,3 @@ class Linear:
             input_gradient,
         )
         return input_gradient
-
-
-class Pooling:
-    """`ReLU` and `MaxPool2d(2)`, with the output order and the mask of `ConvBlock`."""
-
-    def __init__(
-        self, height: int, width: int, channel_count: int, channels_first_output: bool = False
-    ) -> None:
-        self._block = ConvBlock(height, width, channel_count, channel_count, channels_first_output)
-
-    def forward(self, inputs: Batch) -> tuple[FloatArray, MaskArray]:
-        """Return the output, and the argmax mask that `backward` requires."""
-        output, mask = self._block.allocate_outputs(inputs)
-        native.forward_pooling(self._block.shape, inputs, output, mask)
-        return output, mask
-
-    def backward(self, mask: MaskArray, output_gradient: Batch) -> FloatArray:
-        """Return the input's gradient."""
-        input_gradient = allocate_array(len(mask), *self._block.input_shape)
-        native.backward_pooling(self._block.shape, mask, output_gradient, input_gradient)
-        return input_gradient

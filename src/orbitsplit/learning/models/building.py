@@ -78,7 +78,7 @@ def _build_builtin_model(
 
         module = create_builtin_module(children, tensors)
         traced = TracedModel(module, cut, input_shape, class_count)
-        model = traced.split(Division(False, True))
+        model = traced.split(Division())
     return dataclasses.replace(model, flop_counts=count_builtin_flops(children, cut))
 
 

@@ -51,8 +51,12 @@ def concatenate_batch(batch: Batch, sample_shape: Sequence[int]) -> FloatArray:
     return array.reshape(-1, *sample_shape)
 
 
-def _is_writable(batch: Batch) -> bool:
+def is_writable(batch: Batch) -> bool:
     return all(array.flags.writeable for array in (batch if isinstance(batch, list) else [batch]))
+
+
+def _runs_user_code(stage: Any, context: Any) -> bool:
+    return hasattr(stage, "runs_user_code") and bool(stage.runs_user_code(context))
 
 
 def _compute_checksum(tensor: FloatArray) -> int:
@@ -64,6 +68,8 @@ class ConvStage:
 
     Its backward pass does not read its output, so whatever follows may overwrite that.
     """
+
+    accepts_output_buffer = True
 
     def __init__(self, prefix: str, kernel: kernels.ConvBlock) -> None:
         self.weight_name, self.bias_name = f"{prefix}.weight", f"{prefix}.bias"
@@ -89,7 +95,7 @@ class ConvStage:
             gradients[self.weight_name],
             gradients[self.bias_name],
             needs_input_gradient,
-            self.overwrites_inputs and _is_writable(inputs),
+            self.overwrites_inputs and is_writable(inputs),
         )
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
@@ -123,24 +129,6 @@ class LinearStage:
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         return self.kernel.forward(inputs, tensors[self.weight_name], tensors[self.bias_name])
-
-
-class PoolingStage:
-    """The ReLU and pooling kernel."""
-
-    def __init__(self, kernel: kernels.Pooling) -> None:
-        self._kernel = kernel
-
-    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        return self._kernel.forward(inputs)
-
-    def backward(
-        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
-    ) -> FloatArray | None:
-        return self._kernel.backward(context, gradient) if needs_input_gradient else None
-
-    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
-        return self._kernel.forward(inputs)[0]
 
 
 class ReluStage:
@@ -218,10 +206,9 @@ class Chain:
         self.exposed_names = [
             name for stage in stages for name in getattr(stage, "exposed_names", ())
         ]
-        self._is_backward_linear = all(
-            getattr(stage, "is_backward_linear", True) for stage in stages
+        self.is_output_read_by_backward = not (
+            stages and getattr(stages[-1], "accepts_output_buffer", False)
         )
-        self.is_output_read_by_backward = not (stages and isinstance(stages[-1], ConvStage))
         parameter_names = [name for name in tensors if name not in buffer_names]
         self.layout = Layout(tensors, sorted(tensors, key=lambda name: name in buffer_names))
         self.parameter_layout = Layout(tensors, parameter_names)
@@ -242,15 +229,14 @@ class Chain:
         """Return the output in training mode, possibly in `output_buffer`, and its contexts."""
         value_count = sum(part.size for part in inputs) if isinstance(inputs, list) else inputs.size
         contexts: list[Any] = [value_count]
-        tensors = tensors | self._frozen_tensors
+        tensors, has_user_code = tensors | self._frozen_tensors, False
         for index, stage in enumerate(self.stages):
-            if stage is self.stages[-1] and isinstance(stage, ConvStage):
-                inputs, context = stage.forward(inputs, tensors, seed, output_buffer)
-            else:
-                inputs, context = stage.forward(inputs, tensors, seed)
+            is_buffered = stage is self.stages[-1] and not self.is_output_read_by_backward
+            inputs, context = stage.forward(inputs, tensors, seed, *[output_buffer] * is_buffered)
+            has_user_code |= _runs_user_code(stage, context)
             if index >= (self._frozen_stage_count or 0):
                 contexts.append(context)
-        for name, checksum in self._frozen_checksums.items():
+        for name, checksum in self._frozen_checksums.items() if has_user_code else ():
             if _compute_checksum(tensors[name]) != checksum:
                 raise JobError(
                     f"the model modified its frozen parameter {name}; make it a buffer, or set "
@@ -272,7 +258,8 @@ class Chain:
         As in PyTorch, None is the gradient of a value on which the loss does not depend. Such a
         parameter gets zeros, and is added to `unused_names`.
         """
-        if divisor != 1 and gradient is not None and not self._is_backward_linear:
+        is_linear = not any(map(_runs_user_code, self.stages[::-1], contexts[:0:-1]))
+        if divisor != 1 and gradient is not None and not is_linear:
             parameter_gradient, result = self.backward(
                 contexts, np.divide(gradient, divisor), True, 1, unused_names
             )
@@ -303,13 +290,13 @@ class Chain:
 class Division(NamedTuple):
     """How a user's model is divided into stages."""
 
-    uses_kernels: bool  # for standard layers that precede the user's own code
-    uses_kernel_mode: bool  # for the other layers
+    kernel_layer_counts: tuple[int, int] = (0, 0)  # the leading layers of each half
     frozen_names: tuple[str, ...] = ()  # constant parameters, which are in no half's vector
-    plain_prefixes: tuple[str, ...] = ()  # of the stages that abandoned a `KernelMode` in the check
-    exact_names: tuple[
-        str, ...
-    ] = ()  # integer buffers that have a remainder in their half's vector
+    exact_names: tuple[str, ...] = ()  # integer buffers with a remainder in their half's vector
+
+    @property
+    def uses_kernels(self) -> bool:
+        return any(self.kernel_layer_counts)
 
 
 @dataclasses.dataclass(frozen=True)

@@ -38,9 +38,19 @@ class Binding(NamedTuple):
             tensor.data = torch.from_numpy(restore_precision(value, self.initial_value))
         else:
             tensor.data = view if self.dtype == torch.float32 else view.to(self.dtype)
-        for table, key in self.locations:
-            table[key] = tensor
+        self.restore_tensor()
         return view
+
+    def restore_tensor(self) -> bool:
+        """Put the tensor back where a layer has replaced it, and return whether one has."""
+        locations = [
+            (table, key)
+            for table, key in self.locations
+            if key not in table or table[key] is not self.tensor
+        ]
+        for table, key in locations:
+            table[key] = self.tensor
+        return bool(locations)
 
     def store_tensor(self, tensors: Tensors, view: torch.Tensor) -> None:
         """Copy back what a layer has replaced, or updated in a converted or tied tensor."""

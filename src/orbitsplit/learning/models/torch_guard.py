@@ -89,26 +89,47 @@ class GuardedStage(TorchStage):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         # The user's code in the other half may reconfigure a standard layer too.
-        layers = self._layers if any(map(is_custom, self._model.modules())) else []
+        layers = self._layers if any(map(is_custom, self.model.modules())) else []
         modules = [pair for each in layers for pair in each.module.named_modules(None, each.prefix)]
         if any(isinstance(module, Half) for _, module in modules):  # It runs the outer `forward`.
-            modules = list(self._model.named_modules())
+            modules = list(self.model.named_modules())
         self._custom_layers = [describe_module(*pair) for pair in modules if is_custom(pair[1])]
-        tensors = self._model.state_dict(keep_vars=True).values()
+        tensors = self.model.state_dict(keep_vars=True).values()
         self._snapshot = StateSnapshot(modules, tensors)
         self._evaluation_count = 0
-        self._tracer = NameTracer(_list_pass_names(modules, tensors))
+        self._pass_names = _list_pass_names(modules, tensors)
+        self._tracer = NameTracer(self._pass_names)
 
     @property
     def _repetition_period(self) -> int:
         return 1 if self._tracer.has_unrepeatable_name else REPETITION_PERIOD
 
     def _call_layers(self, values: Any) -> Any:
-        with self._tracer.trace_call("forward" if self._model.training else "evaluate"):
+        with self._tracer.trace_call("forward" if self.model.training else "evaluate"):
             return super()._call_layers(values)
 
     def record_streams(self) -> None:
         self._snapshot.record_streams()
+
+    def has_changed_state(self) -> bool:
+        return bool(self._snapshot.find_changes())
+
+    @contextlib.contextmanager
+    def isolate_state(self) -> Iterator[list[str]]:
+        """Run a block from the initial state, and undo it.
+
+        The list then has the reasons why a later run might differ.
+        """
+        carried_changes, reasons = self._snapshot.replace_changes({}), list[str]()
+        tracer, self._tracer = self._tracer, NameTracer(self._pass_names)
+        try:
+            with _watch_pass():
+                yield reasons
+        finally:
+            changes = self._snapshot.replace_changes(carried_changes)
+            reasons += [f"it changes {each}" for each in self._snapshot.describe_changes(changes)]
+            reasons += ["it names a clock or a generator"] * self._tracer.has_unrepeatable_name
+            self._tracer = tracer
 
     @_watch_pass()
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:

@@ -1,9 +1,9 @@
 """Builds a PyTorch model, checks it, and divides its halves into stages."""
 
+import contextlib
 import dataclasses
 import functools
 import itertools
-import operator
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 
@@ -17,7 +17,6 @@ from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
 from orbitsplit.learning.models.architecture import Child, describe_cut
-from orbitsplit.learning.models.forward_interpreter import derive_graph
 from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT, Chain, Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import join_names, load_state
 from orbitsplit.learning.models.torch_calls import describe_module, get_logits, join_layers
@@ -30,21 +29,16 @@ from orbitsplit.learning.models.torch_cuts import (
     resolve_cut,
     trace_model,
 )
+from orbitsplit.learning.models.torch_division import HalfDivider, StageFactory, has_trained_layer
 from orbitsplit.learning.models.torch_guard import GuardedStage
-from orbitsplit.learning.models.torch_layers import Layer
-from orbitsplit.learning.models.torch_matching import (
-    build_stages,
-    has_custom_code,
-    has_trained_layer,
-)
 from orbitsplit.learning.models.torch_precision import create_converted_module
 from orbitsplit.learning.models.torch_reference import Reference
 from orbitsplit.learning.models.torch_stage import (
+    Layer,
     TorchStage,
     has_custom_mode,
     is_custom,
 )
-from orbitsplit.learning.models.torch_state import can_reach
 from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
@@ -89,7 +83,7 @@ def split_user_model(
     `load_tensors` returns the initial weights of a model, if they are not the factory's.
     """
     specification, cut, input_shape = str(settings.factory), settings.cut, images.shape[1:]
-    plain_division = Division(uses_kernels=False, uses_kernel_mode=False)
+    plain_division = Division()
 
     def create_module(tensors: Tensors | None) -> nn.Module:
         module = create_user_module(settings, input_shape, class_count, seed)
@@ -124,7 +118,7 @@ def split_user_model(
         )
     candidates = traced.untrained_parameter_names if settings.omit_frozen_parameters else []
     frozen_names = tuple(filter(reference.is_constant, candidates))
-    division = _select_division(traced, reference, frozen_names)
+    division = _select_division(traced, reference, frozen_names, training.batch_size)
     division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
     roles, momenta = reference.analyze_statistics(plain_model.batch_norm_momenta)
     model = traced.split(division, is_guarded=True)
@@ -141,24 +135,16 @@ def split_user_model(
 
 
 def _select_division(
-    traced: "TracedModel", reference: Reference, frozen_names: tuple[str, ...]
+    traced: "TracedModel", reference: Reference, frozen_names: tuple[str, ...], clip_count: int
 ) -> Division:
-    for uses_kernels, uses_kernel_mode in ((True, True), (True, False), (False, True)):
-        if uses_kernels <= traced.allows_kernels:
-            division = Division(uses_kernels, uses_kernel_mode, frozen_names)
-            try:
-                model = traced.split(division)
-                if reference.find_difference(model, allows_ties=True):
-                    continue
-            except Exception:  # The plain division has passed, so the fault is the faster one's.
-                continue
-            plain_prefixes = tuple(
-                stage.prefix
-                for stage in model.front.stages + model.back.stages
-                if isinstance(stage, TorchStage) and stage.abandoned_pass_count
-            )
-            return division._replace(plain_prefixes=plain_prefixes)
-    return Division(False, False, frozen_names)
+    # The plain division has passed, so an error is the faster one's.
+    with contextlib.suppress(Exception):
+        division = Division(traced.count_kernel_layers(clip_count), frozen_names)
+        if division.uses_kernels and not reference.find_difference(
+            traced.split(division), allows_ties=True
+        ):
+            return division
+    return Division(frozen_names=frozen_names)
 
 
 def _list_exact_buffers(model: SplitModel, reference: Reference) -> tuple[str, ...]:
@@ -259,7 +245,7 @@ class TracedModel:
             for name, value in _get_state(model).items()
             if not nn.parameter.is_lazy(value)
         }
-        irregular_modules = _enter_evaluation_mode(model)
+        model.eval()
         self._front_layers = _trace_layers(halves.front, input_shape, not halves.back)
         self._activation_shape = self._front_layers[-1].output_shape
         self._back_layers = _trace_layers(halves.back, self._activation_shape, True)
@@ -268,14 +254,8 @@ class TracedModel:
                 f"model.factory: the output for one clip has shape {output_shape}, "
                 f"expected ({class_count},) for {class_count} classes"
             )
-        layers = self._front_layers + self._back_layers
         initial_values |= _find_resized_tensors(model, initial_values, input_shape)
         model.train()
-        self._graphs = {
-            layer.prefix: graph
-            for layer in layers
-            if has_custom_code(layer) and (graph := derive_graph(layer))
-        }
         state = _get_state(model)
         self._tensors: Tensors = {
             name: initial_values.get(name, value).detach().numpy().copy()
@@ -312,16 +292,27 @@ class TracedModel:
         for name, value in state.items():
             names_by_identity[id(value)].append(name)
         self._tied_names = [names for names in names_by_identity.values() if len(names) > 1]
-        self.allows_kernels = (
-            kernels.is_available()
-            and not self._tied_names
-            and not _exposes_replaced_layer(layers, self._graphs)
-            and all(
-                irregular_modules.isdisjoint(map(id, layer.module.modules()))
-                for layer in layers
-                if layer.prefix in self._graphs or not has_custom_code(layer)
-            )
+        is_divisible = not has_custom_mode(model)
+        front, back = self._front_layers, self._back_layers
+        self._dividers = (
+            HalfDivider(front, back, False, is_divisible),
+            HalfDivider(back, front, has_trained_layer(front), is_divisible),
         )
+
+    def count_kernel_layers(self, clip_count: int) -> tuple[int, int]:
+        """Return the most that `Division.kernel_layer_counts` can be."""
+        if not kernels.is_available():
+            return 0, 0
+        create_stage = self._bind_stage_type(GuardedStage, self._tensors, ())
+        front, back = (
+            each.count_kernel_layers(create_stage, clip_count) for each in self._dividers
+        )
+        return front, back
+
+    def _bind_stage_type(
+        self, stage_type: type[TorchStage], tensors: Tensors, frozen_names: Collection[str]
+    ) -> StageFactory:
+        return lambda layers: stage_type(self.module, layers, tensors, frozen_names)
 
     def divide_module(self, model: nn.Module) -> Halves:
         """Return the halves of this model, or of another instance from the same factory."""
@@ -334,34 +325,26 @@ class TracedModel:
 
         If `is_guarded`, the user's own code runs in a `GuardedStage`.
         """
-        uses_kernels, uses_kernel_mode, frozen_names, plain_prefixes, exact_names = division
+        kernel_layer_counts, frozen_names, exact_names = division
         buffer_names = [name for name in self._buffer_names if name not in frozen_names]
         node_tensors = add_remainders(self._tensors, exact_names)
         untrained_names = {*buffer_names, *(node_tensors.keys() - self._tensors.keys())}
         self.module.train()
+        factories = [
+            self._bind_stage_type(stage_type, node_tensors, frozen_names)
+            for stage_type in (GuardedStage, GuardedStage if is_guarded else TorchStage)
+        ]
 
-        def build_chain(layers: list[Layer], names: list[str]) -> Chain:
-            stages, frozen_count = build_stages(
-                layers,
-                lambda run: (GuardedStage if is_guarded else TorchStage)(
-                    self.module,
-                    run,
-                    node_tensors,
-                    frozen_names,
-                    uses_kernel_mode and run[0].prefix not in plain_prefixes,
-                    self._graphs,
-                ),
-                layers is self._back_layers and has_trained_layer(self._front_layers),
-                uses_kernels,
-                self._graphs,
-            )
+        def build_chain(index: int, names: list[str]) -> Chain:
+            divider, kernel_count = self._dividers[index], kernel_layer_counts[index]
+            stages, frozen_count = divider.build_stages(kernel_count, *factories)
             tensors = {name: self._tensors[name] for name in names if name not in frozen_names}
             tensors = add_remainders(tensors, [name for name in exact_names if name in tensors])
             return Chain(stages, tensors, untrained_names, frozen_count)
 
         return SplitModel(
-            front=build_chain(self._front_layers, self._front_names),
-            back=build_chain(self._back_layers, self._back_names),
+            front=build_chain(0, self._front_names),
+            back=build_chain(1, self._back_names),
             initial_tensors=self._tensors,
             buffer_names=buffer_names,
             activation_shape=self._activation_shape,
@@ -388,24 +371,6 @@ class TracedModel:
             for prefix, module in self.module.named_modules()
             if (is_custom(module) if prefix else not is_plain)
         ]
-
-
-def _enter_evaluation_mode(model: nn.Module) -> set[int]:
-    """Return the `id` of each module that another keeps in training mode, or reconfigures.
-
-    A child with its own `train` is omitted with its descendants, because no kernel replaces them.
-    """
-    attributes, pending = [], [model]
-    while pending:
-        attributes.append((module := pending.pop(), vars(module) | {"training": False}))
-        pending += itertools.filterfalse(has_custom_mode, module.children())
-    model.eval()
-    return {
-        id(module)
-        for module, expected in attributes
-        if len(vars(module)) != len(expected)
-        or any(map(operator.is_not, vars(module).values(), expected.values()))
-    }
 
 
 @torch.no_grad()
@@ -435,22 +400,6 @@ def _find_resized_tensors(
                 "versions need one shape; call the layer on one batch in the factory"
             )
     return resized
-
-
-def _exposes_replaced_layer(layers: Sequence[Layer], graph_prefixes: Collection[str]) -> bool:
-    """Return whether a user's code can read or reconfigure a layer that a kernel may replace."""
-    targets: list[object] = []
-    opaque_modules = []
-    for layer in layers:
-        if has_custom_code(layer) and layer.prefix not in graph_prefixes:
-            opaque_modules.append(layer.module)
-        else:
-            targets += [
-                *layer.module.modules(),
-                *layer.module.parameters(),
-                *layer.module.buffers(),
-            ]
-    return any(can_reach(module, targets) for module in opaque_modules)
 
 
 def _get_state(model: nn.Module) -> dict[str, torch.Tensor]:

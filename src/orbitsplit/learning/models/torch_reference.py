@@ -26,8 +26,7 @@ from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel,
 from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_cuts import Cut, Halves, Modules, call_model, call_modules
 from orbitsplit.learning.models.torch_flops import FlopCounter
-from orbitsplit.learning.models.torch_operators import copy_to_default_layout
-from orbitsplit.learning.models.torch_stage import get_gradient
+from orbitsplit.learning.models.torch_stage import copy_to_default_layout, get_gradient
 from orbitsplit.learning.models.torch_state import State, describe_state, list_changes
 from orbitsplit.learning.models.torch_statistics import find_parameter_roles, measure_momenta
 from orbitsplit.learning.remainders import restore_precision

@@ -1,8 +1,6 @@
 """The stage that runs any PyTorch layers with autograd."""
 
-import contextlib
 from collections.abc import Callable, Collection, Sequence
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,20 +14,23 @@ from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import list_bindings
 from orbitsplit.learning.models.torch_calls import describe_module, get_logits
-from orbitsplit.learning.models.torch_layers import Layer
-from orbitsplit.learning.models.torch_operators import (
-    KernelMode,
-    UnsupportedCall,
-    copy_to_default_layout,
-)
-from orbitsplit.learning.seeding import save_generators, seed_generators
+from orbitsplit.learning.seeding import seed_generators
+
+
+class Layer(NamedTuple):
+    """A module, its prefix in the `state_dict`, and the channels-first shapes of one clip."""
+
+    prefix: str
+    module: nn.Module
+    input_shape: tuple[int, ...]
+    output_shape: tuple[int, ...]
 
 
 class _Context(NamedTuple):
     """What a forward pass leaves for its backward pass, while other sessions use the modules."""
 
     tensors: Tensors
-    attributes: list[dict[str, Any]] | None  # None if the backward pass has none of the user's code
+    attributes: list[dict[str, Any]]
     seed: int
     leaf: torch.Tensor
     root: torch.Tensor | None  # from `create_root`, unless the output has no gradient
@@ -42,13 +43,10 @@ class TorchStage:
     parameters and buffers at the session's memory. Their identity is kept, so hooks, aliases and
     recomputation see what they would see in a model of their own. Between passes, `model` is in
     training mode.
-
-    If `uses_kernel_mode`, each pass is first tried in a `KernelMode`. Whether that succeeds depends
-    on the pass alone, never on an earlier one.
     """
 
     name = "torch"
-    is_backward_linear = False  # A hook or a custom function may clip the gradient.
+    pass_count = 0  # of all stages of this process
 
     def __init__(
         self,
@@ -56,29 +54,17 @@ class TorchStage:
         layers: Sequence[Layer],
         initial_tensors: Tensors,
         frozen_names: Collection[str],
-        uses_kernel_mode: bool,
-        graph_prefixes: Collection[str] = (),
     ) -> None:
-        """The layers of `graph_prefixes` are known to modify no parameter."""
         self.needs_input_gradient = True
         # Seeding at each pass makes dropout independent of how sessions interleave. A chain's
         # other stages continue the stream, so it is independent of the division into stages too.
         self.seeds_forward = self.seeds_backward = True
-        self._model = model
-        self.prefix, self._layers = layers[0].prefix, layers
-        modules = [inner for layer in layers for inner in layer.module.modules()]
-        self._inner_modules = modules
-        self._input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
-        self._uses_kernel_mode = uses_kernel_mode and not any(map(_has_opaque_code, modules))
-        self.abandoned_pass_count = 0
-        self._bindings = list_bindings([layer[:2] for layer in layers], initial_tensors)
-        has_custom_code = any(
-            is_custom(inner)
-            for layer in layers
-            if layer.prefix not in graph_prefixes
-            for inner in layer.module.modules()
-        )
-        exposed_bindings = self._bindings if has_custom_code else []
+        self.model, self._layers = model, layers
+        self._inner_modules = [inner for layer in layers for inner in layer.module.modules()]
+        self.input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
+        self.bindings = list_bindings([layer[:2] for layer in layers], initial_tensors)
+        has_custom_code = any(map(is_custom, self._inner_modules))
+        exposed_bindings = self.bindings if has_custom_code else []
         self.exposed_names = [
             name for binding in exposed_bindings for name in binding.list_stored_names()
         ]
@@ -90,36 +76,33 @@ class TorchStage:
         )
         self._carried_names = [  # of the tensors that a pass may change
             name
-            for binding in self._bindings
+            for binding in self.bindings
             for name in binding.list_stored_names()
             if name not in frozen_names and (has_custom_code or not binding.requires_grad)
         ]
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         values = self._bind_tensors(tensors)
-        leaf = _convert_to_torch(inputs, self._input_shape)
+        leaf = _convert_to_torch(inputs, self.input_shape)
         leaf.requires_grad = self.needs_input_gradient
         with torch.enable_grad():
-            output, is_intercepted = self._run_pass(leaf, tensors, seed)
+            output = self._run_pass(leaf, seed)
             root = create_root(output) if output.requires_grad else None
         self._store_tensors(tensors, values)
-        attributes = None if is_intercepted else [dict(vars(each)) for each in self._inner_modules]
+        attributes = [dict(vars(each)) for each in self._inner_modules]
         return _convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, root)
 
     def backward(
         self, context: _Context, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> FloatArray | None:
-        if context.attributes is None:  # The graph then reads only the tensors that it has saved.
-            self._propagate_gradient(context, gradient)
-        else:
-            values = self._bind_tensors(context.tensors)
-            for module, saved in zip(self._inner_modules, context.attributes, strict=True):
-                vars(module).update(saved)
-            if self.seeds_backward:
-                seed_generators(context.seed + 1)
-            self._propagate_gradient(context, gradient)
-            self._store_tensors(context.tensors, values)
-        for tensor, names, *_ in self._bindings:
+        values = self._bind_tensors(context.tensors)
+        for module, saved in zip(self._inner_modules, context.attributes, strict=True):
+            vars(module).update(saved)
+        if self.seeds_backward:
+            seed_generators(context.seed + 1)
+        self._propagate_gradient(context, gradient)
+        self._store_tensors(context.tensors, values)
+        for tensor, names, *_ in self.bindings:
             if names[0] in gradients and tensor.grad is not None:
                 for name in names:
                     gradients[name][...] = get_gradient(tensor).numpy()
@@ -134,71 +117,57 @@ class TorchStage:
             name: tensors[name].copy() for each in bindings for name in each.list_stored_names()
         }
         views = [binding.bind_tensor(copies) for binding in bindings]
-        self._model.train()  # As between a training loop's evaluations, a layer may clear a cache.
+        self.model.train()  # As between a training loop's evaluations, a layer may clear a cache.
         try:
-            self._model.eval()
+            self.model.eval()
             for binding, view in zip(bindings, views, strict=True):
                 binding.store_tensor(copies, view)
             views = self._bind_tensors(copies)
             with torch.no_grad():
-                values = _convert_to_torch(inputs, self._input_shape)
-                output = _convert_to_numpy(self._run_pass(values, copies, 0)[0])
+                values = _convert_to_torch(inputs, self.input_shape)
+                output = _convert_to_numpy(self._run_pass(values, 0))
         finally:
-            self._model.train()
+            self.model.train()
         self._store_tensors(copies, views)
         for name in self._carried_names if self.exposed_names else ():
             tensors[name][...] = copies[name]
         return output
 
+    def runs_user_code(self, context: Any) -> bool:
+        """A hook or a custom function may then clip the gradient, or modify a frozen tensor."""
+        return True
+
+    def call_layers(self, values: torch.Tensor) -> torch.Tensor:
+        """Return the layers' output, on whatever tensors the modules have."""
+        return self._check_output(self._call_layers(values), len(values))
+
     def _propagate_gradient(self, context: _Context, gradient: Batch) -> None:
         if context.root is not None:
             output_gradient = _convert_to_torch(gradient, self._output_shape)
-            if context.attributes is not None:
-                output_gradient = copy_to_default_layout(output_gradient)
             try:
-                propagate_gradient(context.root, output_gradient)
+                propagate_gradient((context.root, copy_to_default_layout(output_gradient)))
             except (Exception, SystemExit) as error:
                 raise JobError(
                     f"the model's backward pass failed: {format_user_error(error)}"
                 ) from error
 
     def _bind_tensors(self, tensors: Tensors) -> list[torch.Tensor]:
-        return [binding.bind_tensor(tensors) for binding in self._bindings]
+        return [binding.bind_tensor(tensors) for binding in self.bindings]
 
     def _store_tensors(self, tensors: Tensors, views: list[torch.Tensor]) -> None:
-        for binding, view in zip(self._bindings, views, strict=True):
+        for binding, view in zip(self.bindings, views, strict=True):
             binding.check_requires_grad()
             binding.store_tensor(tensors, view)
 
-    def _run_pass(
-        self, inputs: torch.Tensor, tensors: Tensors, seed: int
-    ) -> tuple[torch.Tensor, bool]:
-        """Return the output, and whether a `KernelMode` computed it."""
+    def _run_pass(self, inputs: torch.Tensor, seed: int) -> torch.Tensor:
+        TorchStage.pass_count += 1
         if self.seeds_forward:
             seed_generators(seed)
         # Saving aliases pins this session's memory, and exempts it from the version counters,
         # which another session advances if a layer updates a tensor in place. The input is cloned
         # because a layer may modify it.
-        if self._uses_kernel_mode:
-            initial_values = {name: tensors[name].copy() for name in self._carried_names}
-            restore_generators = (
-                partial(seed_generators, seed) if self.seeds_forward else save_generators()
-            )
-            mode, values = KernelMode(), inputs.clone()
-            with contextlib.suppress(JobError, UnsupportedCall):
-                with mode.intercept_calls():
-                    output = self._call_layers(values)
-                output = self._check_output(output, len(inputs))
-                mode.check_pass(output)
-                return output, True
-            self.abandoned_pass_count += 1
-            for name, value in initial_values.items():
-                tensors[name][...] = value
-            self._bind_tensors(tensors)
-            restore_generators()
-        values = copy_to_default_layout(inputs)
         with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
-            return self._check_output(self._call_layers(values), len(inputs)), False
+            return self.call_layers(copy_to_default_layout(inputs))
 
     def _call_layers(self, values: Any) -> Any:
         for layer in self._layers:
@@ -226,32 +195,6 @@ class TorchStage:
         )
 
 
-class DropoutStage:
-    """Multiplies by the mask that the module draws, without autograd."""
-
-    def __init__(self, layer: Layer) -> None:
-        self.seeds_forward = True
-        module: Any = layer.module
-        self._module, self._shape = type(module)(module.p), layer.input_shape
-
-    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
-        if self.seeds_forward:
-            seed_generators(seed)
-        values = _convert_to_torch(inputs, self._shape)
-        mask = self._module(torch.ones(values.shape))
-        return _convert_to_numpy(values * mask), mask
-
-    def backward(
-        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
-    ) -> FloatArray:
-        return _convert_to_numpy(_convert_to_torch(gradient, self._shape) * context)
-
-    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
-        if self.seeds_forward:
-            seed_generators(0)
-        return _convert_to_numpy(_convert_to_torch(inputs, self._shape))
-
-
 class _Root(torch.autograd.Function):
     """A scalar from which a backward pass starts. It keeps none of its input's memory alive.
 
@@ -271,11 +214,17 @@ class _Root(torch.autograd.Function):
 create_root: Callable[[torch.Tensor], torch.Tensor] = _Root.apply
 
 
-def propagate_gradient(root: Any, gradient: torch.Tensor) -> None:
-    """Accumulate the leaves' gradients, given that of the tensor from which `root` was created."""
-    root.grad_fn.gradient = gradient
+def propagate_gradient(*pairs: tuple[Any, torch.Tensor]) -> None:
+    """Accumulate the leaves' gradients, given each root with that of the tensor that it came from."""
+    for root, gradient in pairs:
+        root.grad_fn.gradient = gradient
     # `torch.autograd.grad` runs no accumulation hooks and no reentrant checkpoints.
-    root.backward()
+    torch.autograd.backward([root for root, _ in pairs])
+
+
+def copy_to_default_layout(tensor: torch.Tensor) -> torch.Tensor:
+    """With an axis of length 1, `contiguous` would keep strides that select other operators."""
+    return tensor.clone(memory_format=torch.contiguous_format)
 
 
 def get_gradient(tensor: torch.Tensor) -> torch.Tensor:
@@ -315,11 +264,6 @@ def is_customized(module: nn.Module) -> bool:
             for parameter in module.parameters(recurse=False)
         )
     )
-
-
-def _has_opaque_code(module: nn.Module) -> bool:
-    """Return whether `module` may call operators that a `KernelMode` does not intercept."""
-    return is_customized(module) or isinstance(module, ScriptModule)
 
 
 def has_custom_mode(module: nn.Module) -> bool:

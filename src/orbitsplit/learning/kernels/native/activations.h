@@ -1,11 +1,20 @@
 /* Activation functions and their derivatives, to about 2e-7. Each propagates NaN. */
 
+/* In the order of Function in executor/calls.py. */
+#define FOR_EACH_ACTIVATION(macro, argument)                                                       \
+    macro(argument, IDENTITY) macro(argument, CLAMP) macro(argument, LEAKY_RELU)                   \
+    macro(argument, SIGMOID) macro(argument, TANH) macro(argument, SILU) macro(argument, GELU)     \
+    macro(argument, GELU_TANH) macro(argument, ELU) macro(argument, MISH)                          \
+    macro(argument, HARDSIGMOID) macro(argument, HARDSWISH) macro(argument, INVERSE_ROOT)
+#define NAME_ACTIVATION(unused, name) name,
+enum { FOR_EACH_ACTIVATION(NAME_ACTIVATION, ) ACTIVATION_COUNT };
+
 typedef struct {
     Vector value, slope;
 } Activated;
 
 INLINE Vector clamp_lanes(Vector x, float low, float high) {
-    x = blend(is_at_most(x, broadcast(low)), broadcast(low), x);
+    x = get_maximum(broadcast(low), x);
     return blend(is_greater(x, broadcast(high)), broadcast(high), x);
 }
 
@@ -80,6 +89,13 @@ INLINE Activated compute_activation(int activation, const float *constants, Vect
         const Vector gate = clamp_lanes(x + 3, 0, 6) * (1.f / 6);
         const Vector slope = keep_inside(x, -3, 3, broadcast(1.f / 6));
         return activation == HARDSWISH ? (Activated){x * gate, gate + x * slope} : (Activated){gate, slope};
+    }
+    case INVERSE_ROOT: {
+        Vector root;
+        FOR_UNROLLED(lane, LANE_COUNT)
+            root[lane] = __builtin_sqrtf(x[lane]);
+        const Vector y = 1 / root;
+        return (Activated){y, -0.5f * y * y * y};
     }
     default:
         return (Activated){x, one};

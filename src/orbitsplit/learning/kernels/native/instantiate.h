@@ -5,18 +5,28 @@
 #include "conv_forward.h"
 #include "elementwise.h"
 #include "linear.h"
-#include "pooling.h"
 
 #include "activations.h"
-#include "products.h"
+#include "maps.h"
 
-#include "convolution.h"
-#include "pointwise.h"
+#include "normalization.h"
+#include "products.h"
 #include "windows.h"
+#include "winograd_passes.h"
 
 const KernelTable KERNEL_TABLE = {
-    INSTRUCTION_SET_NAME, run_convolution, run_pointwise,    run_windows,
-    forward_conv,         backward_conv,   forward_linear,   backward_linear,
-    forward_pooling,      backward_pooling, compute_softmax, apply_sgd,
-    add_difference,       quantize_values, compute_checksum, add_weighted_values,
+    INSTRUCTION_SET_NAME,
+    {copy_clips, copy_strided, map_values, sum_products, apply_softmax, multiply_tables,
+     select_maxima, sum_moments, finish_moments, finish_moment_gradients, transform_weight,
+     convolve_patches},
+    forward_conv,
+    backward_conv,
+    forward_linear,
+    backward_linear,
+    compute_softmax,
+    apply_sgd,
+    add_difference,
+    quantize_values,
+    compute_checksum,
+    add_weighted_values,
 };

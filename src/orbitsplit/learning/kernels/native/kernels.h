@@ -62,20 +62,16 @@ typedef struct {
     Value *const *input_gradients;
 } LinearCall;
 
-#include "layer_calls.h"
+#include "program_calls.h"
 
 /* Each layer's kernel returns false if it cannot allocate its scratch memory. */
 typedef struct {
     const char *name;
-    bool (*run_convolution)(const ConvolutionCall *);
-    bool (*run_pointwise)(const PointwiseCall *);
-    bool (*run_windows)(const WindowCall *);
+    ProgramKernel *program_kernels[PROGRAM_KERNEL_COUNT];
     bool (*forward_conv)(const ConvCall *);
     bool (*backward_conv)(const ConvCall *);
     bool (*forward_linear)(const LinearCall *);
     bool (*backward_linear)(const LinearCall *);
-    bool (*forward_pooling)(const ConvCall *);
-    bool (*backward_pooling)(const ConvCall *);
     void (*compute_softmax)(float *, const float *, Index, Index, float);
     void (*apply_sgd)(Value *, const Value *, Index, float, float);
     void (*add_difference)(float *, const Value *, const Value *, Index, float);

@@ -149,50 +149,6 @@ static PyObject *backward_linear(PyObject *module, PyObject *arguments) {
     return finish_call(list, !PyErr_Occurred() && selected_table->backward_linear(&call));
 }
 
-/* A converter for PyArg_ParseTuple. */
-static int parse_pooling_shape(PyObject *shape, void *address) {
-    const ConvCall *call = address;
-    if (!parse_conv_shape(shape, address))
-        return 0;
-    if (call->input_channels == call->output_channels)
-        return 1;
-    PyErr_Format(PyExc_ValueError, "unsupported shape: input_channels = %zd, output_channels = %zd",
-                 call->input_channels, call->output_channels);
-    return 0;
-}
-
-static PyObject *forward_pooling(PyObject *module, PyObject *arguments) {
-    ConvCall call = {.sample_count = -1};
-    PyObject *inputs, *output, *mask;
-    if (!PyArg_ParseTuple(arguments, "O&OOO", parse_pooling_shape, &call, &inputs, &output, &mask))
-        return NULL;
-    Acquisition *list = NULL;
-    call.inputs =
-        acquire_batch(&list, inputs, "inputs", count_input_bytes(&call), &call.sample_count);
-    Index output_count = call.sample_count * count_output_values(&call);
-    call.output = acquire_array(&list, output, "output", 4 * output_count, PyBUF_WRITABLE);
-    call.mask = acquire_array(&list, mask, "mask", output_count, PyBUF_WRITABLE);
-    return finish_call(list, !PyErr_Occurred() && selected_table->forward_pooling(&call));
-}
-
-static PyObject *backward_pooling(PyObject *module, PyObject *arguments) {
-    ConvCall call = {.sample_count = -1};
-    PyObject *mask, *output_gradient, *input_gradient;
-    if (!PyArg_ParseTuple(arguments, "O&OOO", parse_pooling_shape, &call, &mask, &output_gradient,
-                          &input_gradient))
-        return NULL;
-    Acquisition *list = NULL;
-    Index output_count = count_output_values(&call);
-    call.output_gradients = acquire_batch(&list, output_gradient, "output_gradient",
-                                          4 * output_count, &call.sample_count);
-    call.mask = acquire_array(&list, mask, "mask", call.sample_count * output_count, 0);
-    call.input_gradients =
-        acquire_samples(&list, input_gradient, "input_gradient", count_input_bytes(&call),
-                        &call.sample_count, PyBUF_WRITABLE);
-    return finish_call(list, !PyErr_Occurred() && selected_table->backward_pooling(&call));
-}
-
-/* A converter for PyArg_ParseTuple. */
 static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     PyObject *inputs;
     Index sample_bytes, sample_count = -1;
@@ -211,8 +167,8 @@ static PyObject *count_samples(PyObject *module, PyObject *arguments) {
 
 #include "back.h"
 #include "front.h"
-#include "layers.h"
 #include "payload.h"
+#include "program.h"
 #include "vectors.h"
 
 static PyMethodDef methods[] = {
@@ -220,11 +176,7 @@ static PyMethodDef methods[] = {
     {"backward_conv", backward_conv, METH_VARARGS, NULL},
     {"forward_linear", forward_linear, METH_VARARGS, NULL},
     {"backward_linear", backward_linear, METH_VARARGS, NULL},
-    {"forward_pooling", forward_pooling, METH_VARARGS, NULL},
-    {"backward_pooling", backward_pooling, METH_VARARGS, NULL},
-    {"run_convolution", run_convolution, METH_VARARGS, NULL},
-    {"run_pointwise", run_pointwise, METH_VARARGS, NULL},
-    {"run_windows", run_windows, METH_VARARGS, NULL},
+    {"run_program", run_program, METH_VARARGS, NULL},
     {"apply_sgd", apply_sgd, METH_VARARGS, NULL},
     {"gather_segments", gather_segments, METH_VARARGS, NULL},
     {"encode_change", encode_change, METH_VARARGS, NULL},

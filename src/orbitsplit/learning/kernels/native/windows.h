@@ -1,63 +1,53 @@
-/* Maximum and average pooling over any rectangular windows. */
+/* Maximum pooling over any windows. No indices are stored: the backward pass finds them again. */
 
-#define FOR_EACH_WINDOW_VALUE(rows, columns)                                                       \
-    for (Index y = (rows)[0]; y < (rows)[1]; y++)                                                  \
-        for (Index index = y * row_stride + (columns)[0] * width + channel;                        \
-             index < y * row_stride + (columns)[1] * width; index += width)
+/* Operands: the result, the input, the output's gradient in a backward pass, and a table of
+ * window_size offsets into a clip for each window. Unless adds_to_result, a backward pass requires
+ * that each pixel is in exactly one window. */
+typedef struct {
+    Index clip_count, input_length, window_count, window_size, channel_count, adds_to_result;
+} WindowParameters;
 
-/* The backward pass finds the first maximum again, so the forward pass stores no indices. */
-INLINE void pool_sample(const WindowCall *call, Index sample, const bool is_maximum, const bool is_backward) {
-    const Index width = call->channel_count, row_stride = call->input_size[1] * width;
-    const Index input_length = call->input_size[0] * row_stride;
-    const Index output_length = call->output_size[0] * call->output_size[1] * width;
-    const Value *input = call->tensors.inputs[sample];
-    const Value *gradient = is_backward ? call->tensors.output_gradients[sample] : NULL;
-    Value *result = is_backward ? call->tensors.input_gradient + sample * input_length
-                                : call->tensors.output + sample * output_length;
-    if (is_backward)
-        memset(result, 0, 4 * input_length);
-    for (Index row = 0, offset = 0; row < call->output_size[0]; row++)
-        for (Index column = 0; column < call->output_size[1]; column++, offset += width) {
-            const Integer *row_window = call->windows[0] + 3 * row, *column_window = call->windows[1] + 3 * column;
-            const Index rows[2] = {row_window[0], row_window[1]};
-            const Index columns[2] = {column_window[0], column_window[1]};
-            const float factor = is_maximum ? 1 : 1 / ((float)row_window[2] * column_window[2]);
-            for (Index channel = 0; channel < width; channel += LANE_COUNT) {
-                const Index lane_count = get_minimum(LANE_COUNT, width - channel);
-                Vector pooled = is_maximum ? broadcast(-__builtin_inff()) : ZERO;
-                if (is_maximum || !is_backward)
-                    FOR_EACH_WINDOW_VALUE(rows, columns) {
-                        const Vector value = load_lanes(input + index, lane_count);
-                        /* get_maximum returns its second argument if either is NaN. */
-                        if (is_maximum)
-                            pooled = blend(is_at_most(value, value), get_maximum(value, pooled), value);
-                        else
-                            pooled += value;
-                    }
-                if (!is_backward) {
-                    store_lanes(result + offset + channel, pooled * factor, lane_count);
-                    continue;
+INLINE void scan_windows(Value *const *operands, const WindowParameters call, PrefetchQueue *queue,
+                         const Index window_size, const bool is_backward) {
+    Value *result = operands[0];
+    const Value *input = operands[1], *gradients = operands[2];
+    Index pooled = 0;
+    for (Index clip = 0; clip < call.clip_count; clip++) {
+        const Integer *offsets = (const Integer *)operands[3];
+        for (Index window = 0; window < call.window_count; window++, offsets += window_size)
+            for (Index channel = 0; channel < call.channel_count; channel += LANE_COUNT) {
+                const Index lane_count = get_minimum(LANE_COUNT, call.channel_count - channel);
+                const Index origin = clip * call.input_length + channel;
+                Vector maximum = load_lanes(input + origin + offsets[0], lane_count);
+                for (Index index = 1; index < window_size; index++) {
+                    const Vector x = load_lanes(input + origin + offsets[index], lane_count);
+                    /* get_maximum returns its second argument if either is NaN. */
+                    maximum = blend(is_at_most(x, x), get_maximum(x, maximum), x);
                 }
-                Vector remaining = load_lanes(gradient + offset + channel, lane_count) * factor;
-                FOR_EACH_WINDOW_VALUE(rows, columns) {
-                    Vector share = remaining;
-                    if (is_maximum) {
-                        const Predicate is_below = is_greater(pooled, load_lanes(input + index, lane_count));
-                        share = blend(is_below, ZERO, remaining);
-                        remaining = blend(is_below, remaining, ZERO);
-                    }
-                    store_lanes(result + index, load_lanes(result + index, lane_count) + share, lane_count);
+                if (!is_backward)
+                    store_lanes(result + pooled, maximum, lane_count);
+                /* As in PyTorch, the first of equal maxima gets the gradient. */
+                Vector gradient = is_backward ? load_lanes(gradients + pooled, lane_count) : ZERO;
+                for (Index index = 0; is_backward && index < window_size; index++) {
+                    const Index offset = origin + offsets[index];
+                    const Predicate is_less = is_greater(maximum, load_lanes(input + offset, lane_count));
+                    Vector term = blend(is_less, ZERO, gradient);
+                    gradient = blend(is_less, gradient, ZERO);
+                    if (call.adds_to_result)
+                        term += load_lanes(result + offset, lane_count);
+                    store_lanes(result + offset, term, lane_count);
                 }
+                pooled += lane_count;
             }
-        }
+    }
 }
 
-FUNCTION bool run_windows(const WindowCall *shared_call) {
-    const WindowCall local = *shared_call, *call = &local;
-    for (Index sample = 0; sample < call->tensors.sample_count; sample++)
-        if (call->tensors.output_gradients)
-            call->is_maximum ? pool_sample(call, sample, true, true) : pool_sample(call, sample, false, true);
-        else
-            call->is_maximum ? pool_sample(call, sample, true, false) : pool_sample(call, sample, false, false);
-    return true;
+FUNCTION void select_maxima(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
+    const WindowParameters *call = parameters;
+    if (call->window_size == 4)
+        operands[2] ? scan_windows(operands, *call, queue, 4, true)
+                    : scan_windows(operands, *call, queue, 4, false);
+    else
+        operands[2] ? scan_windows(operands, *call, queue, call->window_size, true)
+                    : scan_windows(operands, *call, queue, call->window_size, false);
 }

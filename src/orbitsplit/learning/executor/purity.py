@@ -1,0 +1,67 @@
+"""Decides whether Python code has consulted anything but its arguments and its objects."""
+
+import contextlib
+import sys
+from collections.abc import Iterator
+from types import FrameType, ModuleType
+from typing import Any
+
+import torch
+
+# Their built-in functions and methods depend on their arguments alone.
+_PURE_MODULES = frozenset(
+    {"builtins", "math", "cmath", "itertools", "collections", "re", "sys", "torch", "numpy"}
+    | {"_operator", "_functools", "_collections", "_abc", "_bisect", "_heapq", "_sre", "_string"}
+    | {"_struct", "_weakref", "_contextvars", "_thread", "_warnings", "_typing", "types"}
+)
+_IMPURE_NAMES = frozenset(
+    {"print", "input", "open", "breakpoint", "fromfile", "tofile", "start_new_thread", "get_ident"}
+    # Both have Python code in the backward pass.
+    | {"apply", "_push_saved_tensors_default_hooks"}
+)
+_LIBRARY_PACKAGES = sys.stdlib_module_names | {"torch", "numpy"}
+
+
+class CallWatcher:
+    """Sees the calls of built-in functions, such as those of clocks, generators and files."""
+
+    def __init__(self) -> None:
+        self.impure_name: str | None = None
+
+    @contextlib.contextmanager
+    def watch_calls(self, is_enabled: bool = True) -> Iterator[None]:
+        previous_function = sys.getprofile()
+        sys.setprofile(self._inspect_event if is_enabled else None)
+        try:
+            yield
+        finally:
+            sys.setprofile(previous_function)
+
+    def _inspect_event(self, frame: FrameType, event: str, function: Any) -> None:
+        if event == "c_call" and not _is_pure(function) and not _is_own_call(frame):
+            self.impure_name = self.impure_name or function.__qualname__
+
+
+def _is_pure(function: Any) -> bool:
+    owner = function.__self__
+    if function.__name__ in _IMPURE_NAMES or isinstance(owner, torch.Generator):
+        return False
+    if owner is None or isinstance(owner, ModuleType) or function.__module__:
+        module_name = function.__module__ or getattr(owner, "__name__", "builtins")
+    else:
+        kinds = (owner.__mro__ if isinstance(owner, type) else ()) + type(owner).__mro__
+        module_name = next(
+            (kind for kind in reversed(kinds) if function.__name__ in vars(kind)), type(owner)
+        ).__module__
+    return module_name.partition(".")[0] in _PURE_MODULES and "random" not in module_name
+
+
+def _is_own_call(frame: FrameType | None) -> bool:
+    """Return whether the nearest caller outside the libraries is this package."""
+    while frame:
+        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        is_layer = frame.f_code.co_name == "_call_impl"  # It calls a user's hook or `forward`.
+        if is_layer or package not in _LIBRARY_PACKAGES:
+            return package == "orbitsplit"
+        frame = frame.f_back
+    return False

@@ -1,0 +1,339 @@
+"""Records the operators of one pass, and proves that every pass of that shape has the same ones.
+
+That holds if no value of a tensor reaches Python, and the code calls no clock, generator or file.
+The caller checks that it has changed no state. Anything else raises `NotStaticError`.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+from torch.overrides import TorchFunctionMode
+
+from orbitsplit.learning.executor.purity import CallWatcher
+from orbitsplit.learning.executor.views import Shape
+from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode, set_compiler_stance
+from orbitsplit.learning.seeding import digest_generators, save_generators
+
+aten = torch.ops.aten
+
+_STAND_IN_VALUE = 0.125  # of each weight while recording, so that no outcome depends on a session
+_METADATA_NAMES = frozenset(
+    """
+    shape size dim ndim ndimension numel nelement __len__ dtype device layout type element_size
+    is_cuda is_cpu is_meta is_mps is_nested is_sparse is_quantized is_floating_point is_complex
+    is_contiguous stride requires_grad __hash__ result_type is_acceptable
+    """.split()  # noqa: SIM905
+)
+_CONSTRUCTOR_NAMES = ("tensor", "as_tensor", "asarray", "new_tensor")  # They read lists unseen.
+_SHAPE_READERS = (
+    *(aten.empty_like, aten.zeros_like, aten.ones_like, aten.full_like, aten.new_empty_strided),
+    *(aten.new_empty, aten.new_zeros, aten.new_ones, aten.new_full),
+)
+_DYNAMIC_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
+
+
+class NotStaticError(BaseException):
+    """The pass has no fixed graph. A user's `except Exception` does not catch it."""
+
+
+class ImpureCallError(NotStaticError):
+    """The pass has called a function with an effect outside the model."""
+
+
+@dataclass(eq=False)
+class Value:
+    """One state of a tensor: the input, one of the `state_dict`, a constant or a node's output."""
+
+    shape: Shape
+    strides: Shape
+    dtype: torch.dtype
+    name: str | None = None
+    constant: Tensor | None = None
+
+
+class Node(NamedTuple):
+    """An in-place operator's output is a new value too."""
+
+    operator: Any
+    arguments: dict[str, Any]  # all of its schema, with a `Value` for each tensor
+    outputs: list[Value]
+    is_grad_enabled: bool
+
+    def list_inputs(self) -> list[Value]:
+        return [item for item in iterate_leaves(self.arguments.values()) if type(item) is Value]
+
+    def is_random(self) -> bool:
+        return _is_random(self.operator, self.arguments)
+
+    def list_updated_names(self) -> list[str]:
+        """Return the tensors of the `state_dict` that this node modifies."""
+        keys = _list_modified_keys(self.operator, self.arguments)
+        return [name for key in keys if (name := self.arguments[key].name)]
+
+
+class Recording(NamedTuple):
+    input: Value
+    nodes: list[Node]  # without those that have no effect
+    output: Value
+
+
+def iterate_leaves(items: Any) -> Any:
+    for item in items:
+        yield from iterate_leaves(item) if isinstance(item, list | tuple) else (item,)
+
+
+def map_leaves(kind: type, function: Callable[[Any], Any], item: Any) -> Any:
+    """Apply `function` to `item`, or to the elements of a list, if they are of that `kind`."""
+    if isinstance(item, list | tuple):
+        return [map_leaves(kind, function, each) for each in item]
+    return function(item) if isinstance(item, kind) else item
+
+
+def record_pass(
+    run_pass: Callable[[Tensor], Tensor], inputs: Tensor, state: Mapping[str, Tensor]
+) -> Recording:
+    """`state` has each tensor of the `state_dict` that `run_pass` may read. It modifies none."""
+    if any(type(each) not in (Tensor, nn.Parameter) or _has_hook(each) for each in state.values()):
+        raise NotStaticError("a tensor has a hook or a class of its own")
+    recorder, watcher = _Recorder(state), CallWatcher()
+    input_value = recorder.add_input(inputs)
+    digest, restore_generators = digest_generators(includes_torch=False), save_generators()
+    was_grad_enabled = torch.is_grad_enabled()
+    try:
+        with (
+            set_compiler_stance(stance="force_eager"),
+            torch.backends.mkldnn.flags(False, None, None, None),  # An LSTM then shows its steps.
+            recorder,
+            _CallFilter(recorder, watcher),
+            watcher.watch_calls(),
+        ):
+            output = run_pass(inputs)
+        if digest_generators(includes_torch=False) != digest:
+            raise NotStaticError("it draws from a generator of Python or NumPy")
+    finally:
+        restore_generators()
+        torch.set_grad_enabled(was_grad_enabled)
+    if recorder.failure:
+        raise NotStaticError(recorder.failure)
+    if watcher.impure_name:
+        raise ImpureCallError(f"it calls {watcher.impure_name}")
+    output_value = recorder.find_value(output)
+    return Recording(input_value, _select_nodes(recorder.nodes, output_value), output_value)
+
+
+def _has_hook(tensor: Tensor) -> bool:
+    return bool(tensor._backward_hooks or tensor._post_accumulate_grad_hooks)
+
+
+def _select_nodes(nodes: list[Node], output: Value) -> list[Node]:
+    used, selected = {output}, []
+    for node in reversed(nodes):
+        if not used.isdisjoint(node.outputs) or node.is_random() or node.list_updated_names():
+            selected.append(node)
+            used.update(node.list_inputs())
+    return selected[::-1]
+
+
+def _is_random(operator: Any, arguments: dict[str, Any]) -> bool:
+    return torch.Tag.nondeterministic_seeded in operator.tags and arguments.get("dropout_p") != 0
+
+
+def _list_modified_keys(operator: Any, arguments: dict[str, Any]) -> list[str]:
+    if operator is aten.native_batch_norm.default:  # Its schema omits them.
+        is_updated = arguments["training"] and arguments["running_mean"] is not None
+        return ["running_mean", "running_var"] if is_updated else []
+    items = operator._schema.arguments if operator._schema.is_mutable else ()
+    return [item.name for item in items if item.alias_info and item.alias_info.is_write]
+
+
+def _describe_tensor(tensor: Tensor, **fields: Any) -> Value:
+    if tensor.layout != torch.strided or not tensor.is_cpu or tensor.is_quantized:
+        raise NotStaticError("a tensor is not dense")
+    return Value(tuple(tensor.shape), tensor.stride(), tensor.dtype, **fields)
+
+
+def _get_storage_key(tensor: Tensor) -> int:
+    return int(tensor.untyped_storage()._cdata)
+
+
+class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
+    """A tensor that it does not track is a constant, and so is what is computed from constants."""
+
+    def __init__(self, state: Mapping[str, Tensor]) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.nodes: list[Node] = []
+        self.failure: str | None = None
+        self.call_count = 0
+        self.is_call_visible = False  # False in TorchScript and in C++ extensions
+        # By the tensor's `id`: the tensor, its value, and the number of writes that preceded that.
+        self._values: dict[int, tuple[Tensor, Value, int]] = {}
+        self._writes: defaultdict[int, list[Tensor]] = defaultdict(list)  # by storage
+        self._new_storages: dict[int, Tensor] = {}
+        self._stand_ins: dict[int, Tensor] = {}
+        for name, tensor in reversed(list(state.items())):  # A tied tensor gets its first name.
+            self._track_tensor(tensor, _describe_tensor(tensor, name=name))
+        self._state_storages = set(map(_get_storage_key, state.values()))
+
+    def add_input(self, tensor: Tensor) -> Value:
+        self._new_storages[_get_storage_key(tensor)] = tensor
+        return self._track_tensor(tensor, _describe_tensor(tensor))
+
+    def is_variable(self, item: Any) -> bool:
+        """Return whether `item` is a tensor that may differ between passes."""
+        if type(item) not in (Tensor, nn.Parameter) or item.layout != torch.strided:
+            return False
+        key = _get_storage_key(item)
+        return (
+            id(item) in self._values or key in self._state_storages or bool(self._writes.get(key))
+        )
+
+    def find_value(self, tensor: Tensor) -> Value:
+        _, value, write_count = self._values.get(id(tensor), (None, None, 0))
+        if value is None and (
+            type(tensor) not in (Tensor, nn.Parameter) or self.is_variable(tensor)
+        ):
+            raise NotStaticError(
+                "a tensor shares memory with a variable, or has a class of its own"
+            )
+        if value is None:
+            return _describe_tensor(tensor, constant=tensor.detach().clone())
+        for written in self._writes[_get_storage_key(tensor)][write_count:]:
+            if np.shares_memory(written.detach().numpy(), tensor.detach().numpy()):
+                raise NotStaticError("a tensor is modified through a view")
+        return value
+
+    def reject_pass(self, reason: str) -> NotStaticError:
+        self.failure = self.failure or reason
+        return NotStaticError(reason)
+
+    def __torch_dispatch__(
+        self, operator: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        self.call_count += 1
+        try:
+            with torch._C.DisableTorchFunction():
+                return self._record_call(operator, arguments, keywords or {})
+        except (Exception, NotStaticError) as error:  # The user's code may catch PyTorch's error.
+            raise self.reject_pass(f"{operator}: {error}") from error
+
+    def _record_call(self, operator: Any, positional: Any, keywords: dict[str, Any]) -> Any:
+        schema = operator._schema.arguments
+        arguments = {item.name: item.default_value for item in schema}
+        arguments |= dict(zip(arguments, positional, strict=False)) | keywords
+        modified = [arguments[key] for key in _list_modified_keys(operator, arguments)]
+        is_variable = _is_random(operator, arguments) or (
+            operator.overloadpacket not in _SHAPE_READERS
+            and any(map(self.is_variable, iterate_leaves(arguments.values())))
+        )
+        for tensor in modified:
+            if _get_storage_key(tensor) not in self._new_storages and not self._get_name(tensor):
+                raise NotStaticError("it modifies a tensor that outlasts the pass")
+        if operator.namespace not in ("aten", "profiler") or arguments.get("generator") is not None:
+            raise NotStaticError("it is not PyTorch's own, or has its own generator")
+        if not is_variable:
+            return self._run_operator(operator, positional, keywords)
+        self._check_call(operator, arguments, modified)
+        arguments = {
+            key: map_leaves(Tensor, self.find_value, item) for key, item in arguments.items()
+        }
+        keywords = {
+            key: map_leaves(Tensor, self._get_stand_in, item) for key, item in keywords.items()
+        }
+        result = self._run_operator(
+            operator, map_leaves(Tensor, self._get_stand_in, positional), keywords
+        )
+        outputs = list(iterate_leaves([result]))
+        if not all(isinstance(output, Tensor) for output in outputs):
+            raise NotStaticError("it returns a number to Python")
+        values = list(map(_describe_tensor, outputs))
+        self.nodes.append(Node(operator, arguments, values, torch.is_grad_enabled()))
+        if len(modified) == 1 and not self._get_name(modified[0]):
+            outputs = modified
+            if torch.Tag.inplace_view not in operator.tags:
+                self._writes[_get_storage_key(modified[0])].append(modified[0])
+        for output, value in zip(outputs, values, strict=True):
+            self._track_tensor(output, value)
+        return result
+
+    def _run_operator(self, operator: Any, positional: Any, keywords: dict[str, Any]) -> Any:
+        result = operator(*positional, **keywords)
+        if operator is aten.lift_fresh.default or not (
+            operator.is_view or operator._schema.is_mutable
+        ):
+            tensors = [output for output in iterate_leaves([result]) if type(output) is Tensor]
+            self._new_storages.update(zip(map(_get_storage_key, tensors), tensors, strict=True))
+        return result
+
+    def _check_call(self, operator: Any, arguments: dict[str, Any], modified: list[Tensor]) -> None:
+        is_dynamic = not _DYNAMIC_TAGS.isdisjoint(operator.tags)
+        if operator is aten.index.Tensor:  # Only a mask selects a number of elements.
+            masks = [each for each in arguments["indices"] if self.is_variable(each)]
+            is_dynamic = any(each.dtype in (torch.bool, torch.uint8) for each in masks)
+        if is_dynamic or not self.is_call_visible or torch.is_autocast_enabled("cpu"):
+            raise NotStaticError("it depends on values, or runs in TorchScript or in autocast")
+        if operator is aten.native_batch_norm.default:
+            if not all(map(self._get_name, modified)):
+                raise NotStaticError("its running statistics are not in the state_dict")
+        elif len(modified) > 1 or (
+            modified and modified[0].requires_grad > torch.is_grad_enabled()
+        ):
+            raise NotStaticError("it modifies several tensors, or bypasses autograd")
+
+    def _track_tensor(self, tensor: Tensor, value: Value) -> Value:
+        self._values[id(tensor)] = tensor, value, len(self._writes[_get_storage_key(tensor)])
+        return value
+
+    def _get_name(self, tensor: Tensor) -> str | None:
+        return self._values[id(tensor)][1].name if id(tensor) in self._values else None
+
+    def _get_stand_in(self, tensor: Tensor) -> Tensor:
+        if self._get_name(tensor) and id(tensor) not in self._stand_ins:
+            self._stand_ins[id(tensor)] = torch.full_like(tensor, _STAND_IN_VALUE)
+        return self._stand_ins.get(id(tensor), tensor)
+
+
+class _CallFilter(TorchFunctionMode):
+    """Rejects the functions that read or change a variable without an operator, such as `numpy`."""
+
+    def __init__(self, recorder: _Recorder, watcher: CallWatcher) -> None:
+        self._recorder, self._watcher = recorder, watcher
+
+    def __torch_function__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        with self._watcher.watch_calls(False):
+            self._recorder.is_call_visible = True
+            try:
+                return self._call_function(function, arguments, keywords or {})
+            finally:
+                self._recorder.is_call_visible = False
+
+    def _call_function(self, function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+        recorder, call_count = self._recorder, self._recorder.call_count
+        name = function.__self__.__name__ if function.__name__ == "__get__" else function.__name__
+        leaves = list(iterate_leaves([arguments, *keywords.values()]))
+        with torch._C.DisableTorchFunction():
+            has_variable = any(map(recorder.is_variable, leaves))
+        if name in _METADATA_NAMES or not (has_variable or name == "__set__"):
+            return function(*arguments, **keywords)
+        if name in ("__set__", "requires_grad_", "backward", "grad", "apply_", "map_", "map2_") or (
+            name in _CONSTRUCTOR_NAMES and any(isinstance(item, list | tuple) for item in arguments)
+        ):
+            raise recorder.reject_pass(f"it calls {name}")
+        if function is functional.instance_norm and keywords["running_mean"] is None:
+            tensors, inputs = (keywords["weight"], keywords["bias"]), arguments[0]
+            return functional.group_norm(inputs, inputs.shape[1], *tensors, keywords["eps"])
+        result = function(*arguments, **keywords)
+        outputs = list(iterate_leaves([result]))
+        is_recorded = recorder.call_count > call_count and all(
+            isinstance(output, Tensor) or output is None for output in outputs
+        )
+        if not (is_recorded or all(any(output is leaf for leaf in leaves) for output in outputs)):
+            raise recorder.reject_pass(f"it calls {name}")
+        return result

@@ -1,0 +1,205 @@
+/* The kernels of a program that visit strided operands element by element. */
+
+enum { RANK = 5, ROW_AXIS = RANK - 2, COLUMN_AXIS = RANK - 1 };
+
+/* An operand's stride along the columns is 1, 0, or this for a constant in each lane of a vector. */
+enum { REPLICATED = -1 };
+
+/* With operands y, a, b, c, d and e:
+ *     ACTIVATE       y = f(a * b + c)
+ *     DIFFERENTIATE  y = f'(a * b + c) * d
+ *     COMBINE        y = a * b + (d * e + c) */
+enum { ACTIVATE, DIFFERENTIATE, COMBINE };
+
+typedef struct {
+    Index formula, activation, operand_count, sizes[RANK], strides[][RANK];
+} StridedParameters;
+
+INLINE void advance_prefetch(PrefetchQueue *queue, Index operation_count) {
+    if (queue->range_count) {
+        __typeof__(queue->ranges[0]) *range = queue->ranges + queue->range_count - 1;
+        const Index line_count = get_minimum(1 + (operation_count * queue->line_rate >> 10), 24);
+        range->next = prefetch_bytes(range->next, line_count * CACHE_LINE_BYTES);
+        queue->range_count -= range->next >= range->end;
+    }
+}
+
+/* Run statement with the operands' matrices at each index of the axes before ROW_AXIS. */
+#define FOR_EACH_MATRIX(call, operands, matrices, statement)                                       \
+    for (Index first = 0; first < (call)->sizes[0]; first++)                                       \
+        for (Index second = 0; second < (call)->sizes[1]; second++)                                \
+            for (Index third = 0; third < (call)->sizes[2]; third++) {                             \
+                Value *matrices[MAX_OPERAND_COUNT];                                                \
+                for (Index index = 0; index < (call)->operand_count; index++) {                    \
+                    const Index *strides = (call)->strides[index];                                 \
+                    matrices[index] = (operands)[index] + first * strides[0] +                     \
+                                      second * strides[1] + third * strides[2];                    \
+                }                                                                                  \
+                statement;                                                                         \
+            }
+
+/* Two nested loops over vectors of lane_count values. */
+typedef struct {
+    Index counts[2], steps[2][MAX_OPERAND_COUNT], starts[MAX_OPERAND_COUNT], lane_count;
+    bool is_broadcast[MAX_OPERAND_COUNT], is_general;
+    const Value *constants;
+} VectorGrid;
+
+INLINE Vector load_operand(const Value *source, bool is_broadcast, Index lane_count) {
+    return is_broadcast ? broadcast(*source) : load_partial(source, lane_count);
+}
+
+INLINE void map_grid(const VectorGrid *shared_grid, Value *const *matrices, const int formula,
+                     const int activation, const bool is_general) {
+    const VectorGrid grid = *shared_grid;
+    const float constants[2] = {grid.constants[0], grid.constants[1]};
+    const int operand_count = 4 + formula;
+    for (Index outer = 0; outer < grid.counts[0]; outer++) {
+        Value *next[6];
+        FOR_UNROLLED(index, operand_count)
+            next[index] = matrices[index] + grid.starts[index] + outer * grid.steps[0][index];
+        for (Index inner = grid.counts[1]; inner > 0; inner--) {
+            Vector values[6];
+            FOR_UNROLLED(index, operand_count)
+                values[index] = is_general ? load_operand(next[index], grid.is_broadcast[index],
+                                                          grid.lane_count)
+                                           : load_lanes(next[index], LANE_COUNT);
+            if (formula == COMBINE)
+                values[3] = multiply_add(values[4], values[5], values[3]);
+            const Vector x = multiply_add(values[1], values[2], values[3]);
+            const Vector y = formula == DIFFERENTIATE
+                                 ? compute_activation_gradient(activation, constants, x, values[4])
+                                 : compute_activation(activation, constants, x).value;
+            store_lanes(next[0], y, is_general ? grid.lane_count : LANE_COUNT);
+            FOR_UNROLLED(index, operand_count)
+                next[index] += grid.steps[1][index];
+        }
+    }
+}
+
+typedef void GridFunction(const VectorGrid *, Value *const *);
+
+#define DEFINE_GRID_FUNCTION(formula, activation)                                                  \
+    FUNCTION void map_##formula##_##activation(const VectorGrid *grid, Value *const *matrices) {   \
+        if (grid->is_general)                                                                      \
+            map_grid(grid, matrices, formula, activation, true);                                   \
+        else                                                                                       \
+            map_grid(grid, matrices, formula, activation, false);                                  \
+    }
+#define NAME_GRID_FUNCTION(formula, activation) map_##formula##_##activation,
+
+FOR_EACH_ACTIVATION(DEFINE_GRID_FUNCTION, ACTIVATE)
+FOR_EACH_ACTIVATION(DEFINE_GRID_FUNCTION, DIFFERENTIATE)
+DEFINE_GRID_FUNCTION(COMBINE, IDENTITY)
+
+static GridFunction *const grid_functions[][ACTIVATION_COUNT] = {
+    {FOR_EACH_ACTIVATION(NAME_GRID_FUNCTION, ACTIVATE)},
+    {FOR_EACH_ACTIVATION(NAME_GRID_FUNCTION, DIFFERENTIATE)},
+    {map_COMBINE_IDENTITY},
+};
+
+/* Describe vector_count vectors of each row, from column on. The longer loop is the inner one. */
+INLINE VectorGrid describe_grid(const StridedParameters *call, Index column, Index vector_count,
+                                Index lane_count, const Value *constants) {
+    VectorGrid grid = {
+        .lane_count = lane_count, .is_general = lane_count < LANE_COUNT, .constants = constants};
+    const bool has_inner_rows = vector_count < get_minimum(call->sizes[ROW_AXIS], 6);
+    grid.counts[has_inner_rows] = call->sizes[ROW_AXIS];
+    grid.counts[!has_inner_rows] = vector_count;
+    for (Index index = 0; index < call->operand_count; index++) {
+        const Index stride = call->strides[index][COLUMN_AXIS];
+        grid.starts[index] = stride == 1 ? column : 0;
+        grid.steps[has_inner_rows][index] = call->strides[index][ROW_AXIS];
+        grid.steps[!has_inner_rows][index] = stride == 1 ? LANE_COUNT : 0;
+        grid.is_general |= grid.is_broadcast[index] = stride == 0;
+    }
+    return grid;
+}
+
+/* The last operand holds the activation's constants. */
+FUNCTION void map_values(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
+    const StridedParameters *call = parameters;
+    const Index vector_count = call->sizes[COLUMN_AXIS] / LANE_COUNT;
+    const Index remainder = call->sizes[COLUMN_AXIS] % LANE_COUNT;
+    const Value *constants = operands[call->operand_count];
+    const VectorGrid body = describe_grid(call, 0, vector_count, LANE_COUNT, constants);
+    const VectorGrid tail = describe_grid(call, vector_count * LANE_COUNT, 1, remainder, constants);
+    GridFunction *map = grid_functions[call->formula][call->activation];
+    FOR_EACH_MATRIX(call, operands, matrices, {
+        if (vector_count)
+            map(&body, matrices);
+        if (remainder)
+            map(&tail, matrices);
+    });
+}
+
+enum { SUM_BLOCK_ROW_COUNT = 64 }; /* It keeps a float32 sum short, and the rows in the cache. */
+
+INLINE void sum_matrix(const StridedParameters *call, Value *const *matrices) {
+    const Index row_count = call->sizes[ROW_AXIS], column_count = call->sizes[COLUMN_AXIS];
+    const Index *target = call->strides[0] + ROW_AXIS, *left = call->strides[1] + ROW_AXIS,
+                *right = call->strides[2] + ROW_AXIS;
+    const Index block_size = target[0] ? 1 : SUM_BLOCK_ROW_COUNT;
+    for (Index first_row = 0; first_row < row_count; first_row += block_size) {
+        const Index stop_row = get_minimum(first_row + block_size, row_count);
+        Value *totals = matrices[0] + first_row * target[0];
+        Vector row_sums = ZERO;
+        for (Index column = 0; column < column_count; column += LANE_COUNT) {
+            const Index lane_count = get_minimum(LANE_COUNT, column_count - column);
+            const Value *a = matrices[1] + (left[1] == 1) * column;
+            const Value *b = matrices[2] + (right[1] == 1) * column;
+            Vector sums = ZERO;
+            for (Index row = first_row; row < stop_row; row++)
+                sums = multiply_add(load_operand(a + row * left[0], !left[1], lane_count),
+                                    load_operand(b + row * right[0], !right[1], lane_count), sums);
+            if (target[1])
+                store_lanes(totals + column, load_lanes(totals + column, lane_count) + sums,
+                            lane_count);
+            else
+                row_sums += lane_count == LANE_COUNT ? sums : load_partial((Value *)&sums, lane_count);
+        }
+        if (!target[1])
+            *totals += sum_lanes(row_sums);
+    }
+}
+
+/* y += a * b, where y has stride 0 along the axes of the sum. */
+FUNCTION void sum_products(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
+    const StridedParameters *call = parameters;
+    FOR_EACH_MATRIX(call, operands, matrices, sum_matrix(call, matrices));
+}
+
+/* y = a, with any strides. */
+FUNCTION void copy_strided(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
+    const StridedParameters *call = parameters;
+    const Index row_count = call->sizes[ROW_AXIS], column_count = call->sizes[COLUMN_AXIS];
+    const Index *target = call->strides[0] + ROW_AXIS, *source = call->strides[1] + ROW_AXIS;
+    FOR_EACH_MATRIX(call, operands, matrices, {
+        if (target[1] == 1 && source[0] == 1)
+            transpose_matrix(matrices[1], source[1], column_count, row_count, matrices[0], target[0]);
+        else
+            for (Index row = 0; row < row_count; row++)
+                for (Index column = 0; column < column_count; column++)
+                    matrices[0][row * target[0] + column * target[1]] =
+                        matrices[1][row * source[0] + column * source[1]];
+    });
+}
+
+typedef struct {
+    Index clip_count, value_count, is_store;
+} ClipParameters;
+
+/* Operands: consecutive clips, and a table of pointers to clips. */
+FUNCTION void copy_clips(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
+    const ClipParameters *call = parameters;
+    for (Index clip = 0; clip < call->clip_count; clip++) {
+        Value *inner = operands[0] + clip * call->value_count, *outer = ((Value **)operands[1])[clip];
+        memcpy(call->is_store ? outer : inner, call->is_store ? inner : outer, 4 * call->value_count);
+    }
+}
+
+/* Operands: the rows, which it replaces, and a row of zeros. Parameters: their count and length. */
+FUNCTION void apply_softmax(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
+    const Index *sizes = parameters;
+    compute_softmax((float *)operands[0], (const float *)operands[1], sizes[0], sizes[1], 1);
+}
