@@ -6,6 +6,7 @@ import pytest
 from tests.experiment.releases import resume_sweep
 
 from orbitsplit import InputError
+from orbitsplit.experiment import sweep_checks
 
 CENTRAL_JOBS = 'training.scheme = "central"\nmodel.hidden_units = [2048]\n[grid]\nseed = [1, 2]\n'
 
@@ -33,6 +34,35 @@ def test_invalid_job_refuses_the_sweep_before_any_training(tables, tmp_path):
     with pytest.raises(InputError, match=r"^job "):
         resume_sweep(tmp_path / "sweep", tables=tables)
     assert not (tmp_path / "sweep").exists()
+
+
+def test_large_sweep_checks_every_swept_value_before_any_training(tmp_path, monkeypatch):
+    monkeypatch.setattr(sweep_checks, "FIRST_CHECK_COUNT", 4)
+    tables = "energy.deplete_batteries = true\n[grid]\nenergy.battery_wh = [1, 2, 1e-9]\n"
+    tables += "training.batch_size = [2, 4]\nseed = [1, 2, 3]\n"
+    with pytest.raises(InputError, match=r"^job battery_wh-1e-09"):
+        resume_sweep(tmp_path / "sweep", tables=tables)
+    assert not (tmp_path / "sweep").exists()
+
+
+def test_late_check_refuses_the_sweep_and_keeps_the_started_jobs(tmp_path, monkeypatch):
+    monkeypatch.setattr(sweep_checks, "FIRST_CHECK_COUNT", 1)
+    tables = "data.replacement = false\nstop.max_versions = 1\n[grid]\nseed = [3, {}]\n"
+    with pytest.raises(InputError, match=r"^job seed-4: data\.replacement.*started are kept"):
+        resume_sweep(tmp_path / "sweep", tables=tables.format(4))
+    assert [path.name for path in tmp_path.glob("sweep/jobs/*")] == ["seed-3"]
+    (row,) = resume_sweep(tmp_path / "sweep", tables=tables.format("")).rows
+    assert row["status"] == "finished"
+
+
+def test_jobs_with_late_checks_get_their_sizes_and_results(tmp_path, monkeypatch):
+    tables = "stop.max_versions = 1\n[grid]\nseed = [1, 2, 3]\n"
+    expected_jobs = resume_sweep(tmp_path / "early", tables=tables).jobs
+    monkeypatch.setattr(sweep_checks, "FIRST_CHECK_COUNT", 1)
+    jobs = resume_sweep(tmp_path / "late", tables=tables).jobs
+    assert [(job.size, job.summary["final_digest"]) for job in jobs] == [
+        (job.size, job.summary["final_digest"]) for job in expected_jobs
+    ]
 
 
 def test_each_job_has_its_own_model_size(tmp_path):

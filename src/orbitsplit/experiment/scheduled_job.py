@@ -44,6 +44,7 @@ class ScheduledJob:
     directory: Path
     settings: dict[str, object] = field(default_factory=dict)
     size: JobSize | None = None
+    is_checked: bool = True  # A sweep's job waits for the check that finds its `size`.
     state: Literal["pending", "running", "verifying", "ended"] = "pending"
     summary: dict[str, Any] | None = None
     verdict: "Verdict | None" = None

@@ -52,6 +52,7 @@ from orbitsplit.experiment.scheduled_job import (
     ScheduledJob,
     create_task_directory,
 )
+from orbitsplit.experiment.sweep_checks import SweepChecks
 from orbitsplit.experiment.task_runner import (
     MAX_ATTEMPT_COUNT,
     POLL_INTERVAL_S,
@@ -140,14 +141,17 @@ class Scheduler:
                 check_memory(size, measure_machine())
             self._decide_continuation(job, results[task].inspection)
 
-    def run_jobs(self, sweep_directory: Path | None = None) -> None:
+    def run_jobs(
+        self, sweep_directory: Path | None = None, checks: SweepChecks | None = None
+    ) -> None:
         """Return when every job has ended. Jobs that are already complete are not run again.
 
-        The report's figures of `sweep_directory` are drawn while the last jobs are verified.
+        The report's figures of `sweep_directory` are drawn while the last jobs are verified. The
+        remaining `checks` run beside the jobs, and raise InputError for an invalid one.
         """
         order = JobOrder({job.name: job.settings for job in self.jobs})
-        hosts_keys = {job.name: self._get_hosts_key(job) for job in self.jobs}
-        hosts_indices = {key: index for index, key in enumerate(dict.fromkeys(hosts_keys.values()))}
+        key_indices: dict[str, int] = {}  # by `hosts_key`, in order of appearance
+        hosts_indices: dict[str, int] = {}  # by job
 
         def rank_job(job: ScheduledJob) -> tuple[object, ...]:
             """Jobs that share hosts follow each other. A restarted one precedes the others.
@@ -155,8 +159,10 @@ class Scheduler:
             Preempted jobs come last and take turns, because any of them may block.
             """
             turn = job.attempt_count + 1 if job.was_preempted else 0
-            hosts_index = hosts_indices[hosts_keys[job.name]]
-            return turn, hosts_index, not job.restart_reasons, order.get_rank(job.name)
+            if job.name not in hosts_indices:
+                key = self._get_hosts_key(job)
+                hosts_indices[job.name] = key_indices.setdefault(key, len(key_indices))
+            return turn, hosts_indices[job.name], not job.restart_reasons, order.get_rank(job.name)
 
         for job in self.jobs:
             if job.state != "pending":
@@ -164,7 +170,13 @@ class Scheduler:
         heartbeat = HeartbeatWriter(self.cache_directory, self._describe_activity)
         try:
             while True:
-                waiting_jobs = [job for job in self.jobs if job.state in ("pending", "verifying")]
+                if checks:
+                    checks.start_tasks()
+                waiting_jobs = [
+                    job
+                    for job in self.jobs
+                    if job.is_checked and job.state in ("pending", "verifying")
+                ]
                 self._start_tasks(sorted(waiting_jobs, key=rank_job))
                 if sweep_directory and self._start_figures(sweep_directory):
                     sweep_directory = None
@@ -172,11 +184,14 @@ class Scheduler:
                     heartbeat.write_if_due()
                 if self.progress_callback is not None:
                     self.progress_callback(self.jobs)
-                if not self._active:
+                if not self._active and (checks is None or checks.is_complete):
                     if self._verification_error:
                         raise JobError(self._verification_error)
                     return
                 for result in self.executor.wait_for_results(POLL_INTERVAL_S):
+                    if checks and result.task.kind == "check":
+                        self._accept_check(checks, result)
+                        continue
                     job = self._active.pop(result.task)
                     if result.task.kind == "job":
                         self._end_attempt(job, result)
@@ -237,6 +252,13 @@ class Scheduler:
             and not job.was_preempted
             and bool(list_factories(job.scenario)),
         )
+
+    def _accept_check(self, checks: SweepChecks, result: TaskResult) -> None:
+        try:
+            checks.accept_result(result)
+        except InputError:
+            self.executor.save_checkpoints()
+            raise
 
     def _describe_activity(self) -> Activity:
         return Activity(

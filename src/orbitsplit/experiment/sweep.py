@@ -12,9 +12,6 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
-    check_disk_space,
-    check_memory,
-    count_job_bytes,
     measure_machine,
 )
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
@@ -32,7 +29,7 @@ from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.result_table import ResultTable, format_rows
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, Scheduler
-from orbitsplit.experiment.task_runner import run_tasks
+from orbitsplit.experiment.sweep_checks import SweepChecks
 from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
@@ -105,8 +102,9 @@ def run_sweep(
 ) -> SweepResult:
     """Run the jobs that `output_directory` does not yet hold. A failed job stops no other.
 
-    Raises InputError, leaving no new directory behind, if a job's scenario is invalid, or if
-    `output_directory` holds anything but a sweep. An earlier sweep may gain jobs or keys, and its
+    Raises InputError if a job's scenario is invalid, or if `output_directory` holds anything but a
+    sweep. No new directory stays behind, unless a large sweep has started before that job's check.
+    An earlier sweep may gain jobs or keys, and its
     incomplete jobs may change. It cannot lose a job, or change the inputs of a complete one except
     to raise a limit or target of `[stop]`, which extends that job. With `use_snapshot`, all jobs run
     the factories' files that the sweep has stored, even if the study's differ.
@@ -150,7 +148,9 @@ def run_sweep(
         if (directory / SWEEP_FILE).exists():
             _require_recorded_jobs(directory, jobs)
         platform_choice = PlatformChoice(jobs, record.platform)
-        _check_jobs(scheduler, [job for job in jobs if job.state == "pending"], cluster is None)
+        pending_jobs = [job for job in jobs if job.state == "pending"]
+        checks = SweepChecks(executor, scheduler.create_scenario_task, pending_jobs, not cluster)
+        checks.check_first_jobs()
         scheduler.inspect_jobs()
         output.is_disposable = False
         remove_temporary_files(directory)
@@ -160,7 +160,7 @@ def run_sweep(
         if (platform := platform_choice.select_platform(scheduler)) != record.platform:
             record.platform = platform
             write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
-        scheduler.run_jobs(directory if report and not originals else None)
+        scheduler.run_jobs(directory if report and not originals else None, checks)
         if duplicates := [job for job in jobs if job.name in originals]:
             for job in duplicates:
                 copy_job(originals[job.name], job, cache_directory)
@@ -227,47 +227,3 @@ def _require_recorded_jobs(directory: Path, jobs: Sequence[ScheduledJob]) -> Non
                 f"{directory} holds job {name}, which the sweep no longer defines. "
                 f"Restore its settings, move jobs/{name} elsewhere, or choose another output directory."
             )
-
-
-def _check_jobs(scheduler: Scheduler, jobs: Sequence[ScheduledJob], is_local: bool) -> None:
-    """Build the jobs' worlds in parallel, and set every job's `size`.
-
-    Raises InputError for the first invalid world, or if the jobs cannot fit the disk or, with
-    `is_local`, the memory. The contact plans stay in the cache.
-    """
-    machine = measure_machine()
-    # Contact plans need no data set, so they use the cores that are idle while that loads.
-    planned_jobs = {
-        (job.scenario.get_world_seed(), job.scenario.fleet, job.scenario.constellation): job
-        for job in jobs
-    }
-    contact_tasks = [
-        scheduler.create_scenario_task("contacts", job)
-        for job in list(planned_jobs.values())[: int(machine.core_count) - 1]
-    ]
-    check_tasks = {
-        job.name: msgspec.structs.replace(
-            scheduler.create_scenario_task("check", job), resume=job.continuation.is_replayed
-        )
-        for job in jobs
-    }
-    if jobs:
-        task = scheduler.create_scenario_task("inputs", jobs[0])
-        scheduler.executor.prepare_jobs(msgspec.structs.replace(task, pending_count=len(jobs)))
-    results = run_tasks(scheduler.executor, [*contact_tasks, *check_tasks.values()])
-    byte_count = 0
-    for job in jobs:
-        result = results[check_tasks[job.name]]
-        job.size = result.size  # A job of unknown size runs alone.
-        try:
-            if result.outcome == "invalid_input":
-                raise InputError(result.reason)
-            if job.size and is_local:
-                check_memory(job.size, machine)
-        except InputError as error:
-            raise InputError(f"job {job.name}: {error}") from error
-        is_replayed = job.continuation.is_replayed
-        stored_byte_count = count_job_bytes(job.directory) if is_replayed else 0
-        byte_count += max(result.disk_byte_count - stored_byte_count, 0)
-    # Each job checks the room for its temporary files as it starts.
-    check_disk_space(scheduler.cache_directory.parent, byte_count, f"{len(jobs):,} jobs")

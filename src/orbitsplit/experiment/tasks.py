@@ -53,7 +53,7 @@ from orbitsplit.records.file_digests import hash_input, list_link_targets
 from orbitsplit.records.layout import PLAN_FILE
 from orbitsplit.records.machine import record_machine
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.files import list_data_files
+from orbitsplit.scenario.files import list_data_files, list_factories
 from orbitsplit.scenario.loading import read_task_scenario
 from orbitsplit.simulation.world import World
 from orbitsplit.system_limits import count_cores
@@ -63,7 +63,11 @@ from orbitsplit.user_code.task_workspace import enter_workspace
 MAX_REASON_LENGTH = 4000
 FIGURE_LIST_FILE = "figures.json"
 # By kind of task: what each one would otherwise import. NumPy imports its own on first use.
-PRELOADED_MODULES = {"job": ("numpy.ma",), "verify": ("orbitsplit.verify", "numpy.strings")}
+PRELOADED_MODULES = {
+    "check": ("numpy.ma",),
+    "job": ("numpy.ma",),
+    "verify": ("orbitsplit.verify", "numpy.strings"),
+}
 
 
 def preload_inputs(task: Task) -> None:
@@ -78,8 +82,16 @@ def preload_inputs(task: Task) -> None:
             hash_input(Path(scenario.data.root_path))
         if not scenario.data.factory:  # No process that jobs share runs the user's code.
             load_dataset(scenario)
-        if scenario.model.factory is not None or not kernels.is_available():
+        if _may_import_torch(scenario):
             importlib.import_module("orbitsplit.learning.models.torch_model")
+
+
+def _may_import_torch(scenario: Scenario) -> bool:
+    """That import takes seconds, and each job's check, coordinator and verification would repeat it."""
+    if scenario.model.factory or scenario.data.factory or not kernels.is_available():
+        return True
+    paths = (Path(source) for source in list_factories(scenario).values())
+    return any(path.is_file() and b"torch" in path.read_bytes() for path in paths)
 
 
 def preload_report() -> None:

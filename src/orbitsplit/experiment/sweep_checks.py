@@ -1,0 +1,138 @@
+"""Builds the world of each job of a sweep, which finds invalid input and the job's size.
+
+A large sweep starts once a sample of its jobs is checked. The other checks run beside the first jobs.
+"""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.capacity import (
+    check_disk_space,
+    check_memory,
+    count_job_bytes,
+    measure_machine,
+)
+from orbitsplit.experiment.executor import Executor, Task, TaskKind, TaskResult
+from orbitsplit.experiment.job_order import JobOrder
+from orbitsplit.experiment.scheduled_job import ScheduledJob
+from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT, run_tasks
+from orbitsplit.scenario import SEED_KEYS
+
+FIRST_CHECK_COUNT = 64
+LATE_CORE_FRACTION = 0.5  # for the checks beside this machine's jobs
+LATE_REFUSAL = "The jobs that had started are kept; correct the sweep and repeat the command."
+
+
+class SweepChecks:
+    def __init__(
+        self,
+        executor: Executor,
+        create_task: Callable[[TaskKind, ScheduledJob], Task],
+        jobs: Sequence[ScheduledJob],
+        is_local: bool,
+    ) -> None:
+        """`create_task` returns a task for a job's scenario. With `is_local`, jobs must fit this machine."""
+        self._executor = executor
+        self._create_task = create_task
+        self._jobs = jobs
+        self._is_local = is_local
+        self._machine = measure_machine()
+        self._waiting = deque(order_checks(jobs))
+        self._next: Task | None = None  # of the first waiting job
+        self._running: dict[Task, ScheduledJob] = {}
+        self._attempt_counts: dict[str, int] = {}
+        self._disk_byte_counts: dict[str, int] = {}  # that each checked job has yet to write
+        for job in jobs:
+            job.is_checked = False
+
+    @property
+    def is_complete(self) -> bool:
+        return not (self._waiting or self._running)
+
+    def check_first_jobs(self) -> None:
+        """Raise InputError for the first invalid world, or if the jobs cannot fit the disk or memory.
+
+        The contact plans stay in the cache.
+        """
+        if not self._jobs:
+            return
+        count = min(FIRST_CHECK_COUNT, len(self._waiting))
+        names = {self._waiting.popleft().name for _ in range(count)}
+        jobs = [job for job in self._jobs if job.name in names]
+        # Contact plans need no data set, so they use the cores that are idle while that loads.
+        planned_jobs = {
+            (job.scenario.get_world_seed(), job.scenario.fleet, job.scenario.constellation): job
+            for job in jobs
+        }
+        contact_tasks = [
+            self._create_task("contacts", job)
+            for job in list(planned_jobs.values())[: int(self._machine.core_count) - 1]
+        ]
+        check_tasks = list(map(self._create_check, jobs))
+        task = self._create_task("inputs", jobs[0])
+        self._executor.prepare_jobs(replace(task, pending_count=len(self._jobs)))
+        results = run_tasks(self._executor, [*contact_tasks, *check_tasks])
+        for job, task in zip(jobs, check_tasks, strict=True):
+            self._accept_check(job, results[task])
+        self._check_disk_space(task)
+
+    def start_tasks(self) -> None:
+        core_count = self._machine.core_count * (LATE_CORE_FRACTION if self._is_local else 1)
+        while self._waiting and len(self._running) < core_count:
+            task = self._next = self._next or self._create_check(self._waiting[0])
+            if not self._executor.has_capacity(task):
+                return
+            self._running[task], self._next = self._waiting.popleft(), None
+            self._executor.start_task(task)
+
+    def accept_result(self, result: TaskResult) -> None:
+        """Take the result of a task of `start_tasks`. Raise InputError like `check_first_jobs`."""
+        job = self._running.pop(result.task)
+        count = self._attempt_counts[job.name] = self._attempt_counts.get(job.name, 0) + 1
+        if result.outcome == "lost" and not result.is_preempted and count < MAX_ATTEMPT_COUNT:
+            self._waiting.append(job)
+            return
+        try:
+            self._accept_check(job, result)
+            if self.is_complete:
+                self._check_disk_space(result.task)
+        except InputError as error:
+            raise InputError(f"{str(error).rstrip('.')}. {LATE_REFUSAL}") from error
+
+    def _create_check(self, job: ScheduledJob) -> Task:
+        return replace(self._create_task("check", job), resume=job.continuation.is_replayed)
+
+    def _accept_check(self, job: ScheduledJob, result: TaskResult) -> None:
+        job.size, job.is_checked = result.size, True  # A job of unknown size runs alone.
+        try:
+            if result.outcome == "invalid_input":
+                raise InputError(result.reason)
+            if job.size and self._is_local:
+                check_memory(job.size, self._machine)
+        except InputError as error:
+            raise InputError(f"job {job.name}: {error}") from error
+        stored_byte_count = count_job_bytes(job.directory) if job.continuation.is_replayed else 0
+        self._disk_byte_counts[job.name] = max(result.disk_byte_count - stored_byte_count, 0)
+
+    def _check_disk_space(self, task: Task) -> None:
+        """Each job also checks the room for itself, and for its temporary files, as it starts."""
+        jobs = [job for job in self._jobs if job.is_checked and job.state == "pending"]
+        byte_count = sum(self._disk_byte_counts[job.name] for job in jobs)
+        check_disk_space(Path(task.cache_directory).parent, byte_count, f"{len(jobs):,} jobs")
+
+
+def order_checks(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
+    """Return first a job with each swept value except the seeds, and then the others as they start."""
+    order = JobOrder({job.name: job.settings for job in jobs})
+    seen_values: set[tuple[str, str]] = set()
+    sample: list[ScheduledJob] = []
+    others: list[ScheduledJob] = []
+    for job in sorted(jobs, key=lambda job: order.get_rank(job.name)):
+        values = {(key, repr(value)) for key, value in job.settings.items() if key not in SEED_KEYS}
+        (others if values <= seen_values else sample).append(job)
+        seen_values |= values
+    return sample + others
