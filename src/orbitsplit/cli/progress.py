@@ -20,6 +20,7 @@ from orbitsplit.records.run import Run
 
 REFRESH_INTERVAL_S = 0.25
 MAX_LINE_INTERVAL_S = 10.0
+FIRST_LINE_DELAY_S = 0.5  # A command that is refused at once prints only its error.
 COLUMN_TITLES = ("job", "simulated", "version", "recall", "aggregator", "waiting for")
 
 
@@ -30,9 +31,13 @@ def show_progress(interruption_hint: str) -> Iterator[ProgressCallback]:
     live = None
     if console.is_terminal and not console.is_dumb_terminal:
         live = Live(Text("Starting"), console=console, auto_refresh=False, transient=True)
+    progress = _Progress(console, live)
     try:
-        with live or contextlib.nullcontext():
-            yield _Progress(console, live).update
+        with (
+            live or contextlib.nullcontext(),
+            _repeat_call(progress.show_start, FIRST_LINE_DELAY_S),
+        ):
+            yield progress.update
     except KeyboardInterrupt:
         console.print(f"Interrupted. {interruption_hint}", soft_wrap=True)
         raise
@@ -65,14 +70,28 @@ def show_file_progress() -> Iterator[Callable[[int, int], None]]:
 @contextlib.contextmanager
 def show_elapsed_time(activity: str) -> Iterator[None]:
     """Write a line to standard error at intervals, for as long as the body runs."""
-    is_finished, start_time_s = threading.Event(), time.monotonic()
+    start_time_s = time.monotonic()
 
-    def print_lines() -> None:
-        while not is_finished.wait(MAX_LINE_INTERVAL_S):
-            print(f"{activity}: {time.monotonic() - start_time_s:.0f} s", file=sys.stderr)
+    def print_line() -> None:
+        print(f"{activity}: {time.monotonic() - start_time_s:.0f} s", file=sys.stderr)
+
+    with _repeat_call(print_line, MAX_LINE_INTERVAL_S):
+        yield
+
+
+@contextlib.contextmanager
+def _repeat_call(function: Callable[[], None], first_delay_s: float) -> Iterator[None]:
+    """Call `function` on another thread at intervals, for as long as the body runs."""
+    is_finished = threading.Event()
+
+    def call_at_intervals() -> None:
+        delay_s = first_delay_s
+        while not is_finished.wait(delay_s):
+            function()
+            delay_s = MAX_LINE_INTERVAL_S
 
     with contextlib.suppress(RuntimeError):  # The body then reports the process limit.
-        threading.Thread(target=print_lines, daemon=True).start()
+        threading.Thread(target=call_at_intervals, daemon=True).start()
     try:
         yield
     finally:
@@ -85,10 +104,17 @@ class _Progress:
         self._live = live
         self._start_time_s = time.monotonic()
         self._refresh_time_s = 0.0
-        self._was_running = False
+        self._was_running = self._has_started = False
         self._ended_names: set[str] = set()
         self._restart_counts: Counter[str] = Counter()
         self._last_lines: dict[str, tuple[object, float]] = {}  # Evaluated version and time.
+
+    def show_start(self) -> None:
+        """Until a job has a status, the launcher may be waiting for a slow factory."""
+        if not self._has_started:
+            elapsed_s = time.monotonic() - self._start_time_s
+            line = f"Starting: loading the data, and checking the model ({elapsed_s:.0f} s)"
+            self._live.update(Text(line), refresh=True) if self._live else self._print_line(line)
 
     def update(self, jobs: Sequence[ScheduledJob]) -> None:
         self._print_events(jobs)
@@ -102,6 +128,7 @@ class _Progress:
         self._refresh_time_s = now_s
         shown_jobs = jobs if is_last_line else running_jobs
         statuses = {job.name: Run(job.directory).status or {} for job in shown_jobs}
+        self._has_started |= bool(self._live) or any(statuses.values()) or bool(self._ended_names)
         if self._live is not None:
             self._live.update(self._render_table(jobs, statuses, now_s), refresh=True)
             return
