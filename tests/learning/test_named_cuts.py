@@ -60,10 +60,10 @@ def run_from_cut(model, cut, activations):
         return get_logits(model(torch.randn(len(activations), *SHAPE)))
 
 
-def train_with_hooks(learner, model, cut):
+def train_with_hooks(learner, model, cut, prepare_model):
     """Return the `state_dict` after a merged round, in which every node runs the whole model."""
     training, dataset = learner.scenario.training, learner.dataset
-    back, *fronts = (copy.deepcopy(model).train() for _ in range(1 + len(SENSORS)))
+    back, *fronts = (prepare_model(copy.deepcopy(model).train()) for _ in range(1 + len(SENSORS)))
     samplers = [BatchSampler(learner.partition.get_clip_indices(each), each) for each in SENSORS]
     front_states = [{} for _ in fronts]
     for _ in range(training.steps_per_round):
@@ -86,11 +86,11 @@ def train_with_hooks(learner, model, cut):
     }
 
 
-def check_round(learner, train_version, model, cut):
+def check_round(learner, train_version, model, cut, prepare_model=lambda model: model):
     initial = learner.parse_initial_tensors()
     model.load_state_dict({name: torch.tensor(value) for name, value in initial.items()})
     actual = parse_tensors(train_version(learner)[0])
-    expected = train_with_hooks(learner, model, cut)
+    expected = train_with_hooks(learner, model, cut, prepare_model)
     assert actual.keys() == expected.keys()
     assert any(not np.array_equal(actual[name], initial[name]) for name in actual)
     for name, value in expected.items():

@@ -6,19 +6,27 @@ from orbitsplit.data.datasets import Dataset, is_other_scale, name_classes
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.keys import format_value
-from orbitsplit.scenario.sections.learning import WeightsOrigin
+from orbitsplit.scenario.sections.learning import Model, WeightsOrigin
 from orbitsplit.tables.names import normalize_name
 
 
 def check_weights_origin(scenario: Scenario, dataset: Dataset) -> None:
     """Raise InputError if the weights' inputs or outputs have no counterpart in `dataset`."""
-    origin = scenario.model.initial_origin
-    if origin and (
-        cause := _compare_clips(origin, dataset, scenario.data.standardize)
-        or _compare_classes(origin.class_names or (), dataset.class_names)
-    ):
+    if origin := scenario.model.initial_origin:
+        _report_cause(scenario.model, _compare_clips(origin, dataset, scenario.data.standardize))
+        if not scenario.model.initial_weights_exclude:  # Only the model shows if that has the head.
+            check_trained_classes(scenario.model, dataset.class_names)
+
+
+def check_trained_classes(settings: Model, class_names: Sequence[str]) -> None:
+    trained_names = settings.initial_origin.class_names if settings.initial_origin else None
+    _report_cause(settings, _compare_classes(trained_names or (), class_names))
+
+
+def _report_cause(settings: Model, cause: str) -> None:
+    if cause:
         raise InputError(
-            f"model.initial_weights_path = '{scenario.model.initial_weights_path}' was trained "
+            f"model.initial_weights_path = '{settings.initial_weights_path}' was trained "
             f"{cause}. model.match_initial_weights = false loads the file unchanged"
         )
 

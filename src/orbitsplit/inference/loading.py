@@ -224,6 +224,7 @@ def _bind_factory(run: Run, settings: Model, version: int) -> Callable[[], nn.Mo
     from orbitsplit.learning.models.torch_model import call_model_factory, create_user_module
 
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
+    settings = msgspec.structs.replace(settings, frozen=None)  # The caller gets its own class.
     arguments = settings, input_shape, class_count, run.settings["seed"]
     if _was_trained_in_float32(run, version):
         return lambda: call_model_factory(*arguments).float()

@@ -133,3 +133,7 @@ class MixedPayloadCodec:
         values = self._codec.decode_values(payload[: self._codec.byte_count])
         exact_values = np.frombuffer(payload[self._codec.byte_count :], "<i4")
         return np.insert(values, self._exact.start, exact_values)
+
+
+def create_activation_codec(bit_count: int) -> Uint8ActivationCodec | Float32ActivationCodec:
+    return Uint8ActivationCodec() if bit_count == 8 else Float32ActivationCodec()

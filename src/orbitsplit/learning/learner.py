@@ -17,7 +17,7 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.learning.buffer_words import select_buffer_words
-from orbitsplit.learning.codecs import Float32ActivationCodec, Uint8ActivationCodec
+from orbitsplit.learning.codecs import create_activation_codec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Tensors, parse_tensors
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.metrics import Evaluation, compute_evaluation
@@ -118,7 +118,7 @@ class Learner:
         self.value_count = self.merger.layout.value_count
         self.front_byte_count = 4 * model.front.layout.value_count
         self.invitation_byte_count = self.front_byte_count
-        self.activation_byte_count = self._create_codec().count_bytes(
+        self.activation_byte_count = create_activation_codec(training.activation_bits).count_bytes(
             training.batch_size * math.prod(model.activation_shape)
         )
         self.max_update_byte_count = self.merger.payload_byte_count
@@ -157,10 +157,6 @@ class Learner:
             self.activation_byte_count, self.fused_front = plugins.activation_byte_count, None
         if plugins.changes_steps:
             self.fused_front = None
-
-    def _create_codec(self) -> Uint8ActivationCodec | Float32ActivationCodec:
-        is_quantized = self._scenario.training.activation_bits == 8
-        return Uint8ActivationCodec() if is_quantized else Float32ActivationCodec()
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy needs `attach_inputs`, and builds the rest if it comes to need it.
@@ -254,7 +250,7 @@ class Learner:
             dataset.class_count,
             self._model,
             self.merger,
-            self._create_codec(),
+            create_activation_codec(training.activation_bits),
             *self.train_clips,
         )
 

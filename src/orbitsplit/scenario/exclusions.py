@@ -199,7 +199,8 @@ def _list_learning_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     if model.initial_weights_path is not None:
         yield Exclusion("model", "initialization", "initial_weights_path")
     else:
-        yield Exclusion("model", "initial_origin match_initial_weights", "initial_weights_path")
+        names = "initial_origin match_initial_weights initial_weights_exclude"
+        yield Exclusion("model", names, "initial_weights_path")
     if not model.match_initial_weights:
         yield Exclusion("model", "initial_origin", "match_initial_weights")
     if training.activation_codec_factory is not None:

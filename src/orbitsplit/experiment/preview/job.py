@@ -24,6 +24,7 @@ from orbitsplit.experiment.preview.costs import (
     estimate_traffic,
     list_capacity_warnings,
 )
+from orbitsplit.experiment.preview.cuts import describe_cuts
 from orbitsplit.experiment.preview.partitions import summarize_cut_off_relays
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
@@ -68,6 +69,7 @@ def preview_scenario(
         "crosslinks": crosslinks,
         "skew": summarize_skew(world.dataset, world.partition, world.relays, world.sensors),
         "model": world.learner.describe_model(),
+        "cuts": describe_cuts(world),
         "bytes": estimate_traffic(world),
         "waits": _summarize_waits(world, cycles),
         "wait_bound": _summarize_wait_bound(world, contacts, horizon_us),

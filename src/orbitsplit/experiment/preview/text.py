@@ -32,6 +32,7 @@ def format_preview(preview: dict[str, Any]) -> str:
     for title, entries in sections.items():
         lines += ["", title]
         lines += [_wrap_text(text, f"  {label:{LABEL_WIDTH}} ") for label, text in entries]
+    lines += ["", "Valid cuts, for one sensor", *_format_cuts(preview["cuts"])]
     promise = preview["three_window_promise"]
     verdict = "feasible" if promise["feasible"] else "NOT feasible"
     lines += [
@@ -159,6 +160,27 @@ def _list_model(model: dict[str, Any], byte_counts: dict[str, int]) -> _Lines:
             "{sensor_tier_per_version} on sensor links, {relay_uplink_per_version} up to "
             "satellites, {relay_downlink_per_version} down".format_map(sizes),
         ),
+    ]
+
+
+def _format_cuts(cuts: list[dict[str, Any]]) -> list[str]:
+    """Of consecutive cuts with the same costs, as a block and its last layer, show the last."""
+    rows = [["model.cut", "Activations", "Memory", "MFLOP per clip", "Radio per round"]]
+    for _, group in itertools.groupby(cuts, lambda cut: cut | {"cut": None}):
+        *_, cut = group
+        rows.append(
+            [
+                format_value(cut["cut"]),
+                " x ".join(map(str, cut["activation_shape"])),
+                format_bytes(cut["sensor_memory_bytes"]),
+                f"{cut['front_flops_per_clip'] / 1e6:,.2f}",
+                format_bytes(cut["round_bytes"]),
+            ]
+        )
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return [
+        "  ".join(["", name.ljust(widths[0]), *map(str.rjust, values, widths[1:])])
+        for name, *values in rows
     ]
 
 

@@ -5,6 +5,7 @@ It does not import PyTorch: with the native kernels a job then forks smaller pro
 """
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal
 
@@ -18,6 +19,7 @@ from orbitsplit.learning.models.stages import (
     Chain,
     ConvStage,
     CopyStage,
+    Division,
     LinearStage,
     ReluStage,
     SplitModel,
@@ -49,6 +51,12 @@ class Child:
             self.input_shape[0],
             *((3, 3) if self.kind == "block" else ()),
         )
+
+    def list_tensor_sizes(self) -> dict[str, int]:
+        """Return the number of values, by the name in the `state_dict`."""
+        sizes = {"weight": math.prod(self.get_weight_shape()), "bias": self.output_shape[0]}
+        names = sizes if self.has_parameters() else ()
+        return {f"{self.get_prefix()}.{name}": sizes[name] for name in names}
 
     def has_parameters(self) -> bool:
         return self.kind in ("block", "linear")
@@ -127,14 +135,23 @@ def count_front_children(children: list[Child], cut: int | str) -> int:
     return count
 
 
-def split_builtin_model(children: list[Child], tensors: Tensors, cut: int) -> SplitModel:
-    """Return the built-in model on the native kernels."""
+def split_builtin_model(
+    children: list[Child],
+    tensors: Tensors,
+    cut: int,
+    frozen_names: Collection[str],
+    buffer_names: Collection[str],
+) -> SplitModel:
+    """Return the built-in model on the native kernels. It trains all other tensors than those."""
+    node_tensors = {name: value for name, value in tensors.items() if name not in frozen_names}
     shapes = [children[0].input_shape, *(child.output_shape for child in children)]
     return SplitModel(
-        front=_build_chain(children, range(cut), tensors),
-        back=_build_chain(children, range(cut, len(children)), tensors),
+        front=_build_chain(children, range(cut), node_tensors, buffer_names),
+        back=_build_chain(children, range(cut, len(children)), node_tensors, buffer_names),
         initial_tensors=tensors,
-        buffer_names=[],
+        buffer_names=list(buffer_names),
+        untrained_parameter_names=[*frozen_names, *buffer_names],
+        division=Division(frozen_names=tuple(frozen_names)) if frozen_names else None,
         activation_shape=shapes[cut],
         child_count=len(children),
         has_channels_last_input=children[0].kind == "block",
@@ -143,8 +160,12 @@ def split_builtin_model(children: list[Child], tensors: Tensors, cut: int) -> Sp
     )
 
 
-def _build_chain(children: list[Child], indices: range, tensors: Tensors) -> Chain:
+def _build_chain(
+    children: list[Child], indices: range, tensors: Tensors, buffer_names: Collection[str]
+) -> Chain:
     stages: list[Stage] = []
+    first_trained_index = min(int(name.split(".")[0]) for name in tensors.keys() - buffer_names)
+    frozen_count = 0 if first_trained_index >= indices.start else None
     for index in indices:
         child, input_count = children[index], children[index].input_shape[0]
         if child.kind == "block":
@@ -162,31 +183,38 @@ def _build_chain(children: list[Child], indices: range, tensors: Tensors) -> Cha
             stages.append(LinearStage(child.get_prefix(), linear))
         elif child.kind == "relu" and index == indices[0]:
             stages.append(ReluStage(input_count))
+        frozen_count = len(stages) if index < first_trained_index else frozen_count
     own_tensors = {
         name: value for name, value in tensors.items() if int(name.split(".")[0]) in indices
     }
-    is_input = indices.start == 0 and indices.stop == len(children)  # so it needs no gradient
     if not stages:
         shape = children[-1].output_shape if indices.start else children[0].input_shape
         stages.append(CopyStage(shape))
-    return Chain(stages, own_tensors, (), 0 if is_input else None)
+    return Chain(stages, own_tensors, buffer_names, frozen_count)
 
 
-def count_builtin_flops(children: list[Child], cut: int) -> tuple[FlopCount, FlopCount]:
+def count_builtin_flops(
+    children: list[Child], cut: int, frozen_names: Collection[str] = ()
+) -> tuple[FlopCount, FlopCount]:
     """Return what `torch_flops.FlopCounter` counts for each half of the same layers in PyTorch."""
     product_counts, other_counts, needs_input_gradient = [0, 0], [0, 0], False
     for child in children:
         half, output_count = int(child.index >= cut), math.prod(child.output_shape)
         if child.kind == "relu":
-            other_counts[half] += 2 * output_count
+            other_counts[half] += (1 + needs_input_gradient) * output_count
         elif child.has_parameters():
+            trains_weight, trains_bias = (
+                name not in frozen_names for name in child.list_tensor_sizes()
+            )
             position_count = math.prod(child.input_shape[1:])
             forward_count = 2 * math.prod(child.get_weight_shape()) * position_count
-            product_counts[half] += forward_count * (2 + needs_input_gradient)
+            product_counts[half] += forward_count * (1 + trains_weight + needs_input_gradient)
             value_count = child.output_shape[0] * position_count
-            other_counts[half] += 2 * value_count  # the bias and its gradient
-            if child.kind == "block":  # ReLU and its gradient, the pooling's gradient, and pooling
-                other_counts[half] += 3 * value_count + 4 * output_count
-            needs_input_gradient = True
+            other_counts[half] += (1 + trains_bias) * value_count  # the bias and its gradient
+            needs_input_gradient = needs_input_gradient or trains_weight or trains_bias
+            if child.kind == "block":  # ReLU and pooling, and their gradients
+                other_counts[half] += (
+                    1 + 2 * needs_input_gradient
+                ) * value_count + 4 * output_count
     front, back = map(FlopCount, product_counts, other_counts)
     return front, back

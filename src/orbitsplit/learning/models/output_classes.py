@@ -1,6 +1,6 @@
 """Assigns the outputs of initial weights to a data set's classes by name."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
@@ -37,6 +37,16 @@ def match_classes(
                 )
             value[labels] = tensors[name][[trained_labels[keys[label]] for label in labels]]
     return matched
+
+
+def has_output_layer(
+    names: Collection[str], model: SplitModel, class_count: int, images: Images
+) -> bool:
+    """Return whether `names` include the tensors that tell the classes apart."""
+    try:
+        return set(_find_class_tensors(model, class_count, images)).issubset(names)
+    except InputError:  # They have no row for each class, but some other axis.
+        return any(class_count in model.initial_tensors[name].shape for name in names)
 
 
 @np.errstate(all="ignore")

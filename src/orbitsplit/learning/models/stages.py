@@ -59,6 +59,16 @@ def _runs_user_code(stage: Any, context: Any) -> bool:
     return hasattr(stage, "runs_user_code") and bool(stage.runs_user_code(context))
 
 
+def _fetch_gradients(
+    gradients: Tensors, weight_name: str, bias_name: str, weight: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """A kernel writes the gradient of a frozen tensor too, which is then discarded."""
+    return (
+        gradients[weight_name] if weight_name in gradients else np.zeros_like(weight),
+        gradients[bias_name] if bias_name in gradients else np.zeros(len(weight), np.float32),
+    )
+
+
 def _compute_checksum(tensor: FloatArray) -> int:
     return int(tensor.view(np.uint32).sum(dtype=np.uint32))
 
@@ -92,8 +102,7 @@ class ConvStage:
             weight,
             mask,
             gradient,
-            gradients[self.weight_name],
-            gradients[self.bias_name],
+            *_fetch_gradients(gradients, self.weight_name, self.bias_name, weight),
             needs_input_gradient,
             self.overwrites_inputs and is_writable(inputs),
         )
@@ -122,8 +131,7 @@ class LinearStage:
             weight,
             output,
             gradient,
-            gradients[self.weight_name],
-            gradients[self.bias_name],
+            *_fetch_gradients(gradients, self.weight_name, self.bias_name, weight),
             needs_input_gradient,
         )
 
@@ -217,6 +225,7 @@ class Chain:
     def bind_frozen_tensors(self, tensors: Tensors) -> "Chain":
         """Return a chain whose stages also read `tensors`, which all its sessions share."""
         chain = copy.copy(self)
+        tensors = {name: value.astype(np.float32, copy=False) for name, value in tensors.items()}
         chain._frozen_tensors = tensors
         chain._frozen_checksums = {
             name: _compute_checksum(tensors[name]) for name in self.exposed_names if name in tensors

@@ -30,6 +30,7 @@ from orbitsplit.learning.models.torch_cuts import (
     trace_model,
 )
 from orbitsplit.learning.models.torch_division import HalfDivider, StageFactory, has_trained_layer
+from orbitsplit.learning.models.torch_freezing import freeze_modules, select_frozen_names
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_precision import create_converted_module
 from orbitsplit.learning.models.torch_reference import Reference
@@ -116,10 +117,16 @@ def split_user_model(
             "only its input, its half's state_dict and the global random generators. Check "
             f"{join_layers(traced.list_custom_layers(), ', ') or 'the factory'}"
         )
-    candidates = traced.untrained_parameter_names if settings.omit_frozen_parameters else []
+    names = select_frozen_names(traced.module, settings.frozen or ())
+    names.update(traced.untrained_parameter_names)
+    candidates = [name for name in plain_model.buffer_names if name in names]
+    candidates = candidates if settings.omit_frozen_parameters else []
     frozen_names = tuple(filter(reference.is_constant, candidates))
     division = _select_division(traced, reference, frozen_names, training.batch_size)
-    division = division._replace(exact_names=_list_exact_buffers(plain_model, reference))
+    exact_names = [
+        name for name in _list_exact_buffers(plain_model, reference) if name not in frozen_names
+    ]
+    division = division._replace(exact_names=tuple(exact_names))
     roles, momenta = reference.analyze_statistics(plain_model.batch_norm_momenta)
     model = traced.split(division, is_guarded=True)
     step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
@@ -177,7 +184,10 @@ def create_user_module(
 ) -> nn.Module:
     """Return the model of `settings.factory`, initialised from `seed`."""
     create_module = functools.partial(call_model_factory, settings, input_shape, class_count, seed)
-    return create_converted_module(create_module, settings.cut, input_shape)
+    module = create_converted_module(create_module, settings.cut, input_shape)
+    if settings.frozen:
+        freeze_modules(module, settings.frozen)
+    return module
 
 
 def load_model_factory(settings: Model, seed: int) -> Factory:
@@ -274,7 +284,7 @@ class TracedModel:
             if isinstance(state[name], nn.Parameter) and state[name].dtype == torch.float32
         ]
         if len(self._buffer_names) == len(state):
-            raise InputError("model.factory: the model has no trainable parameter")
+            raise InputError("model.factory or model.frozen leaves no trainable parameter")
         self._front_names = _select_names(state, halves.front)
         self._back_names = [name for name in state if name not in self._front_names]
         if is_plain_sequence(model) and (

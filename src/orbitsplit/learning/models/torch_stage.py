@@ -14,6 +14,7 @@ from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import list_bindings
 from orbitsplit.learning.models.torch_calls import describe_module, get_logits
+from orbitsplit.learning.models.torch_freezing import EvaluationPin
 from orbitsplit.learning.seeding import seed_generators
 
 
@@ -256,7 +257,7 @@ def is_customized(module: nn.Module) -> bool:
         or module._forward_pre_hooks
         or module._backward_hooks
         or module._backward_pre_hooks
-        or any(callable(getattr(type(module), name, None)) for name in vars(module))
+        or any(_replaces_method(module, name) for name in vars(module))
         or any(
             type(parameter) is not nn.Parameter
             or parameter._backward_hooks
@@ -266,10 +267,16 @@ def is_customized(module: nn.Module) -> bool:
     )
 
 
+def _replaces_method(module: nn.Module, name: str) -> bool:
+    is_own = name in vars(module) and not isinstance(vars(module)[name], EvaluationPin)
+    return is_own and callable(getattr(type(module), name, None))
+
+
 def has_custom_mode(module: nn.Module) -> bool:
     """Return whether `module` overrides `train` or `eval`."""
     return any(
-        name in vars(module) or getattr(type(module), name) is not getattr(nn.Module, name)
+        _replaces_method(module, name)
+        or getattr(type(module), name) is not getattr(nn.Module, name)
         for name in ("train", "eval")
     )
 

@@ -95,10 +95,10 @@ class _Pass(EagerDispatchMode):  # type: ignore[no-untyped-call]
         self.state_values: dict[str, _Value] = {}  # by the name of a tensor that is used
         self._time, self._callers = 0, ["the outer module"]
         self._tensors = [clips]  # It keeps their identities unique.
-        self._variable_storages = {_identify_storage(clips)}
+        self._variable_storages = {identify_storage(clips)}
         self._state_names = collections.defaultdict(list)  # by storage
         for name, tensor in model.state_dict().items():
-            self._state_names[_identify_storage(tensor)].append(name)
+            self._state_names[identify_storage(tensor)].append(name)
         handlers = [
             (module, functools.partial(self._record_call, name))
             for name, module in model.named_modules()
@@ -126,7 +126,7 @@ class _Pass(EagerDispatchMode):  # type: ignore[no-untyped-call]
         for tensor in filter(lambda each: each.layout == torch.strided, tensors):
             with _disable_current_modes():
                 alias = aliases.setdefault(id(tensor), tensor[...])
-            if _identify_storage(tensor) in self._variable_storages:
+            if identify_storage(tensor) in self._variable_storages:
                 description = f"{'the' if tensor is tensors[0] else 'another'} output of {name}"
                 self._add_value(alias, description).source = self.values.get(id(tensor))
         types = [
@@ -163,12 +163,12 @@ class _Pass(EagerDispatchMode):  # type: ignore[no-untyped-call]
 
     def _add_value(self, tensor: torch.Tensor, description: str) -> _Value:
         self._tensors.append(tensor)
-        self._variable_storages.add(_identify_storage(tensor))
+        self._variable_storages.add(identify_storage(tensor))
         return self.values.setdefault(id(tensor), _Value(description, self._time, self._time))
 
     def _record_use(self, tensor: torch.Tensor) -> bool:
         """Return whether `tensor` is no constant."""
-        storage = _identify_storage(tensor)
+        storage = identify_storage(tensor)
         for name in self._state_names.get(storage, ()):
             value = _Value(f"the tensor {name}", self._time, self._time)
             self.state_values.setdefault(name, value).last_time = self._time
@@ -307,5 +307,5 @@ def _is_reproducible(leaf: object) -> bool:
     return isinstance(leaf, (_TensorType, *SCALAR_TYPES))
 
 
-def _identify_storage(tensor: torch.Tensor) -> int:
+def identify_storage(tensor: torch.Tensor) -> int:
     return tensor.untyped_storage()._cdata if tensor.layout == torch.strided else id(tensor)

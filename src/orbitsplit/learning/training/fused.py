@@ -39,6 +39,8 @@ def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
     for stage in chain.stages:
         if not isinstance(stage, ConvStage | LinearStage):
             return None
+        if not {stage.weight_name, stage.bias_name} <= slices.keys():  # It is frozen.
+            return None
         offsets = slices[stage.weight_name].start, slices[stage.bias_name].start
         layers.append((isinstance(stage, ConvStage), stage.kernel.shape, *offsets))
     has_plain_steps = is_plain_sgd(settings) and settings.max_gradient_norm is None

@@ -84,6 +84,12 @@ class Model(Section):
         str | None,
         Meta(description="A safetensors `state_dict`, such as a saved version, used as version 0."),
     ] = None
+    initial_weights_exclude: Annotated[
+        tuple[str, ...] | None,
+        Meta(
+            description="Submodules or tensors that are not loaded from that file, such as the head. Shell patterns work."
+        ),
+    ] = None
     match_initial_weights: Annotated[
         bool,
         Meta(
@@ -93,10 +99,16 @@ class Model(Section):
     initial_origin: Annotated[
         WeightsOrigin | None, Meta(description="What those weights were trained on.")
     ] = None
+    frozen: Annotated[
+        tuple[str, ...] | None,
+        Meta(
+            description="Submodules or parameters that are [not trained](extending.md#frozen-parameters). Such a submodule stays in evaluation mode. Shell patterns work."
+        ),
+    ] = None
     omit_frozen_parameters: Annotated[
         bool,
         Meta(
-            description="Every node holds the parameters that `factory` freezes from the start, so no link carries them. Otherwise they are sent and averaged like buffers."
+            description="Every node holds the parameters that `frozen` or `factory` freezes from the start, so no link carries them. Otherwise they are sent and averaged like buffers."
         ),
     ] = True
 
