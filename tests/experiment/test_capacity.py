@@ -46,7 +46,7 @@ def create_task(process_limit=None):
         (None, 256, 1000, 1),
         (None, 2, 20, 2),
         (None, 32, 9, 2),
-        (1, 32, 100, 32),
+        (1, 32, 100, 64),
         (1000, 32, 100, 2),
     ],
 )
@@ -185,3 +185,27 @@ def test_jobs_on_standing_hosts_share_the_memory_of_the_largest_rounds():
     assert capacity.can_fit_jobs((small,) * 10, machine)
     assert capacity.can_fit_jobs((large,) * 3, machine)
     assert not capacity.can_fit_jobs((large, *[small] * 9), machine)
+
+
+@pytest.mark.parametrize(
+    ("process_limit", "pending_count", "memory_gib", "expected"),
+    [
+        (None, 1, 100, 6),
+        (None, 3, 100, 18),
+        (None, 40, 100, 32),
+        (1, 40, 100, 32),
+        (1, 40, 0.05, 1),
+    ],
+)
+def test_standing_pool_serves_the_relays_of_all_jobs_within_the_memory(
+    process_limit, pending_count, memory_gib, expected
+):
+    task = msgspec.structs.replace(
+        create_task(),
+        hosts_key="key",
+        size=JobSize(40, 6, 216_900, 52, 16_384, 80),
+        process_limit=process_limit,
+        pending_count=pending_count,
+    )
+    machine = Resources(998, 32, int(memory_gib * GIB))
+    assert capacity.choose_standing_pool(task, machine).worker_count == expected

@@ -544,10 +544,44 @@ def test_jobs_of_a_sweep_inherit_no_setting_from_each_other(tmp_path, grid):
                 path, tmp_path / name, process_limit=process_limit, report=False
             ).jobs
         ]
-        for name, process_limit in (("shared", None), ("separate", 1))
+        for name, process_limit in (("shared", None), ("separate", 2))
     )
     assert digests == expected_digests
     assert len(set(digests)) == 2
+
+
+def test_jobs_of_one_process_share_a_pool_and_give_their_own_results(tmp_path):
+    def record_workers(jobs):
+        for job in jobs:
+            status = Run(job.directory).status if job.state == "running" else None
+            with contextlib.suppress(psutil.Error):
+                if status and status.get("version") and not killed_workers:
+                    siblings = psutil.Process(status["coordinator_pid"]).parent().children()
+                    children = [child for sibling in siblings for child in sibling.children()]
+                    killed_workers.extend(
+                        worker for child in children for worker in child.children()
+                    )
+                    for worker in killed_workers:
+                        worker.kill()
+
+    killed_workers, path = [], tmp_path / "sweep.toml"
+    path.write_text(f'base = "{TINY_SCENARIO_PATH}"\ngrid.seed = [1, 2]\n')
+    overrides = [*CRASH_SETTINGS, "stop.max_versions=40", "runtime.checkpoint_interval_s=0.5"]
+    sweep = orbitsplit.run_sweep(
+        path,
+        tmp_path / "sweep",
+        overrides=overrides,
+        process_limit=1,
+        report=False,
+        progress_callback=record_workers,
+    )
+    assert killed_workers
+    assert sweep.verdict.passed
+    for seed, job in enumerate(sweep.jobs, 1):
+        directory = tmp_path / f"alone-{seed}"
+        expected_digest = run_separate_job([*overrides, f"seed={seed}"], directory)
+        assert (job.summary["final_digest"], job.restart_reasons) == (expected_digest, [])
+        assert export_history(job.directory) == export_history(directory)
 
 
 def test_every_kind_of_input_file_reaches_standing_hosts(runner, tmp_path):

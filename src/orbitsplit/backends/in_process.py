@@ -27,6 +27,7 @@ class InProcessBackend:
         world: World,
         storage: Storage,
         create_client: Callable[[ResultHandler], RoundClient] | None = None,
+        job_id: int = 0,
     ) -> None:
         """Without `create_client`, this process computes the rounds."""
         self._world = world
@@ -35,7 +36,7 @@ class InProcessBackend:
         create_client = create_client or functools.partial(InlineClient, world.get_learner)
         rounds = create_client(lambda result, payload: self.runner.accept_result(result, payload))
         self.runner: HostRunner = HostRunner(
-            world, self._placement, 0, storage, [], NoPeers(), rounds
+            world, self._placement, 0, storage, [], NoPeers(), rounds, job_id
         )
 
     def get_wake_us(self) -> int:

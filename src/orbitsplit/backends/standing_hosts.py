@@ -82,9 +82,10 @@ def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> N
         ),
         Poller(),
     )
-    with occupy_free_heap():
-        for _, stream in fork_children(range(host_count), partial(_serve_jobs, settings)):
-            stream.close()
+    if host_count > 1:  # A job of one process is its own host, and shares only the pool.
+        with occupy_free_heap():
+            for _, stream in fork_children(range(host_count), partial(_serve_jobs, settings)):
+                stream.close()
     os.wait()
     del pool  # Its dispatcher exits once the connection closes.
 
@@ -142,7 +143,7 @@ class StandingSpawner:
         has_own_pool = runs_user_code(world)
         self.poller = Poller()
         self.answer_call = partial(answer_call, world)
-        with _require_directory():
+        with require_hosts_directory():
             job_id = create_job_directory(directory)
             self._job_directory = get_job_directory(directory, job_id)
             path = self._job_directory / ASSIGNMENT_NAME
@@ -155,7 +156,7 @@ class StandingSpawner:
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> Iterator[socket.socket]:
         world, placement, _ = self._assignment
-        with _require_directory(), open_short_path(self._directory) as directory:
+        with require_hosts_directory(), open_short_path(self._directory) as directory:
             set_host_flags(self._job_directory, len(hosts))
             for host in hosts:
                 self._streams.append(stream := connect_when_listening(directory / f"jobs-{host}"))
@@ -211,7 +212,7 @@ class StandingSpawner:
 
 
 @contextlib.contextmanager
-def _require_directory() -> Iterator[None]:
+def require_hosts_directory() -> Iterator[None]:
     """The fork server removes the directory of lost hosts before it kills their jobs."""
     try:
         yield

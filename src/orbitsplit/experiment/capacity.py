@@ -10,7 +10,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.backends.forking import count_forkers
-from orbitsplit.backends.workers.sizing import OWN_WORKERS_PER_CORE, choose_pool_size
+from orbitsplit.backends.workers.sizing import (
+    MAX_WORKER_COUNT,
+    OWN_WORKERS_PER_CORE,
+    PoolSize,
+    choose_pool_size,
+)
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
@@ -19,6 +24,7 @@ from orbitsplit.records.ownership import list_entries
 from orbitsplit.scenario import Scenario
 from orbitsplit.system_limits import (
     MAX_PROCESS_COUNT,
+    MAX_SHARED_JOB_COUNT,
     count_cores,
     read_memory_allowance,
     read_process_allowance,
@@ -42,6 +48,8 @@ MIN_PACKED_PROCESS_COUNT, MAX_PACKED_PROCESS_COUNT = 24, 128
 JOBS_PER_CORE = 3
 # On standing hosts, a job needs no processes, so as many run as keep the cores busy.
 SHARED_JOB_CORE_COUNT = 1.6
+SERIAL_JOB_CORE_COUNT = 0.5  # A job of one process also waits for syncs, and for any workers.
+ADDED_WORKER_FRACTION = 0.25  # of the processes and the memory, for a pool beyond one job's
 
 MIB = 1 << 20
 TASK_BYTE_COUNT = 300 * MIB
@@ -95,19 +103,37 @@ def count_pool_processes(size: JobSize, host_count: int, machine: Resources) -> 
     return pool_size.process_count if host_count > 1 else 0
 
 
+def choose_standing_pool(task: Task, machine: Resources) -> PoolSize:
+    """Return at least the pool of one job. Several jobs get more workers, as far as there is room."""
+    if (size := task.size) is None:
+        return PoolSize(1, is_split=False)
+    host_count = count_standing_hosts(task, machine)
+    own = choose_pool_size(machine.core_count, host_count, size.relay_count)
+    useful_count = min(
+        math.ceil(machine.core_count),
+        MAX_WORKER_COUNT,
+        size.relay_count * min(task.pending_count, MAX_SHARED_JOB_COUNT),
+    )
+    affordable_count = ADDED_WORKER_FRACTION * min(
+        (machine.process_count - host_count) / (1 + own.is_split),
+        machine.memory_byte_count / (_estimate_round_bytes(size) + PROCESS_BYTE_COUNT),
+    )
+    return own._replace(
+        worker_count=max(own.worker_count, min(useful_count, int(affordable_count)))
+    )
+
+
 def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     """Return what the standing hosts of `task` occupy, with their parent and all workers.
 
     The pools of jobs with the user's code divide a fixed number of workers among them.
     """
-    process_count, training_byte_count = count_standing_hosts(task, machine), 0
-    if size := task.size:  # Even one standing host has a pool.
-        pool_count = OWN_WORKERS_PER_CORE if size.runs_user_code else 1
-        if process_count > 1:
-            training_byte_count = pool_count * estimate_training_bytes(size, process_count, machine)
-        pool_size = choose_pool_size(machine.core_count, process_count, size.relay_count)
-        process_count += (pool_count + size.runs_user_code) * pool_size.process_count
-    byte_count = process_count * PROCESS_BYTE_COUNT + training_byte_count
+    host_count, pool_size = count_standing_hosts(task, machine), choose_standing_pool(task, machine)
+    own_pool_count = OWN_WORKERS_PER_CORE if task.size and task.size.runs_user_code else 0
+    process_count = host_count + (1 + own_pool_count) * pool_size.process_count
+    round_count = max(own_pool_count, 1) * pool_size.worker_count
+    round_byte_count = _estimate_round_bytes(task.size) if task.size else 0
+    byte_count = process_count * PROCESS_BYTE_COUNT + round_count * round_byte_count
     return Resources(process_count + 1, 0.0, byte_count)
 
 
@@ -120,12 +146,16 @@ def add_hosts_resources(hosts: dict[str, Resources], task: Task, machine: Resour
 
 def estimate_training_bytes(size: JobSize, host_count: int, machine: Resources) -> int:
     """Return the memory of the rounds that train at once, one in each worker."""
+    worker_count = choose_pool_size(machine.core_count, host_count, size.relay_count).worker_count
+    return worker_count * _estimate_round_bytes(size)
+
+
+def _estimate_round_bytes(size: JobSize) -> int:
     copy_count = (
         PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
     )
     step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
-    worker_count = choose_pool_size(machine.core_count, host_count, size.relay_count).worker_count
-    return worker_count * (step_byte_count + MODEL_COPIES_PER_ROUND * size.version_byte_count)
+    return step_byte_count + MODEL_COPIES_PER_ROUND * size.version_byte_count
 
 
 def estimate_shared_resources(
@@ -135,10 +165,11 @@ def estimate_shared_resources(
     demand = estimate_resources(task, machine, is_finishing)
     if not (task.hosts_key and task.size) or is_finishing:
         return demand
+    host_count = count_standing_hosts(task, machine)
     return Resources(
         JOB_SERVICE_PROCESS_COUNT + (0 if task.has_standing_pool else MIN_OWN_POOL_PROCESS_COUNT),
         min(demand.core_count, SHARED_JOB_CORE_COUNT),
-        _estimate_state_bytes(task.size, count_standing_hosts(task, machine)),
+        _estimate_state_bytes(task.size, host_count),
     )
 
 
@@ -151,11 +182,17 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
         all_count
         + JOB_SERVICE_PROCESS_COUNT
         + count_forkers(process_count, int(machine.core_count)),
-        max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE),
+        _count_job_cores(size, process_count, machine),
         all_count * PROCESS_BYTE_COUNT
         + estimate_training_bytes(size, process_count, machine)
         + _estimate_state_bytes(size, process_count),
     )
+
+
+def _count_job_cores(size: JobSize, process_count: int, machine: Resources) -> float:
+    if process_count == 1:
+        return SERIAL_JOB_CORE_COUNT
+    return max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE)
 
 
 def _estimate_state_bytes(size: JobSize, process_count: int) -> int:

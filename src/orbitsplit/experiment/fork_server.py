@@ -152,7 +152,7 @@ class ForkServer:
         if task.hosts_key not in self._hosts:
             directory, host_count = SocketDirectory(), count_standing_hosts(task, self._machine)
             pid, stream = self._fork_group(
-                lambda _: self._tasks.run_hosts(task, host_count, directory.path)
+                lambda _: self._tasks.run_hosts(task, self._machine, directory.path)
             )
             stream.close()
             self._hosts[task.hosts_key] = _StandingHosts(pid, host_count, directory)

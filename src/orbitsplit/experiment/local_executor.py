@@ -27,6 +27,7 @@ from orbitsplit.experiment.capacity import (
     Resources,
     add_hosts_resources,
     can_fit,
+    count_standing_hosts,
     estimate_shared_resources,
     measure_machine,
 )
@@ -174,10 +175,8 @@ class LocalExecutor:
         hosts = {key: self._hosts[key] for key in hosts_keys if key in self._hosts}
         if task.hosts_key:
             add_hosts_resources(hosts, task, self._machine)
-            if (
-                sum(other.hosts_key == task.hosts_key for other in self._running)
-                >= MAX_SHARED_JOB_COUNT
-            ):
+            job_count = sum(other.hosts_key == task.hosts_key for other in self._running)
+            if job_count >= MAX_SHARED_JOB_COUNT and count_standing_hosts(task, self._machine) > 1:
                 return False
         demands = [*hosts.values(), estimate_shared_resources(task, self._machine)]
         for other, running in self._running.items():

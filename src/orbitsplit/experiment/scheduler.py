@@ -25,7 +25,7 @@ from orbitsplit.experiment.continuation.stored_job import (
     read_stored_job,
 )
 from orbitsplit.experiment.continuation.transaction import apply_continuation
-from orbitsplit.experiment.executor import Executor, Inspection, Task, TaskKind, TaskResult
+from orbitsplit.experiment.executor import Executor, Inspection, JobSize, Task, TaskKind, TaskResult
 from orbitsplit.experiment.heartbeat import (
     Activity,
     HeartbeatWriter,
@@ -96,6 +96,7 @@ class Scheduler:
     report: bool = False
     progress_callback: ProgressCallback | None = None
     has_cluster: bool = False
+    has_room_for_pool: bool = True  # within the machine's limit of processes
     _active: dict[Task, ScheduledJob] = field(default_factory=dict)
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
     _input_monitors: dict[str, InputMonitor] = field(default_factory=dict)
@@ -295,7 +296,7 @@ class Scheduler:
             or scenario.before_fork
             or len(self.jobs) == 1
             or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
-            or (self.process_limit or MIN_STANDING_HOST_COUNT) < MIN_STANDING_HOST_COUNT
+            or not self._can_share_processes(size)
         ):
             return ""
         # The workers inherit one data set, and PyTorch if the fork server has imported it.
@@ -310,6 +311,12 @@ class Scheduler:
             scenario.model.get_initial_moments(),
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
+
+    def _can_share_processes(self, size: JobSize) -> bool:
+        """A job of one process shares only the workers, which run none of the user's code."""
+        if self.process_limit == 1:
+            return self.has_room_for_pool and not size.runs_user_code
+        return (self.process_limit or MIN_STANDING_HOST_COUNT) >= MIN_STANDING_HOST_COUNT
 
     def _accept_complete_job(self, job: ScheduledJob) -> None:
         if job.continuation.action == "relabel" and not self._lock_job(job):

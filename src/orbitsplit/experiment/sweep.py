@@ -41,6 +41,7 @@ from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.scenario.sweep import apply_sweep_overrides, read_sweep
+from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict
@@ -134,16 +135,20 @@ def run_sweep(
         locate_stored_jobs(jobs, directory)
         originals = find_duplicates(jobs)
         record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}
+        process_count = MAX_PROCESS_COUNT if cluster else measure_machine().process_count
+        if process_count < MIN_STANDING_HOST_COUNT:  # This limit excludes standing hosts.
+            process_limit = min(process_limit or process_count, process_count)
         scheduler = Scheduler(
             executor,
             [job for job in jobs if job.name not in originals],
             cache_directory,
             is_sweep=True,
-            process_limit=process_limit if cluster else _fit_process_limit(process_limit),
+            process_limit=process_limit,
             verify=verify,
             report=report,
             progress_callback=table.update,
             has_cluster=cluster is not None,
+            has_room_for_pool=process_count >= MIN_STANDING_HOST_COUNT,
         )
         if (directory / SWEEP_FILE).exists():
             _require_recorded_jobs(directory, jobs)
@@ -169,14 +174,6 @@ def run_sweep(
         report_path = scheduler.write_report(directory) if report else None
     verdict = _combine_verdicts(directory, jobs) if verify else None
     return SweepResult(directory, jobs, format_rows(jobs), verdict, report_path)
-
-
-def _fit_process_limit(process_limit: int | None) -> int | None:
-    """Return a limit that excludes standing hosts, if the machine has no room for their processes."""
-    process_count = measure_machine().process_count
-    if process_count >= MIN_STANDING_HOST_COUNT:
-        return process_limit
-    return min(process_limit or process_count, process_count)
 
 
 def _has_sweep_record(directory: Path) -> bool:

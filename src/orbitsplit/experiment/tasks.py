@@ -27,7 +27,12 @@ from orbitsplit.errors import (
     RestartError,
     restore_paths,
 )
-from orbitsplit.experiment.capacity import Resources, fit_process_count
+from orbitsplit.experiment.capacity import (
+    Resources,
+    choose_standing_pool,
+    count_standing_hosts,
+    fit_process_count,
+)
 from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.continuation.inspection import inspect_job
 from orbitsplit.experiment.continuation.stored_job import list_record_paths
@@ -56,7 +61,6 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import list_data_files, list_factories
 from orbitsplit.scenario.loading import read_task_scenario
 from orbitsplit.simulation.world import World
-from orbitsplit.system_limits import count_cores
 from orbitsplit.user_code.input_check import check_reads, check_task_inputs
 from orbitsplit.user_code.task_workspace import enter_workspace
 
@@ -104,7 +108,7 @@ def preload_report() -> None:
         load_renderers()
 
 
-def run_hosts(task: Task, host_count: int, directory: Path) -> None:
+def run_hosts(task: Task, machine: Resources, directory: Path) -> None:
     """Run the standing hosts of `task`, and of every other job with its `hosts_key`."""
     if (size := task.size) is None:
         raise JobError(f"the job in {task.directory} has a hosts_key, but no size")
@@ -114,7 +118,10 @@ def run_hosts(task: Task, host_count: int, directory: Path) -> None:
             scenario = _load_checked_scenario(task)
             # A job with `data.factory` has workers of its own, which inherit its data set.
             dataset = None if scenario.data.factory else load_dataset(scenario)
-        pool_size = choose_pool_size(count_cores(), host_count, size.relay_count)
+        host_count, pool_size = (
+            count_standing_hosts(task, machine),
+            choose_standing_pool(task, machine),
+        )
         run_standing_hosts(
             StandingSettings(
                 directory, host_count, pool_size, size.shares_blobs, size.runs_user_code

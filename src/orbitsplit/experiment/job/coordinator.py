@@ -19,8 +19,9 @@ from orbitsplit.backends.cluster.remote_pools import RemotePools
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
-from orbitsplit.backends.isolation import build_isolated_world
+from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.node_disk import compact_disks
+from orbitsplit.backends.pooled_backend import PooledBackend
 from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks, read_versions
 from orbitsplit.backends.spawner import ForkSpawner
@@ -421,10 +422,12 @@ class JobCoordinator:
         if self._cluster:
             self._cluster.distribute_disks()
             return ProcessBackend(placement, self._cluster, self.show_progress)
+        assignment = Assignment(world, placement, self._directory)
         if placement.host_count == 1:
+            if hosts_directory and not runs_user_code(world):
+                return PooledBackend(hosts_directory, assignment, self.show_progress)
             files = RunFiles(world, self._directory, count_free_descriptors(1))
             return InProcessBackend(world, files)
-        assignment = Assignment(world, placement, self._directory)
         if hosts_directory:
             standing = StandingSpawner(hosts_directory, assignment)
             return ProcessBackend(placement, standing, self.show_progress, standing.answer_call)
@@ -455,6 +458,8 @@ class JobCoordinator:
         self._simulation.run(partial(self._finish_slot, self._simulation))
         if isinstance(backend, ProcessBackend) and (hosts_directory or self._cluster):
             self._hosts_cpu_s = sum(backend.cpu_times_s.values())
+        elif isinstance(backend, PooledBackend):
+            self._hosts_cpu_s = backend.pool_cpu_time_s
 
     def _finish_slot(self, simulation: Simulation) -> None:
         if self._has_lost_disks:

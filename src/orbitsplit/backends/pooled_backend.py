@@ -1,0 +1,74 @@
+"""The backend of a sweep's job of one process. The workers that the sweep's jobs share train it.
+
+A job that trained in its own process could use one core, and the longest would end the sweep alone.
+"""
+
+import shutil
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from orbitsplit.backends.assignment import Assignment, write_assignment
+from orbitsplit.backends.blob_connection import can_share_blobs
+from orbitsplit.backends.host_files import RunFiles
+from orbitsplit.backends.host_process import count_free_descriptors
+from orbitsplit.backends.in_process import InProcessBackend
+from orbitsplit.backends.job_directories import (
+    ASSIGNMENT_NAME,
+    create_job_directory,
+    get_job_directory,
+)
+from orbitsplit.backends.process_backend import IDLE_INTERVAL_S
+from orbitsplit.backends.socket_directory import open_short_path
+from orbitsplit.backends.standing_hosts import require_hosts_directory, watch_syncs
+from orbitsplit.backends.transport import Poller
+from orbitsplit.backends.workers.clients import PoolClient
+from orbitsplit.backends.workers.frames import RoundResult
+from orbitsplit.protocol.observations import Observation
+
+
+class PooledBackend(InProcessBackend):
+    def __init__(
+        self, hosts_directory: Path, assignment: Assignment, handle_idle: Callable[[], None]
+    ) -> None:
+        """`handle_idle` is called while the clock waits for a round or a sync."""
+        world, _, run_directory = assignment
+        self._handle_idle = handle_idle
+        self._resources = ExitStack()
+        self._poller = self._resources.enter_context(closing(Poller(can_share_blobs(world))))
+        self.pool_cpu_time_s = 0.0
+        with require_hosts_directory():
+            job_id = create_job_directory(hosts_directory)
+            job_directory = get_job_directory(hosts_directory, job_id)
+            self._resources.callback(shutil.rmtree, job_directory, ignore_errors=True)
+            write_assignment(job_directory / ASSIGNMENT_NAME, assignment, includes_learner=True)
+            directory = self._resources.enter_context(open_short_path(hosts_directory))
+        client = PoolClient(directory, self._poller, self._accept_result)
+        self._resources.callback(client.close)
+        request_wakeup = watch_syncs(self._poller)
+        files = RunFiles(world, run_directory, count_free_descriptors(1), request_wakeup)
+        super().__init__(world, files, lambda _: client, job_id)
+
+    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
+        runner = self.runner
+        self._poller.dispatch_events(0)  # The dispatcher may wait for a version.
+        runner.begin_slot(time_us, horizon_us)
+        runner.exchanges.run_work()
+        self._wait_until(runner.is_ready)
+        report = runner.run_slot()
+        self._wait_until(runner.flush_slot)
+        runner.exchanges.run_work()
+        return report.observations
+
+    def close(self) -> None:
+        with self._resources:
+            super().close()
+
+    def _accept_result(self, result: RoundResult, payload: memoryview) -> None:
+        self.pool_cpu_time_s += result.cpu_time_s
+        self.runner.accept_result(result, payload)
+
+    def _wait_until(self, condition: Callable[[], bool]) -> None:
+        while not condition():
+            self._poller.dispatch_events(IDLE_INTERVAL_S)
+            self._handle_idle()
