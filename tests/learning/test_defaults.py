@@ -14,7 +14,7 @@ from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_model import create_builtin_module
-from orbitsplit.learning.training.sessions import BatchSampler
+from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.world import build_world
 

@@ -84,3 +84,24 @@ def test_invalid_buffers_and_clips_are_refused(create_learner):
     learner.partition = dataclasses.replace(partition, clip_indices=partition.clip_indices + 200)
     with pytest.raises(ValueError, match="clip_indices below 200"):
         SensorRounds(learner).start_fronts({0: 0}, buffers)
+
+
+@pytest.mark.parametrize("cut", [1, 2, 3, 5])
+@pytest.mark.parametrize("overrides", [{"training.momentum": 0.9}, {"training.activation_bits": 8}])
+def test_separate_passes_equal_the_stages(create_learner, train_version, cut, overrides):
+    learner = create_learner({"model.cut": cut, "training.max_gradient_norm": 0.5} | overrides)
+    update = train_version(learner)[1]
+    assert any(learner.setup.fused_layers.values())
+    learner.setup.fused_layers.update(dict.fromkeys(learner.setup.fused_layers))
+    assert train_version(learner)[1] == update
+
+
+def test_separate_passes_refuse_wrong_sizes(create_learner):
+    setup = create_learner().setup
+    chain, images = setup.model.front, setup.images[:4]
+    half = setup.create_half(chain, np.zeros(chain.parameter_count, np.float32), 0)
+    for inputs, output in ((images[:0], None), (images, np.zeros(5, np.float32))):
+        with pytest.raises(ValueError, match=r"no sample|output has 20 bytes"):
+            half.forward(inputs, output)
+    with pytest.raises(ValueError, match="gradient has 3 samples, expected 4"):
+        half.backward(half.forward(images)[:3], needs_input_gradient=False)

@@ -13,7 +13,7 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.training.central import iterate_central_versions
-from orbitsplit.learning.training.sessions import BatchSampler
+from orbitsplit.learning.training.sampler import BatchSampler
 
 DROPOUT_MODEL = (
     "Sequential(Conv2d(2, 3, 3), BatchNorm2d(3), Dropout(), Flatten(), Dropout(), Linear(240, 5))"

@@ -11,7 +11,7 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.training.central import iterate_central_versions
-from orbitsplit.learning.training.sessions import BatchSampler
+from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.user_code.factories import load_factory
 
 LAYERS = """

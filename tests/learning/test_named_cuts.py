@@ -15,7 +15,7 @@ from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_calls import get_logits
 from orbitsplit.learning.models.torch_cuts import trace_model
 from orbitsplit.learning.models.torch_model import create_builtin_module
-from orbitsplit.learning.training.sessions import BatchSampler
+from orbitsplit.learning.training.sampler import BatchSampler
 
 SHAPE, CLASS_COUNT, SENSORS = (2, 12, 10), 5, (0, 1, 2)
 

@@ -20,8 +20,8 @@ from orbitsplit.learning.training.rounds import (
     iterate_fronts,
     measure_memory,
 )
+from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.learning.training.schedules import compute_learning_rate
-from orbitsplit.learning.training.sessions import BatchSampler
 from orbitsplit.scenario import load_scenario
 
 ADAMW = {"optimizer": "adamw", "learning_rate": 0.003, "weight_decay": 5.0}

@@ -17,7 +17,7 @@ from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_model import create_builtin_module
 from orbitsplit.learning.training import fused
 from orbitsplit.learning.training.rounds import BufferLayout, RelayRound, SensorRounds
-from orbitsplit.learning.training.sessions import BatchSampler
+from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.user_code.factories import load_factory
 
 OPTIMIZERS = {

@@ -12,7 +12,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.learning.executor.program import INPUT_GRADIENT
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.models import torch_stage
-from orbitsplit.learning.training.sessions import BatchSampler
+from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.user_code.factories import load_factory
 
 DEFINITIONS = """

@@ -9,7 +9,7 @@ from tests.experiment.studies import MODEL_SETTINGS, format_model, run_study, wr
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning.plugins.algorithm import load_algorithm
-from orbitsplit.learning.plugins.instances import create_plugin
+from orbitsplit.learning.plugins.witness_pool import create_plugin
 from orbitsplit.user_code.factories import Factory
 
 EXTRAS_ALGORITHM = """

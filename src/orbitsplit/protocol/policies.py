@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from orbitsplit.errors import InputError, JobError, format_user_error
-from orbitsplit.learning.plugins.instances import create_plugin
+from orbitsplit.learning.plugins.witness_pool import create_plugin
 from orbitsplit.learning.seeding import save_generators
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.base import Section

@@ -64,6 +64,15 @@ class Sources:
             self._locations[key] = location, bool(is_own)
         return self._locations[key]
 
+    def list_names(self) -> set[str]:
+        """Return the global and attribute names in the files that have been compiled."""
+        names: set[str] = set()
+        codes = list(self._codes.values())
+        while codes:
+            names.update((code := codes.pop()).co_names)
+            codes += (value for value in code.co_consts if isinstance(value, CodeType))
+        return names
+
     def compile_file(self, path: Path) -> CodeType:
         if path not in self._codes:
             if archive_path := _find_archive(path):

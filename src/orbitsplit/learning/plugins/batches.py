@@ -11,9 +11,12 @@ from orbitsplit.learning.plugins.instances import PluginInstance, convert_tensor
 torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
 
 
-def augment_batch(
-    instance: PluginInstance, clips: FloatArray, targets: FloatArray, context: RoundContext
-) -> tuple[FloatArray, FloatArray]:
+def augment_batches(
+    instance: PluginInstance, batches: list[tuple[FloatArray, FloatArray]], context: RoundContext
+) -> list[tuple[FloatArray, FloatArray]]:
+    """All `batches` have clips and targets of the same shapes, which may be overwritten."""
+    clips, targets = batches[0]
+
     def convert_pair(result: Any) -> tuple[FloatArray, FloatArray]:
         if not (isinstance(result, tuple | list) and len(result) == 2):
             raise TypeError(f"the result is a {type(result).__name__}, expected (clips, targets)")
@@ -22,13 +25,12 @@ def augment_batch(
             convert_tensor(result[1], targets.shape, "targets"),
         )
 
-    return instance.call_method(
-        "augment_batch", convert_pair, *convert_batch(clips, targets), context
-    )
+    calls = [(convert_pair, (*convert_batch(*batch), context)) for batch in batches]
+    return instance.map_method("augment_batch", calls)
 
 
 def convert_batch(clips: FloatArray, targets: FloatArray) -> tuple[torch.Tensor, torch.Tensor]:
-    return torch.tensor(clips).contiguous(), torch.tensor(targets)
+    return torch.from_numpy(clips).contiguous(), torch.from_numpy(targets)
 
 
 @torch.enable_grad()

@@ -9,12 +9,11 @@ import dataclasses
 import difflib
 import functools
 import inspect
-import os
 import random
 import re
 import sys
 import weakref
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -23,13 +22,12 @@ import numpy as np
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.plugins.recordings import Recording, copy_argument, get_earlier_round_count
+from orbitsplit.learning.plugins.witness_pool import WitnessPool, create_plugin
 from orbitsplit.learning.plugins.witnesses import (
     Witness,
-    discard_output,
     is_same_result,
     iterate_state,
 )
-from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario import Scenario
 from orbitsplit.user_code.factories import Factory, find_factory
@@ -37,15 +35,13 @@ from orbitsplit.user_code.module_copies import ModuleCopies
 from orbitsplit.user_code.workspace import watch_call
 
 Result = TypeVar("Result")
+_Call = tuple[Callable[[Any], Result], Sequence[object]]  # the conversion, and the arguments
 # No result may exceed this multiple of the float32 values that it derives from, plus a constant.
 MAX_SIZE_FACTOR = 16
 MAX_EXTRA_BYTE_COUNT = 1 << 20
 MISSPELLING_SIMILARITY = 0.85
 _ENCODER_HINT = ". A pickle of a PyTorch tensor contains its memory address, so use torch.save"
-# By pid: a forked process neither calls nor destroys its parent's objects, whose threads it lacks.
-_idle_witnesses = weakref.WeakKeyDictionary[Factory, dict[int, list[Witness]]]()
-# By role: the last session's calls, or None once their replay has failed.
-_recordings = weakref.WeakKeyDictionary[Factory, dict[str, Recording | None]]()
+_pools = weakref.WeakKeyDictionary[Factory, WitnessPool]()
 
 
 class PluginError(JobError):
@@ -60,17 +56,8 @@ def find_plugin(scenario: Scenario, key_prefix: str) -> Factory | None:
     """Like `find_factory`. Witnesses repeat its objects' calls."""
     factory = find_factory(getattr(scenario, key_prefix.partition(".")[0]), key_prefix)
     if factory:
-        _idle_witnesses[factory], _recordings[factory] = {}, {}
+        _pools[factory] = WitnessPool(factory)
     return factory
-
-
-def create_plugin(factory: Factory, copies: ModuleCopies | None = None) -> Any:
-    """Return a new object of `factory`, which is equal in all processes and rounds."""
-    # With two seeds, a decoder would not have its encoder's random projection.
-    seed_generators(CONSTRUCTION_SEED)
-    copies = copies or ModuleCopies()
-    copies.enclose_late_import = seed_late_import
-    return factory.create_isolated_object(copies)
 
 
 class PluginInstance:
@@ -87,18 +74,24 @@ class PluginInstance:
         An object that serves a round has a `role`, which those with the same calls share.
         """
         self._role, self._earlier_round_count = role, get_earlier_round_count()
-        self._recording = Recording()
         self._factory, self._earlier_call_count = factory, earlier_call_count
         self._description, self._sources = factory.description, factory.modules.sources
         self._seeds = random.Random(f"{seed_prefix}/{seed}")
-        self._copies = ModuleCopies()
-        self._object = create_plugin(factory, self._copies)
+        self._pool = _pools.get(factory)
+        # From `_start_session`. `_object` is a witness itself if it has none.
+        self._object: Any = None
+        self._witness: Witness | None = None
+        self._recording: Recording | None = None
         self._contexts: dict[int, tuple[object, ...]] = {}  # as those of a `Witness`
 
     def call_method(self, name: str, convert: Callable[[Any], Result], *values: object) -> Result:
         """Return the method's result after `convert`, which raises an exception if it is invalid."""
+        return self.map_method(name, [(convert, values)])[0]
+
+    def map_method(self, name: str, calls: Iterable[_Call[Result]]) -> list[Result]:
+        """Like `call_method` for each (convert, values) in turn, but cheaper."""
         try:
-            return self.compute_result(name, convert, *values)
+            return self._compute_results(name, calls, {})
         except HiddenStateError:
             raise
         except (Exception, SystemExit) as error:
@@ -110,23 +103,52 @@ class PluginInstance:
         self, name: str, convert: Callable[[Any], Result], *values: object, **keywords: object
     ) -> Result:
         """Like `call_method`, but it passes on the exceptions of the method and of `convert`."""
-        seed, witness = self._seeds.getrandbits(63), self._witness
+        return self._compute_results(name, [(convert, values)], keywords)[0]
+
+    def _compute_results(
+        self, name: str, calls: Iterable[_Call[Result]], keywords: Mapping[str, object]
+    ) -> list[Result]:
+        if self._object is None:
+            self._start_session()
+        if self._witness:
+            return [self._call_twice(name, *call, keywords) for call in calls]
+        had_torch, results = "torch" in sys.modules, []
+        with np.errstate(all="ignore"), watch_call(), self._copies.activate():
+            for convert, values in calls:
+                seed_generators(self._seeds.getrandbits(63))
+                results.append(convert(getattr(self._object, name)(*values, **keywords)))
+        if self._pool and not had_torch and "torch" in sys.modules:
+            raise ImportError("it imported PyTorch unseeded; import torch at the top level")
+        return results
+
+    def _call_twice(
+        self,
+        name: str,
+        convert: Callable[[Any], Result],
+        values: Sequence[object],
+        keywords: Mapping[str, object],
+    ) -> Result:
+        seed, witness, had_torch = (
+            self._seeds.getrandbits(63),
+            self._witness,
+            "torch" in sys.modules,
+        )
 
         def call_object(plugin: Any, copies: ModuleCopies, arguments: Sequence[object]) -> Result:
             seed_generators(seed)
             with np.errstate(all="ignore"), watch_call(), copies.activate():
                 return convert(getattr(plugin, name)(*arguments, **keywords))
 
-        if witness is None or not witness.is_usable:
+        if not (self._pool and witness and witness.is_usable):
             return call_object(self._object, self._copies, values)
-        had_torch = "torch" in sys.modules
-        result = call_object(self._object, self._copies, self._copy_arguments(values, 0))
-        if self._role:
+        with self._pool.tracer.trace_call(name):
+            result = call_object(self._object, self._copies, self._copy_arguments(values, 0))
+        if self._recording:
             self._recording.add_call(name, values, keywords)
         repeated: Result | None = witness.repeat_call(
             name,
             lambda: call_object(witness.plugin, witness.copies, self._copy_arguments(values, 1)),
-            self._earlier_call_count,
+            self._earlier_call_count if self._pool.has_state else 0,
         )
         if repeated is None:
             return result
@@ -146,44 +168,49 @@ class PluginInstance:
         return result
 
     def prepare_witness(self, name: str, *values: object) -> None:
-        """Leave in the witness what a call on another node would. It gets `values` themselves."""
-        if witness := self._witness:
+        """Start the session with a witness that has had a call of another node, with `values`."""
 
-            def call_witness() -> None:
+        def call_witness(witness: Witness) -> None:
+            def call_method() -> None:
                 seed_generators(copy.copy(self._seeds).getrandbits(63))
                 with np.errstate(all="ignore"), watch_call(), witness.copies.activate():
                     getattr(witness.plugin, name)(*values)
 
-            witness.repeat_call(name, call_witness, 0)
+            witness.repeat_call(name, call_method, 0)
+
+        self._start_session(call_witness)
 
     def list_parameter_names(self, method_name: str) -> list[str]:
+        if self._object is None:
+            self._start_session()
         return list(inspect.signature(getattr(self._object, method_name)).parameters)
 
-    @functools.cached_property
-    def _witness(self) -> Witness | None:
-        """It serves no other object for as long as this one exists."""
-        if self._factory not in _idle_witnesses:
-            return None
-        idle_witnesses = _idle_witnesses[self._factory].setdefault(os.getpid(), [])
-        witness = None
-        while idle_witnesses and not (witness and witness.is_usable):
-            (witness := idle_witnesses.pop()).count_session()
-        if witness is None or not witness.is_usable:
-            witness = self._create_witness()
-        if self._role:
-            witness = self._replay_earlier_rounds(witness)
-        weakref.finalize(self, idle_witnesses.append, witness)
-        return witness
+    def _start_session(self, prepare: Callable[[Witness], None] | None = None) -> None:
+        pool, factory = self._pool, self._factory
+        witness = pool.take_idle_witness() if pool else None
+        if pool and not pool.needs_new_object() and witness:
+            if prepare:
+                prepare(witness)
+                pool.check_state(witness)
+                prepare = None
+            if not pool.has_state:
+                self._object, self._copies = witness.plugin, witness.copies
+                pool.lend_witness(witness, self)
+                return
+        self._copies = ModuleCopies()
+        self._object = create_plugin(factory, self._copies)
+        if pool:
+            witness = witness or pool.create_witness(factory, self._object, self._copies)
+            if self._role:
+                witness = self._replay_earlier_rounds(pool, witness)
+            pool.lend_witness(witness, self)
+            self._witness = witness
+            if prepare:
+                prepare(witness)
 
-    def _create_witness(self) -> Witness:
-        copies = ModuleCopies()
-        with discard_output():
-            return Witness(create_plugin(self._factory, copies), copies)
-
-    def _replay_earlier_rounds(self, witness: Witness) -> Witness:
+    def _replay_earlier_rounds(self, pool: WitnessPool, witness: Witness) -> Witness:
         """Return `witness`, or a new one if the replay has made it unusable."""
-        recordings = _recordings[self._factory]
-        recording = recordings.get(self._role)
+        recording = pool.recordings.get(self._role) if pool.has_state else None
 
         def replay_round() -> None:
             with np.errstate(all="ignore"), watch_call(), witness.copies.activate():
@@ -194,9 +221,10 @@ class PluginInstance:
             self._role, replay_round if recording else None, self._earlier_round_count
         )
         if not witness.is_usable:
-            recordings[self._role] = None
-            return self._create_witness()
-        weakref.finalize(self, _keep_recording, recordings, self._role, self._recording)
+            pool.recordings[self._role] = None
+            return pool.create_witness(self._factory, self._object, self._copies)
+        self._recording = Recording()
+        weakref.finalize(self, _keep_recording, pool.recordings, self._role, self._recording)
         return witness
 
     def _copy_arguments(self, values: Sequence[object], object_index: int) -> list[object]:
@@ -217,6 +245,7 @@ class PluginInstance:
 
     def list_methods(self, known_names: Collection[str]) -> frozenset[str]:
         """Return which of `known_names` the object has. Raise InputError for a misnamed one."""
+        self._start_session()
         names = {
             name
             for name, value in inspect.getmembers_static(self._object)
@@ -268,7 +297,7 @@ def get_size_limit(value_count: int) -> int:
 
 def convert_tensor(value: Any, shape: tuple[int, ...] | None, subject: str) -> FloatArray:
     """Return a float32 copy of an array or a PyTorch tensor, which must have `shape` if given."""
-    array = np.asarray(value.detach() if hasattr(value, "detach") else value)
+    array = np.asarray(value.detach().numpy() if hasattr(value, "detach") else value)
     if array.dtype.kind not in "biuf":
         raise TypeError(f"{subject} is a {type(value).__name__}, expected an array of real numbers")
     if shape is not None and array.shape != shape:

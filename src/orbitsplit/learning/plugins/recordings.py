@@ -7,6 +7,8 @@ import dataclasses
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
+import numpy as np
+
 _Call = tuple[str, Sequence[object], Mapping[str, object]]
 _earlier_round_count = contextvars.ContextVar("earlier_round_count", default=0)
 
@@ -50,6 +52,8 @@ def get_earlier_round_count() -> int:
 
 
 def copy_argument(value: Any) -> object:
+    if type(value) is np.ndarray:
+        return value.copy("K")
     return value.clone() if hasattr(value, "clone") else copy.deepcopy(value)
 
 

@@ -5,7 +5,8 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning.layout import Tensors
-from orbitsplit.learning.plugins.instances import PluginInstance, create_plugin
+from orbitsplit.learning.plugins.instances import PluginInstance
+from orbitsplit.learning.plugins.witness_pool import create_plugin
 from orbitsplit.learning.strategies import RoundSummary
 from orbitsplit.user_code.factories import Factory
 

@@ -3,7 +3,8 @@
 The job uses a new object for each node's round, payload or commit. A *witness* repeats each call
 with the same arguments and seed, but keeps what earlier rounds and other nodes left in it, as the
 object of a plain training loop would. The two results differ if such state matters, or the clock,
-or an unseeded generator. So no result of the job depends on a witness, except whether it fails.
+or an unseeded generator. So no result of the job depends on what a witness has kept, except whether
+it fails. witness_pool.py omits the new object while a witness has kept nothing.
 """
 
 import contextlib
@@ -18,6 +19,7 @@ from typing import Any, TextIO
 
 import numpy as np
 
+from orbitsplit.learning.plugins.object_state import ObjectState
 from orbitsplit.user_code.module_copies import ModuleCopies
 
 # A witness whose state grows faster, as a history of tensors does, is replaced by a new one.
@@ -28,8 +30,10 @@ MIN_MEASURED_SESSION_COUNT = 4  # A cache may fill until then.
 class Witness:
     """A *session* is the calls that one new object gets."""
 
-    def __init__(self, plugin: Any, copies: ModuleCopies) -> None:
-        self.plugin, self.copies = plugin, copies
+    def __init__(
+        self, plugin: Any, copies: ModuleCopies, initial_state: ObjectState | None
+    ) -> None:
+        self.plugin, self.copies, self.initial_state = plugin, copies, initial_state
         self.is_usable = True
         # By the original's id. They outlast their session, so that the next has other ids.
         self.contexts: dict[int, tuple[object, ...]] = {}
@@ -157,7 +161,7 @@ def is_same_result(first: Any, second: Any) -> bool:
     if isinstance(first, bytes):
         return bool(first == second)
     try:
-        return np.array_equal(first, second, equal_nan=True)
+        return np.array_equal(first, second) or np.array_equal(first, second, equal_nan=True)
     except (TypeError, ValueError, RuntimeError):  # The caller reports the invalid result.
         return True
 

@@ -16,9 +16,10 @@ from orbitsplit.learning.training.losses import (
     compute_logit_offsets,
     expand_labels,
 )
-from orbitsplit.learning.training.node_algorithm import start_algorithm
+from orbitsplit.learning.training.node_algorithm import differentiate_targets, start_algorithm
+from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.learning.training.schedules import compute_learning_rate
-from orbitsplit.learning.training.sessions import BatchSampler, TrainingSetup
+from orbitsplit.learning.training.sessions import TrainingSetup
 from orbitsplit.scenario.sections.learning import Training
 
 
@@ -81,14 +82,16 @@ def iterate_central_versions(
                     images, labels = setup.images[indices], setup.labels[indices]
                     if node:
                         targets = expand_labels(labels, setup.class_count)
-                        images, targets = node.augment_batch(images, targets)
+                        [(images, targets)] = node.augment_batches([(images, targets)])
                     logits = back.forward(front.forward(images))
                     gradient, loss = (
-                        node.compute_logit_gradient(logits + offsets, targets, batch_size)
+                        differentiate_targets(setup, node, logits + offsets, targets, batch_size)
                         if node
                         else compute_logit_gradient(logits, labels, offsets, batch_size)
                     )
                     front.backward(back.backward(gradient, True), False)
+                    front.start_step()
+                    back.start_step()
                     front.finish_step(back.gradient_norm)
                     back.finish_step(front.gradient_norm)
                     loss_sum += loss

@@ -1,15 +1,19 @@
 """Whole steps in one native call: the passes of every layer, the loss and plain SGD.
 
+`FusedPasses` serves all other steps, whose batch, loss, gradient or optimiser passes through Python.
 They apply to a chain of block and linear kernels, and use the same kernels as its stages. A plan
 holds only numbers, so a process that has one trains without building the model or the merger.
 """
 
 import json
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple, cast
 
-from orbitsplit.learning.kernels import native
+import numpy as np
+
+from orbitsplit.learning.kernels import allocate_array, native
 from orbitsplit.learning.layout import (
     Array,
     Buffer,
@@ -20,12 +24,13 @@ from orbitsplit.learning.layout import (
 )
 from orbitsplit.learning.merge.checksums import generate_coefficients
 from orbitsplit.learning.merge.merger import Merger, Update
-from orbitsplit.learning.models.stages import Chain, ConvStage, LinearStage, SplitModel
+from orbitsplit.learning.models.stages import Batch, Chain, ConvStage, LinearStage, SplitModel
 from orbitsplit.learning.training.losses import ABSENT_CLASS_COUNT, is_multilabel
 from orbitsplit.learning.training.optimizers import is_plain_sgd
 from orbitsplit.scenario.sections.learning import Training
 
-FusedChain = tuple[tuple[Any, ...], int, float]  # the layers, value count and learning rate
+FusedLayers = tuple[tuple[Any, ...], ...]
+FusedChain = tuple[FusedLayers, int, float]  # the layers, value count and learning rate
 FusedLoss = tuple[int, int, float, float, float]
 # Of each tensor: its offsets in the half's vector, the version's values and the payload; its size.
 Segments = tuple[tuple[int, int, int, int], ...]
@@ -33,7 +38,7 @@ Segments = tuple[tuple[int, int, int, int], ...]
 _DEFECTS = (None, "out_of_range", "non_finite")
 
 
-def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
+def fuse_layers(chain: Chain) -> FusedLayers | None:
     """Return the native description of `chain`, or None if it must run stage by stage."""
     layers, slices = [], chain.layout.slices
     for stage in chain.stages:
@@ -43,10 +48,20 @@ def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
             return None
         offsets = slices[stage.weight_name].start, slices[stage.bias_name].start
         layers.append((isinstance(stage, ConvStage), stage.kernel.shape, *offsets))
+    value_count = sum(
+        math.prod(chain.layout.shapes[name])
+        for stage in cast(list[ConvStage | LinearStage], chain.stages)
+        for name in (stage.weight_name, stage.bias_name)
+    )
+    is_complete = value_count == chain.parameter_count == chain.layout.value_count
+    return tuple(layers) if layers and is_complete else None
+
+
+def fuse_chain(chain: Chain, settings: Training) -> FusedChain | None:
+    """Return the description of whole steps of `chain`, or None if they have no native form."""
     has_plain_steps = is_plain_sgd(settings) and settings.max_gradient_norm is None
-    if not (layers and has_plain_steps) or chain.parameter_count < chain.layout.value_count:
-        return None
-    return tuple(layers), chain.layout.value_count, settings.learning_rate
+    layers = fuse_layers(chain) if has_plain_steps else None
+    return (layers, chain.layout.value_count, settings.learning_rate) if layers else None
 
 
 def replace_learning_rate(chain: FusedChain, learning_rate: float) -> FusedChain:
@@ -76,6 +91,59 @@ def step_back(
     return float(native.step_back(chain, loss, weights, inputs, labels))
 
 
+class FusedPasses:
+    """`Chain.forward` and `Chain.backward` on one node's `weights`, each in one native call."""
+
+    def __init__(self, chain: Chain, layers: FusedLayers, weights: FloatArray) -> None:
+        self._description, self._weights = (layers, len(weights), 0.0), weights
+        stages = cast(list[ConvStage | LinearStage], chain.stages)
+        self._input_count, self._output_count = (
+            _count_values(stages[0])[0],
+            _count_values(stages[-1])[1],
+        )
+        self._overwrites_inputs = getattr(stages[0], "overwrites_inputs", False)
+        self._names = chain.layout.shapes.keys()
+        self._context: tuple[Any, Batch, int] | None = None  # the capsule, inputs and sample count
+
+    def forward(self, inputs: Batch, output_buffer: FloatArray | None) -> FloatArray:
+        count, output = native.count_samples(inputs, 4 * self._input_count), output_buffer
+        if output is None:
+            output = allocate_array(count, self._output_count)
+        capsule = native.forward_pass(self._description, self._weights, inputs, output)
+        self._context = capsule, inputs, count
+        return output
+
+    def backward(
+        self, gradient: Batch | None, needs_input_gradient: bool, divisor: int, unused: set[str]
+    ) -> tuple[FloatArray, Any]:
+        assert self._context
+        (capsule, inputs, count), self._context = self._context, None
+        if gradient is None:
+            unused.update(self._names)
+            return np.zeros_like(self._weights), None
+        parameter_gradient, input_gradient = np.empty_like(self._weights), None
+        if needs_input_gradient:
+            parts = inputs if isinstance(inputs, list) else [inputs]
+            is_reused = self._overwrites_inputs and all(part.flags.writeable for part in parts)
+            input_gradient = inputs if is_reused else allocate_array(count, self._input_count)
+        native.backward_pass(capsule, gradient, parameter_gradient, input_gradient)
+        return parameter_gradient, input_gradient
+
+
+def _count_values(stage: ConvStage | LinearStage) -> tuple[int, int]:
+    """Return those of one sample's input and output."""
+    if isinstance(stage, ConvStage):
+        return math.prod(stage.kernel.input_shape), math.prod(stage.kernel.output_shape)
+    return stage.kernel.shape[:2]
+
+
+class FrontStart(NamedTuple):
+    clip_indices: Array
+    seed: int
+    buffer: memoryview  # which holds the invitation
+    step_count: int | None = None  # if it is known
+
+
 class FusedFronts:
     """Trains fronts on buffers: `header_byte_count` bytes for the labels, then a float32 tensor."""
 
@@ -90,14 +158,14 @@ class FusedFronts:
         data = view_bytes(images), view_bytes(labels.view("u1")), len(labels), labels.itemsize
         self._settings = (chain, *data, batch_size, header_byte_count)
 
-    def start_fronts(self, starts: list[tuple[Array, int, memoryview]]) -> list[Any]:
-        """Return a front for each (clip indices, seed, buffer), whose weights the buffer holds.
+    def start_fronts(self, starts: list[FrontStart]) -> list[Any]:
+        """Return a front for each of `starts`, whose weights its buffer holds.
 
         Replace them by the activations of the first batch of `BatchSampler(clip indices, seed)`.
         """
         pairs = [
             (native.create_front(self._settings, clip_indices.astype("i4").tobytes(), seed), buffer)
-            for clip_indices, seed, buffer in starts
+            for clip_indices, seed, buffer, _ in starts
         ]
         native.advance_fronts(pairs, False)
         return [front for front, _ in pairs]

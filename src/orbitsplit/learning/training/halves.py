@@ -8,6 +8,7 @@ import numpy as np
 
 from orbitsplit.learning.layout import FloatArray
 from orbitsplit.learning.models.stages import Batch, Chain
+from orbitsplit.learning.training.fused import FusedLayers, FusedPasses
 from orbitsplit.learning.training.optimizers import Optimizer
 from orbitsplit.scenario.sections.learning import Training
 
@@ -17,12 +18,37 @@ CLIPPING_EPSILON = 1e-6  # as in `torch.nn.utils.clip_grad_norm_`
 GradientCorrection = Callable[[Chain, FloatArray, FloatArray], None]
 
 
+class StagedPasses:
+    """The operations of `FusedPasses`, for any chain."""
+
+    def __init__(self, chain: Chain, weights: FloatArray, seed: int) -> None:
+        self._chain, self._seed = chain, seed
+        self._tensors = chain.layout.view_tensors(weights)
+        self._contexts: list[Any] = []
+
+    def forward(self, inputs: Batch, output_buffer: FloatArray | None) -> FloatArray:
+        self._seed = (self._seed + SEED_INCREMENT) % 2**63
+        output, self._contexts = self._chain.forward(
+            inputs, self._tensors, self._seed, output_buffer
+        )
+        return output
+
+    def backward(
+        self, gradient: Batch | None, needs_input_gradient: bool, divisor: int, unused: set[str]
+    ) -> tuple[FloatArray, Any]:
+        return self._chain.backward(self._contexts, gradient, needs_input_gradient, divisor, unused)
+
+
 class ModelHalf:
-    """A chain with its own `weights`. With clipping, a step waits for the other half's norm."""
+    """A chain with its own `weights`. A step is `forward`, `backward`, `start_step`, `finish_step`.
+
+    Only clipping needs the last. Without that call, it assumes that the other half's norm is 0.
+    """
 
     def __init__(
         self,
         chain: Chain,
+        fused_layers: FusedLayers | None,
         weights: FloatArray,
         settings: Training,
         seed: int,
@@ -32,47 +58,55 @@ class ModelHalf:
         self.weights = weights
         self._parameters = weights[: chain.parameter_count]
         self._chain, self._alias_names = chain, alias_names
-        self._tensors = chain.layout.view_tensors(weights)
+        self._passes = (
+            FusedPasses(chain, fused_layers, weights)
+            if fused_layers
+            else StagedPasses(chain, weights, seed)
+        )
         self.optimizer = Optimizer(settings, self._parameters, chain.parameter_layout)
         self._max_norm = settings.max_gradient_norm
-        self._seed = seed
-        self._contexts: list[Any] = []
-        self._pending_step: tuple[FloatArray, float, set[str]] | None = None
-        self.gradient_norm = 0.0  # of the last `backward`, if there is clipping
+        # Of the step that is not yet taken: the gradient, its divisor, and the tensors without one.
+        self._pending_step: tuple[FloatArray, int, set[str]] | None = None
+        self.gradient_norm = 0.0  # of the last `start_step`, if there is clipping
         self.correct_gradient: GradientCorrection | None = None
 
     def forward(self, inputs: Batch, output_buffer: FloatArray | None = None) -> FloatArray:
         """Return the output, possibly in `output_buffer`. `inputs` must stay unchanged until `backward`."""
-        self.finish_step(0.0)
-        self._seed = (self._seed + SEED_INCREMENT) % 2**63
-        output, self._contexts = self._chain.forward(
-            inputs, self._tensors, self._seed, output_buffer
-        )
-        return output
+        if self._pending_step:
+            self.finish_step(0.0)
+        return self._passes.forward(inputs, output_buffer)
 
     def backward(self, gradient: Batch | None, needs_input_gradient: bool, divisor: int = 1) -> Any:
-        """Step on the parameters' gradient over `divisor`, and return the input's gradient."""
+        """Return the input's gradient. The step will be on that of the parameters over `divisor`."""
         unused_names: set[str] = set()
-        parameter_gradient, input_gradient = self._chain.backward(
-            self._contexts, gradient, needs_input_gradient, divisor, unused_names
+        parameter_gradient, input_gradient = self._passes.backward(
+            gradient, needs_input_gradient, divisor, unused_names
         )
-        if self.correct_gradient:
-            parameter_gradient, divisor = parameter_gradient / np.float32(divisor), 1
-            self.correct_gradient(self._chain, parameter_gradient, self._parameters)
-        step = parameter_gradient, 1 / divisor, unused_names
-        if self._max_norm:
-            self._pending_step = step
-            self.gradient_norm = self._compute_norm(parameter_gradient, unused_names) / divisor
-        else:
-            self.optimizer.apply_gradient(self._parameters, *step)
+        self._pending_step = parameter_gradient, divisor, unused_names
         return input_gradient
 
+    def start_step(self) -> None:
+        """Correct the gradient. Then measure it if there is clipping, and otherwise take the step."""
+        assert self._pending_step
+        gradient, divisor, unused_names = self._pending_step
+        if self.correct_gradient:
+            if divisor != 1:
+                gradient /= np.float32(divisor)
+                self._pending_step = gradient, (divisor := 1), unused_names
+            self.correct_gradient(self._chain, gradient, self._parameters)
+        if self._max_norm:
+            self.gradient_norm = self._compute_norm(gradient, unused_names) / divisor
+        else:
+            self.finish_step(0.0)
+
     def finish_step(self, other_norm: float) -> None:
-        """Clip and take the step that waits, given the norm of the other half's gradient."""
-        if self._pending_step and self._max_norm:
-            (gradient, scale, unused_names), self._pending_step = self._pending_step, None
-            norm = math.hypot(self.gradient_norm, other_norm)
-            scale *= min(self._max_norm / (norm + CLIPPING_EPSILON), 1.0)
+        """Take the step if it is pending, given the norm of the other half's gradient."""
+        if self._pending_step:
+            (gradient, divisor, unused_names), self._pending_step = self._pending_step, None
+            scale = 1 / divisor
+            if self._max_norm:
+                norm = math.hypot(self.gradient_norm, other_norm)
+                scale *= min(self._max_norm / (norm + CLIPPING_EPSILON), 1.0)
             self.optimizer.apply_gradient(self._parameters, gradient, scale, unused_names)
 
     @np.errstate(all="ignore")

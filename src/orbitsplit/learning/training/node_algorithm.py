@@ -19,6 +19,8 @@ from orbitsplit.learning.training.losses import (
 )
 from orbitsplit.learning.training.sessions import TrainingSetup
 
+_Batch = tuple[FloatArray, FloatArray]  # images and targets
+
 
 class _SharedFlag:
     """A witness's copy of the context has the same one."""
@@ -58,27 +60,28 @@ class NodeAlgorithm:
         context: RoundContext,
         role: str,
     ) -> None:
-        self._setup, self._methods, self._context = setup, algorithm.methods, context
+        self._setup, self.methods, self._context = setup, algorithm.methods, context
         self._instance = PluginInstance(algorithm.factory, seed, role=role)
 
-    def augment_batch(
-        self, images: FloatArray, targets: FloatArray
-    ) -> tuple[FloatArray, FloatArray]:
-        """Return the new images, in the front's memory order, and the new targets."""
-        if "augment_batch" not in self._methods:
-            return images, targets
-        from orbitsplit.learning.plugins.batches import augment_batch
+    def augment_batches(self, batches: list[_Batch]) -> list[_Batch]:
+        """Return each batch's new images, in the front's memory order, and its new targets.
 
-        is_channels_last = self._setup.model.has_channels_last_input
-        clips, targets = augment_batch(
-            self._instance, self._view_clips(images), targets, self._context
-        )
-        images = clips.transpose(0, 2, 3, 1) if is_channels_last else clips
-        return np.ascontiguousarray(images), targets
+        The algorithm may overwrite `batches`.
+        """
+        if "augment_batch" not in self.methods:
+            return batches
+        from orbitsplit.learning.plugins.batches import augment_batches
+
+        clips = [(self._view_clips(images), targets) for images, targets in batches]
+        axes = (0, 2, 3, 1) if self._setup.model.has_channels_last_input else (0, 1, 2, 3)
+        return [
+            (np.ascontiguousarray(images.transpose(axes)), targets)
+            for images, targets in augment_batches(self._instance, clips, self._context)
+        ]
 
     def prepare_relay_witness(self) -> None:
         """Let it augment a batch first, because the sensors' witnesses may be in another process."""
-        if "augment_batch" not in self._methods or len(self._methods) == 1:
+        if "augment_batch" not in self.methods:
             return
         from orbitsplit.learning.plugins.batches import convert_batch
 
@@ -92,31 +95,30 @@ class NodeAlgorithm:
     def _view_clips(self, images: FloatArray) -> FloatArray:
         return images.transpose(0, 3, 1, 2) if self._setup.model.has_channels_last_input else images
 
-    def compute_logit_gradient(
-        self, logits: FloatArray, targets: FloatArray, batch_size: int
+    def differentiate_loss(
+        self, logits: FloatArray, targets: FloatArray
     ) -> tuple[FloatArray, float]:
-        """Like `losses.compute_logit_gradient`, for batches of `batch_size` clips."""
-        if "compute_loss" not in self._methods:
-            has_several_labels = is_multilabel(self._setup.labels)
-            return compute_target_gradient(logits, targets, has_several_labels, batch_size)
         from orbitsplit.learning.plugins.batches import differentiate_loss
 
-        gradient, loss = differentiate_loss(self._instance, logits, targets, self._context)
-        return gradient * np.float32(len(targets) // batch_size), loss * len(targets)
+        return differentiate_loss(self._instance, logits, targets, self._context)
 
     def correct_gradient(self, chain: Chain, gradient: FloatArray, parameters: FloatArray) -> None:
         """Replace `gradient` of the `parameters` of `chain`, tensor by tensor."""
-        values = chain.parameter_layout.view_tensors(parameters)
-        views, aliases = chain.parameter_layout.view_tensors(gradient), self._setup.merger.aliases
-        for name, view in views.items():
-            if name in aliases:
-                continue
-            convert = functools.partial(
-                convert_tensor, shape=view.shape, subject=f"the gradient of {name!r}"
+        layout, aliases = chain.parameter_layout, self._setup.merger.aliases
+        views, values = layout.view_tensors(gradient), layout.view_tensors(parameters)
+        names = [name for name in views if name not in aliases]
+        calls = (
+            (
+                functools.partial(
+                    convert_tensor, shape=views[name].shape, subject=f"the gradient of {name!r}"
+                ),
+                (name, views[name].copy(), values[name].copy(), self._context),
             )
-            view[...] = self._instance.call_method(
-                "correct_gradient", convert, name, view.copy(), values[name].copy(), self._context
-            )
+            for name in names
+        )
+        results = self._instance.map_method("correct_gradient", calls)
+        for name, result in zip(names, results, strict=True):
+            views[name][...] = result
         for name in views.keys() & aliases.keys():
             views[name][...] = views[aliases[name]]
 
@@ -128,6 +130,20 @@ class NodeAlgorithm:
         return self._instance.call_method(
             method_name, convert, *map(copy_tensors, inputs), self._context
         )
+
+
+def differentiate_targets(
+    setup: TrainingSetup,
+    node: NodeAlgorithm | None,
+    logits: FloatArray,
+    targets: FloatArray,
+    batch_size: int,
+) -> tuple[FloatArray, float]:
+    """Like `losses.compute_target_gradient`, with the user's loss if `node` has one."""
+    if node is None or "compute_loss" not in node.methods:
+        return compute_target_gradient(logits, targets, is_multilabel(setup.labels), batch_size)
+    gradient, loss = node.differentiate_loss(logits, targets)
+    return gradient * np.float32(len(targets) // batch_size), loss * len(targets)
 
 
 def start_algorithm(

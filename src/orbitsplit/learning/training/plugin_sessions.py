@@ -5,18 +5,23 @@ version. An invitation holds the front layers, and then the sensors' parts of th
 """
 
 import dataclasses
+import itertools
 from collections.abc import Sequence
 
 import numpy as np
 
 from orbitsplit.learning.codecs import ActivationCodec
-from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout, Tensors, parse_tensors
+from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout, Tensors, view_file_tensors
 from orbitsplit.learning.merge.merger import Update
 from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX, add_prefix
 from orbitsplit.learning.plugins.codecs import PluginActivationCodec, count_encoded_bytes
 from orbitsplit.learning.plugins.instances import find_plugin
 from orbitsplit.learning.training.losses import compute_target_offsets, expand_labels, is_multilabel
-from orbitsplit.learning.training.node_algorithm import NodeAlgorithm, start_algorithm
+from orbitsplit.learning.training.node_algorithm import (
+    NodeAlgorithm,
+    differentiate_targets,
+    start_algorithm,
+)
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.scenario import Scenario
@@ -42,6 +47,9 @@ class PluginSetup:
         self.sensor_layouts = (
             algorithm.list_sensor_layouts(model.back.parameter_layout.shapes) if algorithm else []
         )
+        counts = (layout.value_count for layout in (model.front.layout, *self.sensor_layouts))
+        ends = itertools.accumulate(counts, initial=0)
+        self.invitation_slices = list(itertools.starmap(slice, itertools.pairwise(ends)))
         self.changes_steps = not self.methods.isdisjoint(_STEP_METHODS)
         self.sends_targets = "augment_batch" in self.methods
 
@@ -75,6 +83,8 @@ def _start_algorithm(
 
 
 class PluginFrontSession(FrontSession):
+    _algorithm: NodeAlgorithm | None = None
+
     def __init__(
         self,
         setup: TrainingSetup,
@@ -85,23 +95,27 @@ class PluginFrontSession(FrontSession):
         plan: RoundPlan | None,
     ) -> None:
         chain, layouts = setup.model.front, plugins.sensor_layouts
-        ends = np.cumsum([layout.value_count for layout in (chain.layout, *layouts)])
-        front, *vectors = np.split(np.frombuffer(invitation, np.float32), ends[:-1])
+        values = np.frombuffer(invitation, np.float32)
+        front, *vectors = (values[part] for part in plugins.invitation_slices)
         super().__init__(setup, front.data, clip_indices, seed)
         self._codec, self._plugins = plugins.create_codec(seed, "sensor") or setup.codec, plugins
+        if plugins.methods.isdisjoint(("augment_batch", "correct_gradient")):
+            return
         dictionaries = [chain.parameter_layout.view_tensors(front)]
         dictionaries += map(Layout.view_tensors, layouts, vectors)
         self._algorithm = _start_algorithm(setup, plan, seed, dictionaries, is_relay=False)
         if self._algorithm and "correct_gradient" in plugins.methods:
             self._half.correct_gradient = self._algorithm.correct_gradient
+            if plugins.sends_targets:  # The two methods must be called in the order of the steps.
+                self._max_queued_count = 1
 
-    def _draw_batch(self) -> tuple[FloatArray, Array]:
-        images, labels = super()._draw_batch()
-        if self._algorithm and self._plugins.sends_targets:
-            return self._algorithm.augment_batch(
-                images, expand_labels(labels, self._setup.class_count)
-            )
-        return images, labels
+    def _draw_batches(self, count: int) -> list[tuple[FloatArray, Array]]:
+        batches = super()._draw_batches(count)
+        return self._algorithm.augment_batches(batches) if self._algorithm else batches
+
+    def _convert_labels(self, labels: Array) -> Array:
+        is_expanded = self._plugins.sends_targets
+        return expand_labels(labels, self._setup.class_count) if is_expanded else labels
 
 
 class PluginBackSession(BackSession):
@@ -117,9 +131,9 @@ class PluginBackSession(BackSession):
         self._codec, self._plugins = plugins.create_codec(seed, "relay") or setup.codec, plugins
         self._allows_fused_step = not plugins.changes_steps
         self._algorithm = None
-        if (algorithm := plugins.algorithm) is None:
+        if (algorithm := plugins.algorithm) is None or plugins.methods == {"augment_batch"}:
             return
-        tensors = parse_tensors(version_file)
+        tensors = view_file_tensors(version_file)
         self._parameter_layout = Layout(tensors, setup.merger.distinct_names)
         dictionaries = [
             algorithm.read_broadcast(tensors),
@@ -140,7 +154,7 @@ class PluginBackSession(BackSession):
         self, logits: FloatArray, labels: bytes
     ) -> tuple[FloatArray, float]:
         setup, plugins, node = self._setup, self._plugins, self._algorithm
-        if node is None or plugins.methods.isdisjoint(("augment_batch", "compute_loss")):
+        if plugins.methods.isdisjoint(("augment_batch", "compute_loss")):
             return super()._compute_logit_gradient(logits, labels)
         if plugins.sends_targets:
             targets = np.frombuffer(labels, np.float32).reshape(logits.shape)
@@ -149,7 +163,9 @@ class PluginBackSession(BackSession):
         offsets = compute_target_offsets(
             targets, is_multilabel(setup.labels), setup.logit_adjustment, setup.logit_smoothing
         )
-        return node.compute_logit_gradient(logits + offsets, targets, setup.settings.batch_size)
+        return differentiate_targets(
+            setup, node, logits + offsets, targets, setup.settings.batch_size
+        )
 
     def _encode_changes(self, changes: Tensors) -> Update:
         algorithm, node, merger = self._plugins.algorithm, self._algorithm, self._setup.merger

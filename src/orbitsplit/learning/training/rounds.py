@@ -5,27 +5,32 @@ of that sensor's messages in turn, and each side overwrites it with its reply.
 """
 
 import functools
+import itertools
 import struct
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
 from orbitsplit.data.clip_array import ClipArray
-from orbitsplit.learning.layout import Array, Buffer
+from orbitsplit.learning.layout import Buffer, list_slices
 from orbitsplit.learning.learner import Learner, Update
 from orbitsplit.learning.plugins.recordings import declare_earlier_rounds
 from orbitsplit.learning.training.fused import (
+    FrontStart,
     FusedBack,
     FusedChain,
     FusedFronts,
     replace_learning_rate,
 )
 from orbitsplit.learning.training.plan import RoundPlan
-from orbitsplit.learning.training.sessions import BatchSampler, FrontSession
+from orbitsplit.learning.training.sampler import BatchSampler
+from orbitsplit.learning.training.sessions import FrontSession
 from orbitsplit.units import round_up
 
 BUFFER_ALIGNMENT = 64
+GROUP_BYTE_COUNT = 1 << 20  # of the fronts whose gradients exist at once
 _NORM = struct.Struct("<f")
 SensorBuffers = Mapping[int, memoryview]  # by sensor
 
@@ -55,56 +60,63 @@ class BufferLayout:
 
 
 class StagedFronts:
-    """The operations of `FusedFronts`, for any model, optimiser and codec."""
+    """The operations of `FusedFronts`, for any model, optimiser, algorithm and codec."""
 
     def __init__(self, learner: Learner, layout: BufferLayout, plan: RoundPlan | None) -> None:
         self._learner, self._layout, self._plan = learner, layout, plan
+        self._group_size = max(GROUP_BYTE_COUNT // max(learner.front_byte_count, 1), 1)
 
-    def start_fronts(self, starts: list[tuple[Array, int, memoryview]]) -> list[Any]:
-        sessions = []
-        for clip_indices, seed, buffer in starts:
-            invitation = buffer[self._layout.invitation]
-            sessions.append(self._learner.create_front(invitation, clip_indices, seed, self._plan))
-            self._write_activations(sessions[-1], buffer)
-        return sessions
+    def start_fronts(self, starts: list[FrontStart]) -> list[Any]:
+        layout, pairs = self._layout, []
+        for clip_indices, seed, buffer, step_count in starts:
+            invitation = buffer[layout.invitation]
+            session = self._learner.create_front(invitation, clip_indices, seed, self._plan)
+            session.undrawn_step_count = step_count or 0
+            session.offer_buffer(buffer[layout.activations])
+            pairs.append((session, buffer))
+        self._write_activations(pairs)
+        return [session for session, _ in pairs]
 
     def step_fronts(self, pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:
         layout = self._layout
-        for session, buffer in pairs:
-            gradient = buffer[layout.activations] if buffer[layout.gradient_flag_index] else None
-            session.backward(gradient, layout.read_norm(buffer))
-            layout.write_norm(buffer, session.get_gradient_norm())
-            if is_last:
-                buffer[self._layout.front] = session.get_weights()
-            else:
-                self._write_activations(session, buffer)
+        for part in list_slices(len(pairs), self._group_size):
+            for session, buffer in (group := pairs[part]):
+                has_gradient = buffer[layout.gradient_flag_index]
+                session.propagate_gradient(buffer[layout.activations] if has_gradient else None)
+            for session, buffer in group:
+                layout.write_norm(buffer, session.take_step(layout.read_norm(buffer)))
+                if is_last:
+                    buffer[layout.front] = session.get_weights()
+            if not is_last:
+                self._write_activations(group)
 
-    def _write_activations(self, session: FrontSession, buffer: memoryview) -> None:
-        buffer[self._layout.activations], buffer[self._layout.labels] = session.forward()
-        buffer[self._layout.gradient_flag_index] = 1
+    def _write_activations(self, pairs: list[tuple[FrontSession, memoryview]]) -> None:
+        layout = self._layout
+        for session, _ in pairs:
+            session.queue_batches()
+        for session, buffer in pairs:
+            buffer[layout.activations], buffer[layout.labels] = session.forward()
+            buffer[layout.gradient_flag_index] = 1
 
 
 class GatheringFronts:
     """`FusedFronts` for clips in their stored type. Each sensor converts those that it will draw."""
 
-    def __init__(
-        self, learner: Learner, chain: FusedChain, layout: BufferLayout, plan: RoundPlan | None
-    ) -> None:
+    def __init__(self, learner: Learner, chain: FusedChain, layout: BufferLayout) -> None:
         self._learner, self._chain, self._layout = learner, chain, layout
-        self._draw_count = len(plan.steps) * learner.batch_size if plan else None
 
-    def start_fronts(self, starts: list[tuple[Array, int, memoryview]]) -> list[Any]:
+    def start_fronts(self, starts: list[FrontStart]) -> list[Any]:
         learner, fronts = self._learner, []
         images, labels = learner.train_clips
-        for clip_indices, seed, buffer in starts:
+        for clip_indices, seed, buffer, step_count in starts:
             # The sampler permutes positions, whatever indices they hold.
             positions, rows = np.arange(len(clip_indices)), np.zeros(len(clip_indices), np.int64)
-            if self._draw_count and self._draw_count < len(positions):
-                positions = BatchSampler(positions, seed).draw_batch(self._draw_count)
+            if step_count and (draw_count := step_count * learner.batch_size) < len(positions):
+                positions = BatchSampler(positions, seed).draw_batch(draw_count)
             rows[positions], indices = np.arange(len(positions)), clip_indices[positions]
             sizes = learner.batch_size, self._layout.header_byte_count
             trainer = FusedFronts(self._chain, images[indices], labels[indices], *sizes)
-            fronts += trainer.start_fronts([(rows, seed, buffer)])
+            fronts += trainer.start_fronts([FrontStart(rows, seed, buffer)])
         return fronts
 
     step_fronts = staticmethod(FusedFronts.step_fronts)
@@ -126,14 +138,16 @@ class SensorRounds:
         chain = replace_learning_rate(learner.fused_front, learner.get_learning_rate(self._plan))
         images, labels = learner.train_clips
         if isinstance(images, ClipArray):
-            return GatheringFronts(learner, chain, layout, self._plan)
+            return GatheringFronts(learner, chain, layout)
         return FusedFronts(chain, images, labels, learner.batch_size, layout.header_byte_count)
 
     def start_fronts(self, seeds: Mapping[int, int], buffers: SensorBuffers) -> None:
         """Replace the front layers in the buffer of each sensor of `seeds` by its first activations."""
         get_clip_indices = self._learner.partition.get_clip_indices
+        step_counts = Counter(itertools.chain(*self._plan.steps) if self._plan else ())
         starts = [
-            (get_clip_indices(sensor), seed, buffers[sensor]) for sensor, seed in seeds.items()
+            FrontStart(get_clip_indices(sensor), seed, buffers[sensor], step_counts.get(sensor))
+            for sensor, seed in seeds.items()
         ]
         self._fronts.update(zip(seeds, self._trainer.start_fronts(starts), strict=True))
 

@@ -6,7 +6,6 @@ A session may overwrite a writable buffer of activations or gradients that it is
 its reply in it. One buffer then carries all steps of a sensor, and nothing is copied at the cut.
 """
 
-import array
 import dataclasses
 import functools
 import math
@@ -27,6 +26,7 @@ from orbitsplit.learning.layout import (
     Buffer,
     FloatArray,
     Tensors,
+    list_slices,
     view_bytes,
     view_file_tensors,
 )
@@ -36,11 +36,12 @@ from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
 from orbitsplit.learning.models.stages import Chain, SplitModel
 from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
-from orbitsplit.learning.training.halves import SEED_INCREMENT, GradientCorrection, ModelHalf
+from orbitsplit.learning.training.halves import GradientCorrection, ModelHalf
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
+from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.scenario.sections.learning import Training
 
-_WORD_MASK = 2**64 - 1
+QUEUED_VALUE_COUNT = 1 << 17  # of the clips that a sensor prepares ahead of its steps
 Terms = Sequence[tuple[Array, int]]  # each node's weights and clip count
 
 
@@ -58,6 +59,7 @@ class TrainingSetup:
     codec: ActivationCodec
     images: Images
     labels: Array
+    fused_layers: dict[Chain, fused.FusedLayers | None] = dataclasses.field(default_factory=dict)
 
     @functools.cached_property
     def fused_back(self) -> fused.FusedChain | None:
@@ -76,50 +78,46 @@ class TrainingSetup:
         return dataclasses.replace(self, settings=settings)
 
     def create_half(self, chain: Chain, weights: FloatArray, seed: int) -> ModelHalf:
-        return ModelHalf(chain, weights, self.settings, seed, self.merger.aliases)
-
-
-class BatchSampler:
-    """Draws batches without replacement, and reshuffles when all clips have been drawn.
-
-    Each draw is one step of a Fisher-Yates shuffle with SplitMix64, as in kernels/native/front.h.
-    """
-
-    def __init__(self, clip_indices: Array, seed: int) -> None:
-        if len(clip_indices) == 0:
-            raise ValueError("clip_indices is empty")
-        self._clip_indices = array.array("q", clip_indices.astype(np.int64).tobytes())
-        self._random_state = seed
-        self._position = 0
-
-    def draw_batch(self, batch_size: int) -> Array:
-        """Return the next `batch_size` clip indices."""
-        return np.array([self._draw_clip() for _ in range(batch_size)], np.int64)
-
-    def _draw_clip(self) -> int:
-        clips, position = self._clip_indices, self._position
-        value = self._random_state = (self._random_state + SEED_INCREMENT) & _WORD_MASK
-        value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & _WORD_MASK
-        value = (value ^ value >> 27) * 0x94D049BB133111EB & _WORD_MASK
-        other = position + (value ^ value >> 31) % (len(clips) - position)
-        clips[position], clips[other] = clips[other], clips[position]
-        self._position = (position + 1) % len(clips)
-        return clips[position]
+        if chain not in self.fused_layers:
+            self.fused_layers[chain] = fused.fuse_layers(chain)
+        layers = self.fused_layers[chain]
+        return ModelHalf(chain, layers, weights, self.settings, seed, self.merger.aliases)
 
 
 class FrontSession:
-    """A sensor's front layers. Calls alternate between `forward` and `backward`."""
+    """A sensor's front layers. Calls alternate between `forward` and `backward`.
+
+    A caller with several sessions may instead call the parts of those, each for all sessions in turn.
+    The code of a part then stays in the CPU's caches, which the kernels would evict.
+    """
 
     def __init__(self, setup: TrainingSetup, front: Buffer, clip_indices: Array, seed: int) -> None:
         self._setup, self._codec = setup, setup.codec
         weights = np.frombuffer(front, np.float32).copy()
         self._half = setup.create_half(setup.model.front, weights, seed)
         self._sampler = BatchSampler(clip_indices, seed)
-        self._output_buffer: FloatArray | None = None  # the last gradient's memory
+        self._batches: list[tuple[FloatArray, Array]] = []  # the next one last
+        batch_value_count = setup.settings.batch_size * math.prod(setup.images.shape[1:])
+        self._max_queued_count = max(QUEUED_VALUE_COUNT // batch_value_count, 1)
+        self.undrawn_step_count = 0  # if it is known
+        self._output_buffer: FloatArray | None = None  # for the next activations
+
+    def offer_buffer(self, buffer: memoryview) -> None:
+        """Let the next `forward` write its activations there, if they need no encoding."""
+        if isinstance(self._codec, Float32ActivationCodec):
+            self._output_buffer = self._codec.decode_values(buffer)
+
+    def queue_batches(self) -> None:
+        """Prepare the next few batches, unless one is ready."""
+        if not self._batches:
+            count = min(max(self.undrawn_step_count, 1), self._max_queued_count)
+            self.undrawn_step_count -= count
+            self._batches = self._draw_batches(count)[::-1]
 
     def forward(self) -> tuple[Buffer, bytes]:
         """Return the activations and the labels of the next batch."""
-        images, labels = self._draw_batch()
+        self.queue_batches()
+        images, labels = self._batches.pop()
         activations = self._half.forward(images, self._output_buffer)
         self._output_buffer = None
         encoded = self._codec.encode_values(activations)
@@ -128,27 +126,34 @@ class FrontSession:
         return encoded, labels.tobytes()
 
     def backward(self, gradient: Buffer | None, back_norm: float = 0.0) -> None:
-        """Take one optimiser step, given the gradient of the last activations if they have one.
+        self.propagate_gradient(gradient)
+        self.take_step(back_norm)
 
-        Only clipping needs `back_norm`, that of the gradient of the back's parameters.
-        """
+    def propagate_gradient(self, gradient: Buffer | None) -> None:
+        """`gradient` is that of the last activations, if they have one."""
         values = None if gradient is None else self._codec.decode_values(gradient)
         self._half.backward(values, needs_input_gradient=False)
-        self._half.finish_step(back_norm)
         self._output_buffer = values if values is not None and values.flags.writeable else None
 
-    def get_gradient_norm(self) -> float:
-        """Return that of the last step before it was clipped, or 0 without clipping."""
+    def take_step(self, back_norm: float) -> float:
+        """Return the norm of the gradient. That and `back_norm` are 0 without clipping."""
+        self._half.start_step()
+        self._half.finish_step(back_norm)
         return self._half.gradient_norm
 
     def get_weights(self) -> Buffer:
         """Return the front's vector, as `BackSession.finish_round` expects it."""
         return self._half.weights.tobytes()
 
-    def _draw_batch(self) -> tuple[FloatArray, Array]:
+    def _draw_batches(self, count: int) -> list[tuple[FloatArray, Array]]:
         setup = self._setup
-        indices = self._sampler.draw_batch(setup.settings.batch_size)
-        return setup.images[indices], setup.labels.take(indices)
+        indices = self._sampler.draw_batch(count * setup.settings.batch_size)
+        images, labels = setup.images[indices], self._convert_labels(setup.labels.take(indices))
+        parts = list_slices(len(indices), setup.settings.batch_size)
+        return [(images[part], labels[part]) for part in parts]
+
+    def _convert_labels(self, labels: Array) -> Array:
+        return labels
 
 
 class BackSession:
@@ -298,7 +303,9 @@ class BackSession:
         # without rescaling the activations' gradient; the back then divides by the sensor count.
         logit_gradient, loss_sum = self._compute_logit_gradient(half.forward(inputs), labels)
         self._loss_sum += loss_sum
-        return half.backward(logit_gradient, needs_input_gradient=True, divisor=len(inputs))
+        gradient = half.backward(logit_gradient, needs_input_gradient=True, divisor=len(inputs))
+        half.start_step()
+        return gradient
 
     def _compute_logit_gradient(
         self, logits: FloatArray, labels: bytes

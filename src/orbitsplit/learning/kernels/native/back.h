@@ -52,7 +52,7 @@ static bool train_back(const Chain *chain, Loss *loss, Value *const *inputs) {
     for (Index sample = 0; sample < chain->sample_count; sample++)
         differentiate_loss(loss, (float *)last->gradients[sample], last->output_count,
                            get_label(loss, sample));
-    return backward_chain(chain, inputs, (double)loss->batch_size / chain->sample_count);
+    return backward_chain(chain, inputs, NULL, (double)loss->batch_size / chain->sample_count);
 }
 
 static void take_back_memory(Allocator *allocator, Chain *chain, Loss *loss) {

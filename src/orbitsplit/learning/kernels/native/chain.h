@@ -83,18 +83,24 @@ static bool forward_chain(const Chain *chain, const Value *const *inputs) {
     return true;
 }
 
-/* Follow forward_chain, and step on the gradient times scale. input_gradients may be NULL. */
-static bool backward_chain(const Chain *chain, Value *const *input_gradients, float scale) {
+/* Follow forward_chain. Fill parameter_gradient or, if that is NULL, step on the gradient times
+ * scale. input_gradients may be NULL. */
+static bool backward_chain(const Chain *chain, Value *const *input_gradients,
+                           Value *parameter_gradient, float scale) {
     Index max_count = 0;
     for (const Layer *layer = chain->layers; layer <= get_last_layer(chain); layer++)
         if (layer->weight_count + layer->bias_count > max_count)
             max_count = layer->weight_count + layer->bias_count;
-    void *allocation = malloc(4 * max_count + CACHE_LINE_BYTES);
+    void *allocation = malloc((parameter_gradient ? 0 : 4 * max_count) + CACHE_LINE_BYTES);
     Value *gradient = (Value *)align_to_cache_line((uintptr_t)allocation);
     bool has_succeeded = allocation;
     for (Index index = chain->layer_count - 1; has_succeeded && index >= 0; index--) {
         Layer *layer = chain->layers + index;
         Value *bias_gradient = gradient + layer->weight_count;
+        if (parameter_gradient) {
+            gradient = parameter_gradient + layer->weight_offset;
+            bias_gradient = parameter_gradient + layer->bias_offset;
+        }
 #define BIND_BACKWARD(call)                                                                        \
     (call.output_gradients = (const Value *const *)layer->gradients,                               \
      call.input_gradients = index ? layer[-1].gradients : input_gradients,                         \
@@ -102,6 +108,8 @@ static bool backward_chain(const Chain *chain, Value *const *input_gradients, fl
         has_succeeded = layer->is_conv
                             ? selected_table->backward_conv(BIND_BACKWARD(layer->conv))
                             : selected_table->backward_linear(BIND_BACKWARD(layer->linear));
+        if (parameter_gradient)
+            continue;
         selected_table->apply_sgd(chain->weights + layer->weight_offset, gradient,
                                   layer->weight_count, scale, chain->learning_rate);
         selected_table->apply_sgd(chain->weights + layer->bias_offset, bias_gradient,

@@ -127,7 +127,7 @@ static bool advance_front(Front *front, char *buffer, bool is_last, const Front 
         chain->layers->conv.next_input = get_next_image(front, 0);
     if (!front->has_started)
         memcpy(chain->weights, tensor, 4 * chain->value_count);
-    else if (!backward_chain(chain, NULL, 1))
+    else if (!backward_chain(chain, NULL, NULL, 1))
         return false;
     front->has_started = true;
     if (is_last)

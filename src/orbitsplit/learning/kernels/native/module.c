@@ -167,6 +167,7 @@ static PyObject *count_samples(PyObject *module, PyObject *arguments) {
 
 #include "back.h"
 #include "front.h"
+#include "passes.h"
 #include "payload.h"
 #include "program.h"
 #include "vectors.h"
@@ -185,6 +186,8 @@ static PyMethodDef methods[] = {
     {"create_front", create_front, METH_VARARGS, NULL},
     {"advance_fronts", advance_fronts, METH_VARARGS, NULL},
     {"step_back", step_back, METH_VARARGS, NULL},
+    {"forward_pass", forward_pass, METH_VARARGS, NULL},
+    {"backward_pass", backward_pass, METH_VARARGS, NULL},
     {"count_samples", count_samples, METH_VARARGS, NULL},
     {"list_instruction_sets", list_instruction_sets, METH_NOARGS, NULL},
     {"get_instruction_set", get_instruction_set, METH_NOARGS, NULL},
