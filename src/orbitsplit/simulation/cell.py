@@ -39,7 +39,7 @@ from orbitsplit.simulation.exchange_times import compute_mean_loss_us
 from orbitsplit.simulation.link_meter import LinkMeter
 from orbitsplit.simulation.link_quality import PERFECT_QUALITY, get_sensor_link_quality
 from orbitsplit.simulation.round_schedule import ScheduledExchanges, compute_schedule
-from orbitsplit.simulation.selective_repeat import draw_sensor_repeats
+from orbitsplit.simulation.sensor_losses import RoundLosses
 from orbitsplit.simulation.sensor_transfer import SensorTransfer, add_sleep_time
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
@@ -70,6 +70,7 @@ class Cell:
         self._departures: list[tuple[int, int]] = []  # when the link layer reports which sensor
         self._unreached: set[int] = set()  # the round's sensors that have missed a message
         self._counter = 0
+        self._losses: RoundLosses | None = None
         self._links: dict[int, SensorLink] = {}
         self._transfers: dict[int, SensorTransfer] = {}
         # Before its `end_us`, this is every sensor's link, and a message is handled once for all.
@@ -474,14 +475,16 @@ class Cell:
         quality, delay_us = self._quality, 0
         lossless_us = compute_transmission_us(byte_count, kbit_s)
         if quality.loss_fraction:
-            repeats = draw_sensor_repeats(
-                self._world, quality.loss_fraction, sensor, message, kbit_s
-            )
-            byte_count, delay_us = byte_count + repeats.count_bytes(), repeats.delay_us
+            if not self._losses or self._losses.invited_us != message.tag.invited_us:
+                self._losses = RoundLosses(self._world, quality.loss_fraction, message.tag)
+            index = self._losses.get_message_index(message)
+            offsets = self._losses.get_losses(sensor).get(index, [])
+            repeated_count, delay_us = self._losses.measure_repeats(offsets, index, kbit_s)
+            byte_count += repeated_count
             if isinstance(message, (Activations, FrontWeights)):
-                self.trainer.count_bytes(message.tag, 0, repeats.count_bytes())
+                self.trainer.count_bytes(message.tag, 0, repeated_count)
             elif not isinstance(message, StepRefusal):
-                self.trainer.count_bytes(message.tag, repeats.count_bytes(), 0)
+                self.trainer.count_bytes(message.tag, repeated_count, 0)
         finish_us = start_us + compute_transmission_us(byte_count, kbit_s) + delay_us
         lost_us = finish_us - start_us - lossless_us
         finish_us = add_sleep_time(self._world.sensors, sensor, start_us, finish_us)

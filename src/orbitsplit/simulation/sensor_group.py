@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Iterable
-from functools import partial
 
 import numpy as np
 
@@ -15,13 +14,14 @@ from orbitsplit.protocol.training.steps import (
     RoundExtension,
     ScheduledRound,
     ScheduleReply,
+    StepTag,
     ToSensor,
 )
 from orbitsplit.records.layout import HISTORY_DIRECTORY
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
 from orbitsplit.simulation.link_quality import get_sensor_link_quality
-from orbitsplit.simulation.selective_repeat import count_repeated_bytes
+from orbitsplit.simulation.sensor_losses import RoundLosses
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
@@ -42,6 +42,7 @@ class SensorGroup:
         self._boot_us: dict[int, int] = {}  # of the sensors that are up
         self._sensors: dict[int, Sensor] = {}  # created on first use
         self._expiries: deque[tuple[int, list[int]]] = deque()
+        self._losses: dict[int, RoundLosses] = {}  # of each relay's last round
         self._has_read_log = False
         is_limited = world.scenario.energy.deplete_batteries
         self._batteries = Batteries(world, self._effects) if is_limited else None
@@ -95,10 +96,8 @@ class SensorGroup:
             return deliver_round(self._effects, sensors, message)
         if isinstance(message, Invitation | RoundExtension):
             self._expiries.append((message.expires_us, list(message.attachments)))
-        loss_fraction = get_sensor_link_quality(self._world, message.tag.relay).loss_fraction
-        count_repeats = (
-            partial(count_repeated_bytes, self._world, loss_fraction) if loss_fraction else None
-        )
+        losses = self._get_losses(message.tag)
+        count_repeats = losses.count_repeated_bytes if losses else None
         if self._batteries:
             return self._batteries.deliver_message(sensors, time_us, message, count_repeats)
         return deliver_message(self._world, sensors, time_us, message, count_repeats)
@@ -127,6 +126,15 @@ class SensorGroup:
             close_steps(self._world, self._storage, self._log_name, now_us)
             if self._batteries:
                 self._batteries.apply_history(self._storage.read_log(self._log_name))
+
+    def _get_losses(self, tag: StepTag) -> RoundLosses | None:
+        losses = self._losses.get(tag.relay)
+        if losses is None or losses.invited_us != tag.invited_us:
+            loss_fraction = get_sensor_link_quality(self._world, tag.relay).loss_fraction
+            if not loss_fraction:
+                return None
+            losses = self._losses[tag.relay] = RoundLosses(self._world, loss_fraction, tag)
+        return losses
 
     def _get_sensor(self, sensor: int) -> Sensor:
         state = self._sensors.get(sensor)

@@ -166,7 +166,7 @@ class Batteries:
         cost_nj = costs.round_nj
         if count_repeats:
             for step in range(costs.step_count + 1):
-                byte_counts = count_repeats(sensor, replace(tag, step=step))
+                byte_counts = count_repeats(sensor, step)
                 cost_nj += compute_radio_nj(self._environment.scenario.energy, *byte_counts)
         is_short = self._spent_nj.get(sensor, 0.0) > self._capacity_nj - cost_nj
         if is_short and sensor not in self._depleted:

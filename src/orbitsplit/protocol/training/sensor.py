@@ -25,8 +25,8 @@ from orbitsplit.protocol.training.steps import (
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
 
-# By a sensor and its reply's tag: the repeated bytes of the message that it answers, and of the reply.
-RepeatLookup = Callable[[int, StepTag], tuple[int, int]]
+# By a sensor and a step: the repeated bytes of the request, and of the sensor's reply.
+RepeatLookup = Callable[[int, int], tuple[int, int]]
 
 
 class Sensor:
@@ -241,7 +241,7 @@ def deliver_message(
     if reply and count_repeats:
         for sensor in sensors:
             if sensor.index in reply.attachments:
-                sensor.record_repeats(now_us, *count_repeats(sensor.index, reply.tag))
+                sensor.record_repeats(now_us, *count_repeats(sensor.index, reply.tag.step))
     return reply
 
 
