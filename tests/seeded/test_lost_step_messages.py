@@ -9,6 +9,7 @@ from tests.seeded.trial import Trial
 
 from orbitsplit.records.events import StepAbandoned, StepApplied
 from orbitsplit.simulation.cell import Cell
+from orbitsplit.simulation.sensor_links import SensorLinks
 
 LOSS_FRACTION = 0.1
 SEEDS = [seed for seed in range(100) if get_profile(seed) == "disks_survive"][:6]
@@ -16,18 +17,18 @@ SEEDS = [seed for seed in range(100) if get_profile(seed) == "disks_survive"][:6
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_steps_have_one_outcome_although_messages_are_lost(seed, monkeypatch):
-    generator, add_event = random.Random(seed), Cell._add_event
+    generator, add_event = random.Random(seed), SensorLinks.add_event
 
-    def drop_messages(cell, arrival_us, message):
+    def drop_messages(links, arrival_us, message):
         attachments = {
             sensor: attachment
             for sensor, attachment in message.attachments.items()
             if generator.random() >= LOSS_FRACTION
         }
         if attachments:
-            add_event(cell, arrival_us, replace(message, attachments=attachments))
+            add_event(links, arrival_us, replace(message, attachments=attachments))
 
-    monkeypatch.setattr(Cell, "_add_event", drop_messages)
+    monkeypatch.setattr(SensorLinks, "add_event", drop_messages)
     monkeypatch.setattr(Cell, "_schedule_round", lambda *_: False)
     trial = Trial(seed)
     trial.run()

@@ -223,7 +223,8 @@ class Trial:
 
     def _run_recovery(self):
         expected_count = len(self.versions) + RECOVERY_VERSION_COUNT
-        while len(self.versions) < expected_count:  # the simulation fails a job that stalls
+        # The simulation fails a job that stalls, and stops one whose batteries are depleted.
+        while len(self.versions) < expected_count and not self._simulation.stop_reason:
             self._simulation.run_slot()
         if not self.specification.has_time_bounds:
             self._run_without_delays()

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import operator
 import os
 from collections import defaultdict
 
@@ -15,38 +16,52 @@ from tests.seeded.trial import Trial
 import orbitsplit
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.training.sensor import Sensor
-from orbitsplit.protocol.training.steps import ScheduledRound
+from orbitsplit.protocol.training.steps import Gradient, ScheduledRound
 from orbitsplit.protocol.training.trainer import Trainer
 from orbitsplit.records import events
 from orbitsplit.records.scheduled_rounds import resolve_schedules
+from orbitsplit.scenario.sections.network import Impairment
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.host import Host
-from orbitsplit.simulation.round_schedule import ScheduledExchanges
+from orbitsplit.simulation.sensor_links import SensorLinks
 
-SEED_COUNT = int(os.environ.get("ROUND_SCHEDULE_SEED_COUNT", "40"))
+SEED_COUNT = int(os.environ.get("ROUND_SCHEDULE_SEED_COUNT", "60"))
+EARLY_ROWS = (events.RelayAdopted, events.BatteriesReported)
+BATTERY_WH = 1e-4
 SLOW_PROFILES = ("long_job", "long_routes", "orbits")
 SEEDS = [seed for seed in range(SEED_COUNT) if get_profile(seed) not in SLOW_PROFILES]
-# Fault-free seeds in which a schedule of two stages is refused. Few seeds have that case.
-SEEDS += [seed for seed in (105, 367) if seed >= SEED_COUNT]
 
 
 def change_sections(specification, **changes):
-    """Return `specification` with lossless links, lookahead, and the fields in `changes`."""
-    changes["links"] = {"loss_fraction": 0, "duplicate_fraction": 0, "impairments": ()}
+    """Return `specification` with lookahead, and the fields in `changes`."""
     changes["runtime"] = {"cell_lookahead": True}
     scenario = specification.scenario
     sections = {name: replace(getattr(scenario, name), **changes[name]) for name in changes}
     return dataclasses.replace(specification, scenario=replace(scenario, **sections))
 
 
-def draw_schedulable_specification(generator, seed, directory):
-    """Draw a trial with sensors that differ, move and time out."""
-    choose = generator.choice
+def draw_field_specification(generator, seed, directory):
+    """Draw a trial with sensors that differ, move, sleep, time out, run down and lose frames."""
+    choose, specification = generator.choice, draw_specification(generator, seed, directory)
+    impairment = Impairment(
+        tier="sensor",
+        loss_fraction=choose([0, 0, 0.005, 0.3]),
+        duplicate_fraction=choose([0, 0, 0, 0.2]),
+        latency_s=choose([0, 0, 0.7]),
+        **choose([{}, {}, {}, {"late_fraction": 0.2, "late_delay_s": 20}]),
+    )
     return change_sections(
-        draw_specification(generator, seed, directory),
-        sensors={"step_time_sigma": choose([0, 0.5]), "rate_sigma": choose([0, 0, 2])},
+        specification,
+        links={"impairments": (*specification.scenario.links.impairments, impairment)},
+        sensors={
+            "step_time_sigma": choose([0, 0.5]),
+            "rate_sigma": choose([0, 0, 2]),
+            "awake_fraction": choose([1, 1, 0.5, 0.9]),
+            "duty_period_s": choose([15, 60]),
+        },
+        energy=choose([{}, {}, {"deplete_batteries": True, "battery_wh": BATTERY_WH}]),
         training={"steps_per_round": choose([1, 2, 4])},
-        round={"step_timeout_s": choose([None, None, 6, 7, 60])},
+        round={"step_timeout_s": choose([None, None, None, 6, 7, 60])},
         mobility={
             "mobile_fraction": choose([0, 0.5, 1]),
             "mean_dwell_s": choose([30, 300]),
@@ -57,7 +72,9 @@ def draw_schedulable_specification(generator, seed, directory):
 
 def draw_mobile_specification(generator, seed, directory):
     mobility = {"mobile_fraction": 0.7, "mean_dwell_s": 300}
-    return change_sections(draw_specification(generator, seed, directory), mobility=mobility)
+    links = {"loss_fraction": 0, "duplicate_fraction": 0, "impairments": ()}
+    specification = draw_specification(generator, seed, directory)
+    return change_sections(specification, mobility=mobility, links=links)
 
 
 def simulate_trial(seed):
@@ -65,7 +82,7 @@ def simulate_trial(seed):
 
     An idle sensor logs its moves late, so the moves that a kill would leave are returned too.
     """
-    trial, rows_by_client = Trial(seed, draw_schedulable_specification), defaultdict(list)
+    trial, rows_by_client = Trial(seed, draw_field_specification), defaultdict(list)
     logs, move_counts = trial._files.logs, []
 
     def count_moves():
@@ -80,19 +97,20 @@ def simulate_trial(seed):
         for row in resolve_schedules(logs[name]):
             rows_by_client[name, getattr(row, "sensor", None)].append(row)
     for rows in rows_by_client.values():  # A cell's rows and its relay's are appended separately.
-        rows.sort(key=lambda row: (row.time_us, not isinstance(row, events.RelayAdopted)))
+        rows.sort(key=lambda row: (row.time_us, not isinstance(row, EARLY_ROWS)))
     return rows_by_client, trial.events, [entry.version for entry in trial.versions], move_counts
 
 
 @pytest.fixture
 def refusing_sensors(monkeypatch):
-    """Mobile sensors refuse some invitations, as they do when they have a later version."""
+    """Sensors that have moved refuse some invitations, as they do when they have a later version."""
     can_join = Sensor.can_join
 
     def refuse_some(sensor, now_us, invitation):
-        is_refusing = hash((sensor.index, invitation.tag.invited_us)) % 7 == 0
+        invited_us = invitation.tag.invited_us
+        is_refusing = hash((sensor.index, invited_us)) % 3 == 0
         return can_join(sensor, now_us, invitation) and not (
-            is_refusing and sensor._environment.mobility.is_mobile[sensor.index]
+            is_refusing and invitation.confirmed_us < invited_us
         )
 
     monkeypatch.setattr(Sensor, "can_join", refuse_some)
@@ -100,20 +118,41 @@ def refusing_sensors(monkeypatch):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_both_paths_give_the_same_history_and_versions(seed, refusing_sensors, monkeypatch):
-    scheduled = simulate_trial(seed)
+    """Trials draw their faults by slot, so those with faults keep the slots of the early hold."""
+    schedule_round = Cell._schedule_round
+    if get_profile(seed) != "fault_free":
+        monkeypatch.setattr(Cell, "_schedule_round", lambda *args: schedule_round(*args) and False)
+    *scheduled, move_counts = simulate_trial(seed)
     monkeypatch.setattr(Cell, "_schedule_round", lambda *_: False)
-    assert scheduled == simulate_trial(seed)
+    *stepwise, stepwise_move_counts = simulate_trial(seed)
+    assert scheduled == stepwise
+    assert all(map(operator.ge, move_counts, stepwise_move_counts))  # A probe logs some earlier.
 
 
-def test_seeds_have_accepted_and_refused_schedules_and_probes(refusing_sensors, monkeypatch):
-    cases, add_replies = set(), ScheduledExchanges.add_replies
+def test_seeds_predict_every_kind_of_round(refusing_sensors, monkeypatch):
+    cases, deliver, transmit_step = set(), Host.deliver_to_sensors, SensorLinks.transmit_step
 
-    def record_case(exchanges, replies):
-        add_replies(exchanges, replies)
-        cases.add((tuple(is_probe for _, is_probe in exchanges._stages), exchanges.is_refused))
+    def record_schedule(host, deliveries, global_us):
+        replies, (_, scheduled) = deliver(host, deliveries, global_us), deliveries[0]
+        if isinstance(scheduled, ScheduledRound):
+            cases.update(type(message).__name__ for message, _ in scheduled.deliveries)
+            count = sum(len(reply.attachments) for _, reply in replies)
+            if scheduled.is_probe:
+                cases.add("accepted" if count == len(scheduled.attachments) else "refused")
+            levels = [item for _, reply in replies for item in reply.battery_levels.values()]
+            cases.update("charged" if all(item.values()) else "depleted" for item in levels)
+        return replies
 
-    monkeypatch.setattr(ScheduledExchanges, "add_replies", record_case)
-    expected = set(itertools.product([(False,), (False, False), (True, False)], [False, True]))
+    def record_step(links, *arguments):
+        step = transmit_step(links, *arguments)
+        cases.add(("one event" if step else "events", bool(links._losses)))
+        return step
+
+    monkeypatch.setattr(Host, "deliver_to_sensors", record_schedule)
+    monkeypatch.setattr(SensorLinks, "transmit_step", record_step)
+    expected = {"Invitation", "Gradient", "StepRefusal", "RoundExtension"}
+    expected |= {"accepted", "refused", "charged", "depleted"}
+    expected |= set(itertools.product(["one event", "events"], [False, True]))
     for seed in SEEDS:
         if cases != expected:
             simulate_trial(seed)
@@ -127,13 +166,18 @@ def test_history_is_valid_if_a_group_dies_before_it_replies(tmp_path, monkeypatc
     def lose_one_group(host, deliveries, global_us):
         """Lose one round of a single group, and one group of a round that has two."""
         time_us, message = deliveries[0]
-        if not isinstance(message, ScheduledRound) or message.is_probe:
+        if not isinstance(message, ScheduledRound) or len(message.deliveries) < 2:
             return deliver(host, deliveries, global_us)
-        groups = {sensor: host._placement.sensor_groups[sensor] for sensor in message.arrivals_us}
+        groups = {sensor: host._placement.sensor_groups[sensor] for sensor in message.attachments}
         if (group_count := len(set(groups.values()))) in lost_by_group_count:
             return deliver(host, deliveries, global_us)
         lost = {item for item in groups if groups[item] == groups[min(message.attachments)]}
-        lost_by_group_count[group_count] = (min(lost), message.arrivals_us[min(lost)][1])
+        gradient_us = next(
+            times_us[min(lost)]
+            for request, times_us in message.deliveries
+            if isinstance(request, Gradient) and min(lost) in times_us
+        )
+        lost_by_group_count[group_count] = (min(lost), gradient_us)
         nodes = [sensor_nodes[sensor] for sensor in sorted(lost)]
         trial.events.append(events.FaultFired(time_us, -1, "crash", nodes, "intact", time_us, 0.0))
         if not has_logged:
@@ -154,14 +198,14 @@ def test_history_is_valid_if_a_group_dies_before_it_replies(tmp_path, monkeypatc
 
 
 def test_schedule_does_not_replace_the_gradients_of_a_relay_without_a_fault(monkeypatch):
-    complete_schedule = Trainer.complete_schedule
+    confirm_steps = Trainer.confirm_steps
 
     def omit_gradients(trainer, *arguments):
-        complete_schedule(trainer, *arguments)
+        confirm_steps(trainer, *arguments)
         history = trainer.effects.history
         history[:] = [row for row in history if not isinstance(row, events.GradientsSent)]
 
-    monkeypatch.setattr(Trainer, "complete_schedule", omit_gradients)
+    monkeypatch.setattr(Trainer, "confirm_steps", omit_gradients)
     seed = next(seed for seed in SEEDS if get_profile(seed) == "fault_free")
     with pytest.raises(ViolationError, match=r"F3: .* but did not log it"):
         Trial(seed, draw_mobile_specification).run()

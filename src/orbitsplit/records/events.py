@@ -91,13 +91,14 @@ class GradientsSent(RelayRow, tag=10):
 class GradientsScheduled(RelayRow, tag=11):
     """At each of `steps_us`, the relay sends a gradient to those of `sensors` that accept.
 
-    A second row without `sensors` withdraws it.
+    In format 4, a second row without `sensors` withdraws it.
     `scheduled_rounds.py` resolves this row and `ScheduleAccepted`, so no reader sees them.
     """
 
     base_version: int
     steps_us: list[int]
     sensors: list[int]
+    step_counts: list[int] = []  # of each sensor; empty if all take every step
 
 
 class BatteriesReported(RelayRow, tag=12):

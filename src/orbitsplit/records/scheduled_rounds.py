@@ -51,8 +51,8 @@ def resolve_schedules(
         elif isinstance(row, ScheduleAccepted) and (
             schedule := schedules.get((row.relay, row.time_us))
         ):
-            logged = first_steps.get((row.relay, schedule.steps_us[0]), ())
-            if row.sensors[0] not in logged:  # A process replies for all of these, or none.
+            logged = set(first_steps.get((row.relay, schedule.steps_us[0]), ()))
+            if logged.isdisjoint(row.sensors):  # A process replies for all of these, or none.
                 gradient_rows = _list_gradient_rows(schedule, row)
                 if inferred_rows is not None:
                     inferred_rows += gradient_rows
@@ -62,14 +62,18 @@ def resolve_schedules(
 def _list_gradient_rows(
     schedule: GradientsScheduled, accepted: ScheduleAccepted
 ) -> list[GradientsSent]:
-    pairs = [
-        pair
-        for pair in zip(accepted.sensors, accepted.attachments, strict=True)
-        if pair[0] in schedule.sensors
-    ]
-    sensors, attachments = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
-    return [
-        GradientsSent(time_us, schedule.relay, schedule.base_version, step, sensors, attachments)
-        for step, time_us in enumerate(schedule.steps_us)
-        if sensors
-    ]
+    step_counts = schedule.step_counts or [len(schedule.steps_us)] * len(schedule.sensors)
+    attachments, rows = dict(zip(accepted.sensors, accepted.attachments, strict=True)), []
+    for step, time_us in enumerate(schedule.steps_us):
+        if sensors := [
+            sensor
+            for sensor, step_count in zip(schedule.sensors, step_counts, strict=True)
+            if step < step_count and sensor in attachments
+        ]:
+            numbers = [attachments[sensor] for sensor in sensors]
+            rows.append(
+                GradientsSent(
+                    time_us, schedule.relay, schedule.base_version, step, sensors, numbers
+                )
+            )
+    return rows

@@ -26,14 +26,9 @@ class Conditions:
         self.states = bytearray([DOWN]) * world.node_table.node_limit
         self.boot_times_us: dict[int, int] = {}  # of satellites and relays; -1 while down
         self.is_training_stopped = False
-        self.is_undisturbed = True  # no node has been stopped, paused, moved or started late
         self._link_faults: dict[int, tuple[str, frozenset[int], float]] = {}
 
     def apply_command(self, time_us: int, command: Command) -> None:
-        if isinstance(command, StopNodes | SetPaused | MoveSensors) or (
-            time_us and isinstance(command, StartNodes)
-        ):
-            self.is_undisturbed = False
         match command:
             case StartNodes() | StopNodes():
                 state = RUNNING if isinstance(command, StartNodes) else DOWN

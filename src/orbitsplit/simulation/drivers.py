@@ -284,7 +284,7 @@ class RelayDriver(Driver):
     def _record_result(self) -> None:
         """Log the result before the relay gets it, so that `verify` need not take its word."""
         result = self._result
-        if self._training_base and (result or self.cell.meter.busy_us):
+        if self._training_base and (result or self.cell.links.meter.busy_us):
             version = self._training_base.info.number
             self.context.append_history(
                 TrainingComputed(
@@ -293,7 +293,7 @@ class RelayDriver(Driver):
                     version,
                     result.payload_digest if result else b"",
                     len(result.update.payload) if result else 0,
-                    self.cell.meter.busy_us,
+                    self.cell.links.meter.busy_us,
                 )
             )
 

@@ -2,21 +2,27 @@
 
 from collections import deque
 from collections.abc import Iterable
+from typing import cast
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbitsplit.protocol.training.batteries import Batteries
 from orbitsplit.protocol.training.effects import TrainingEffects
-from orbitsplit.protocol.training.sensor import Sensor, deliver_message, deliver_round
+from orbitsplit.protocol.training.sensor import RepeatLookup, Sensor, deliver_message
 from orbitsplit.protocol.training.steps import (
+    ArrivalTimes,
     FromSensor,
+    Gradient,
     Invitation,
     RoundExtension,
     ScheduledRound,
     ScheduleReply,
+    StepRefusal,
     StepTag,
     ToSensor,
 )
+from orbitsplit.records.events import ScheduleAccepted
 from orbitsplit.records.layout import HISTORY_DIRECTORY
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
@@ -81,7 +87,9 @@ class SensorGroup:
             state.advance_time(now_us - 1)
         return states
 
-    def deliver_message(self, time_us: int, message: ToSensor) -> FromSensor | ScheduleReply | None:
+    def deliver_message(
+        self, time_us: int, message: ToSensor | ScheduledRound
+    ) -> FromSensor | ScheduleReply | None:
         """Give `message` to those of its sensors that are in this group, and up."""
         states, boot_times_us = self._sensors, self._boot_us
         sensors = [
@@ -89,18 +97,14 @@ class SensorGroup:
             for sensor in message.attachments
             if time_us >= boot_times_us.get(sensor, NEVER_US)
         ]
-        if isinstance(message, ScheduledRound):
-            # No step stays open, but the expiry also logs the moves up to it, as after any round.
-            if mobile := list(filter(self._world.mobility.is_mobile.item, message.attachments)):
-                self._expiries.append((message.expires_us, mobile))
-            return deliver_round(self._effects, sensors, message)
-        if isinstance(message, Invitation | RoundExtension):
-            self._expiries.append((message.expires_us, list(message.attachments)))
         losses = self._get_losses(message.tag)
         count_repeats = losses.count_repeated_bytes if losses else None
-        if self._batteries:
-            return self._batteries.deliver_message(sensors, time_us, message, count_repeats)
-        return deliver_message(self._world, sensors, time_us, message, count_repeats)
+        if not isinstance(message, ScheduledRound):
+            times_us = dict.fromkeys(message.attachments, time_us)
+            return self._deliver_to_sensors(sensors, message, times_us, count_repeats)
+        if message.is_probe:
+            return self._answer_probe(sensors, message, count_repeats)
+        return self._take_schedule(sensors, message, count_repeats)
 
     def finish_exchange(self, global_us: int) -> None:
         """Time out the rounds that no cell can still reach, and write the history."""
@@ -119,6 +123,55 @@ class SensorGroup:
             if self._batteries:
                 self._batteries.release_history()
             history.clear()
+
+    def _deliver_to_sensors(
+        self,
+        sensors: list[Sensor],
+        message: ToSensor,
+        times_us: ArrivalTimes,
+        count_repeats: RepeatLookup | None,
+    ) -> FromSensor | None:
+        if isinstance(message, (Invitation, RoundExtension)):
+            self._expiries.append((message.expires_us, list(times_us)))
+        if self._batteries:
+            return self._batteries.deliver_message(sensors, message, times_us, count_repeats)
+        return deliver_message(self._world, sensors, message, times_us, count_repeats)
+
+    def _answer_probe(
+        self, sensors: list[Sensor], probe: ScheduledRound, count_repeats: RepeatLookup | None
+    ) -> ScheduleReply:
+        [(invitation, times_us)] = probe.deliveries
+        attachments = {
+            sensor.index: sensor.attachment
+            for sensor in sensors
+            if sensor.can_join(times_us[sensor.index], cast(Invitation, invitation))
+        }
+        if batteries := self._batteries:
+            for index in batteries.list_short_sensors(list(attachments), probe.tag, count_repeats):
+                del attachments[index]
+        return ScheduleReply(attachments, probe.tag, {})
+
+    def _take_schedule(
+        self, sensors: list[Sensor], scheduled: ScheduledRound, count_repeats: RepeatLookup | None
+    ) -> ScheduleReply:
+        tag, result = scheduled.tag, ScheduleReply({}, scheduled.tag, {})
+        joined = result.attachments
+        for index, (message, times_us) in enumerate(scheduled.deliveries):
+            receivers = [sensor for sensor in sensors if sensor.index in times_us]
+            if isinstance(message, (Gradient, StepRefusal)):
+                receivers = [sensor for sensor in receivers if sensor.index in joined]
+                message = replace(message, attachments=joined)
+            if receivers and (
+                reply := self._deliver_to_sensors(receivers, message, times_us, count_repeats)
+            ):
+                joined |= reply.attachments
+                if reply.battery_levels:
+                    result.battery_levels[index] = reply.battery_levels
+        if joined:
+            self._effects.history.append(
+                ScheduleAccepted(tag.invited_us, tag.relay, list(joined), list(joined.values()))
+            )
+        return result
 
     def _close_inherited_steps(self, now_us: int) -> None:
         if not self._has_read_log:

@@ -16,7 +16,6 @@ class SensorTransfer(NamedTuple):
     start_us: int
     finish_us: int
     busy_until_us: int  # its arrival; for a message to the sensor, the start of the reply
-    lost_us: int = 0  # that its repeated frames added at its start
     closed_us: int = NEVER_US  # since when a fault has closed the link
 
     def change_rate(

@@ -4,7 +4,6 @@ A sensor pays for each step's arithmetic, and for each message that it accepts o
 round only if it can pay for all of it, so a battery ends no open step. The charge is a function of the sensor's history, which outlives a crash.
 """
 
-import functools
 import sys
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -17,6 +16,7 @@ from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.sensor import RepeatLookup, Sensor, deliver_message
 from orbitsplit.protocol.training.steps import (
     Activations,
+    ArrivalTimes,
     FromSensor,
     FrontWeights,
     Invitation,
@@ -93,10 +93,10 @@ class Batteries:
         self._spent_nj: dict[int, float] = {}
         self._depleted: set[int] = set()
         self._applied_row_count = 0  # of `effects.history`
+        self._costs = (0, compute_round_costs(environment, 0))  # of the last base version
 
     def apply_history(self, rows: Iterable[Row]) -> None:
-        energy = self._environment.scenario.energy
-        get_costs = functools.cache(functools.partial(compute_round_costs, self._environment))
+        energy, get_costs = self._environment.scenario.energy, self._get_costs
         for row in rows:
             if isinstance(row, StepSent):
                 costs = get_costs(row.base_version)
@@ -125,28 +125,51 @@ class Batteries:
     def deliver_message(
         self,
         sensors: list[Sensor],
-        now_us: int,
         message: ToSensor,
+        times_us: ArrivalTimes,
         count_repeats: RepeatLookup | None,
     ) -> FromSensor | None:
         """Like `deliver_message`. The replies to an invitation and to a last gradient have levels."""
         reporting, tag = [], message.tag
         if isinstance(message, Invitation):
-            reporting = [sensor.index for sensor in sensors if sensor.can_join(now_us, message)]
-            self._apply_new_rows()
-            for index in reporting:
-                self._detect_depletion(index, now_us, tag, count_repeats)
+            reporting = [
+                sensor.index
+                for sensor in sensors
+                if sensor.can_join(times_us[sensor.index], message)
+            ]
+            self._detect_depletions(reporting, times_us, tag, count_repeats)
             sensors = [sensor for sensor in sensors if sensor.index not in self._depleted]
-        reply = deliver_message(self._environment, sensors, now_us, message, count_repeats)
-        self._apply_new_rows()
+        reply = deliver_message(self._environment, sensors, message, times_us, count_repeats)
         if isinstance(reply, FrontWeights):
             reporting = list(reply.attachments)
-            for index in reporting:
-                self._detect_depletion(index, now_us, tag, None)
+            self._detect_depletions(reporting, times_us, tag, None)
         if not reporting:
             return reply
+        self._apply_new_rows()
         levels = {sensor: self._get_level(sensor) for sensor in reporting}
         return replace(reply or Activations({}, tag), battery_levels=levels)
+
+    def list_short_sensors(
+        self, sensors: list[int], tag: StepTag, count_repeats: RepeatLookup | None
+    ) -> list[int]:
+        """Return those of `sensors` that cannot pay for the round of `tag`, with its repeated frames."""
+        self._apply_new_rows()
+        costs, short_sensors = self._get_costs(tag.base_version), []
+        for sensor in sensors:
+            cost_nj = costs.round_nj
+            if count_repeats:
+                for step in range(costs.step_count + 1):
+                    byte_counts = count_repeats(sensor, step)
+                    cost_nj += compute_radio_nj(self._environment.scenario.energy, *byte_counts)
+            is_short = self._spent_nj.get(sensor, 0.0) > self._capacity_nj - cost_nj
+            if is_short or sensor in self._depleted:
+                short_sensors.append(sensor)
+        return short_sensors
+
+    def _get_costs(self, base_version: int) -> RoundCosts:
+        if base_version != self._costs[0]:
+            self._costs = (base_version, compute_round_costs(self._environment, base_version))
+        return self._costs[1]
 
     def _apply_new_rows(self) -> None:
         history = self._effects.history
@@ -158,17 +181,14 @@ class Batteries:
         level = 1 - self._spent_nj.get(sensor, 0.0) / self._capacity_nj
         return 0.0 if sensor in self._depleted else max(level, sys.float_info.min)
 
-    def _detect_depletion(
-        self, sensor: int, now_us: int, tag: StepTag, count_repeats: RepeatLookup | None
+    def _detect_depletions(
+        self,
+        sensors: list[int],
+        times_us: ArrivalTimes,
+        tag: StepTag,
+        count_repeats: RepeatLookup | None,
     ) -> None:
-        """Deplete `sensor` if it cannot pay for the round of `tag`, with its repeated frames."""
-        costs = compute_round_costs(self._environment, tag.base_version)
-        cost_nj = costs.round_nj
-        if count_repeats:
-            for step in range(costs.step_count + 1):
-                byte_counts = count_repeats(sensor, step)
-                cost_nj += compute_radio_nj(self._environment.scenario.energy, *byte_counts)
-        is_short = self._spent_nj.get(sensor, 0.0) > self._capacity_nj - cost_nj
-        if is_short and sensor not in self._depleted:
-            self._depleted.add(sensor)
-            self._effects.history.append(BatteryDepleted(now_us, sensor))
+        for sensor in self.list_short_sensors(sensors, tag, count_repeats):
+            if sensor not in self._depleted:
+                self._depleted.add(sensor)
+                self._effects.history.append(BatteryDepleted(times_us[sensor], sensor))

@@ -11,16 +11,15 @@ from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.steps import (
     Activations,
+    ArrivalTimes,
     FromSensor,
-    FrontWeights,
     Gradient,
     Invitation,
     RoundExtension,
-    ScheduledRound,
-    ScheduleReply,
     StepRefusal,
     StepTag,
     ToSensor,
+    create_reply,
 )
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
@@ -108,20 +107,6 @@ class Sensor:
             self._join_round(now_us, invitation)
         return is_joining
 
-    def take_round(self, scheduled: ScheduledRound) -> None:
-        """Join a round that `can_join` has allowed, and take all of its steps."""
-        invited_us, *gradients_us = scheduled.arrivals_us[self.index]
-        self._join_round(invited_us, scheduled)
-        tag, history = scheduled.tag, self._effects.history
-        key = (self.index, tag.relay, self.attachment, tag.base_version)
-        for step, time_us in enumerate(gradients_us):
-            history += (
-                events.StepApplied(time_us, *key, step),
-                events.StepSent(time_us, *key, step + 1),
-            )
-        history.pop()  # The last gradient is answered with the front layers.
-        self.tag, self._expires_us = None, NEVER_US
-
     def accept_gradient(self, now_us: int, gradient: Gradient, next_tag: StepTag | None) -> bool:
         """Return whether this sensor applies `gradient`, and so sends step `next_tag` or its layers."""
         self.advance_time(now_us)
@@ -206,71 +191,36 @@ def list_unsent_activations(
     return [row] if abandoned_us <= row.time_us + step_us else []
 
 
-def deliver_round(
-    effects: TrainingEffects, sensors: list[Sensor], scheduled: ScheduledRound
-) -> ScheduleReply:
-    """Have all of `sensors` take the round, or none."""
-    tag, arrivals_us = scheduled.tag, scheduled.arrivals_us
-    if not all(sensor.can_join(arrivals_us[sensor.index][0], scheduled) for sensor in sensors):
-        return ScheduleReply({}, tag)
-    if scheduled.is_probe or not sensors:
-        return ScheduleReply({sensor.index: sensor.attachment for sensor in sensors}, tag)
-    for sensor in sensors:
-        sensor.take_round(scheduled)
-    attachments = {sensor.index: sensor.attachment for sensor in sensors}
-    effects.history.append(
-        events.ScheduleAccepted(
-            tag.invited_us, tag.relay, list(attachments), list(attachments.values())
-        )
-    )
-    return ScheduleReply(attachments, tag)
-
-
 def deliver_message(
     environment: Environment,
     sensors: list[Sensor],
-    now_us: int,
     message: ToSensor,
+    times_us: ArrivalTimes,
     count_repeats: RepeatLookup | None,
 ) -> FromSensor | None:
     """Give `message` to `sensors`. Return the reply of those that have one.
 
     `count_repeats` is None if their links lose no frame.
     """
-    reply = _collect_reply(environment, sensors, now_us, message)
-    if reply and count_repeats:
-        for sensor in sensors:
-            if sensor.index in reply.attachments:
-                sensor.record_repeats(now_us, *count_repeats(sensor.index, reply.tag.step))
-    return reply
-
-
-def _collect_reply(
-    environment: Environment, sensors: list[Sensor], now_us: int, message: ToSensor
-) -> FromSensor | None:
-    tag = message.tag
     if isinstance(message, StepRefusal):
         for sensor in sensors:
-            sensor.handle_refusal(now_us, message)
+            sensor.handle_refusal(times_us[sensor.index], message)
         return None
     if isinstance(message, RoundExtension):
         for sensor in sensors:
-            sensor.extend_round(now_us, message)
+            sensor.extend_round(times_us[sensor.index], message)
         return None
-    if isinstance(message, Invitation):
-        attachments = {
-            sensor.index: sensor.attachment
-            for sensor in sensors
-            if sensor.accept_invitation(now_us, message)
-        }
-        return Activations(attachments, tag) if attachments else None
-    tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
-    is_last = tag.step == environment.get_phase(tag.base_version).scenario.training.steps_per_round
-    attachments = {
-        sensor.index: sensor.attachment
-        for sensor in sensors
-        if sensor.accept_gradient(now_us, message, None if is_last else tag)
-    }
-    if not attachments:
-        return None
-    return FrontWeights(attachments, tag) if is_last else Activations(attachments, tag)
+    reply = create_reply(environment, message, {})
+    attachments, step = reply.attachments, reply.tag.step
+    next_tag = reply.tag if isinstance(reply, Activations) else None
+    for sensor in sensors:
+        index = sensor.index
+        if (
+            sensor.accept_gradient(times_us[index], message, next_tag)
+            if isinstance(message, Gradient)
+            else sensor.accept_invitation(times_us[index], message)
+        ):
+            attachments[index] = sensor.attachment
+            if count_repeats:
+                sensor.record_repeats(times_us[index], *count_repeats(index, step))
+    return reply if attachments else None

@@ -64,18 +64,25 @@ class FrontWeights(StepMessage, frozen=True):
     battery_levels: dict[int, float] | None = None
 
 
-class ScheduledRound(Invitation, frozen=True):
-    """Stands for an invitation and all of its gradients. It is on no link, and has no size.
+ToSensor = Invitation | Gradient | StepRefusal | RoundExtension
+FromSensor = Activations | FrontWeights
+ArrivalTimes = dict[int, int]  # of one message, by sensor
 
-    A group of sensors takes the whole round, unless one of them would refuse the invitation.
+
+class ScheduledRound(StepMessage, frozen=True):
+    """The messages that a round's links deliver to `attachments`. It is on no link, and has no size.
+
+    Their attachments are unknown, and stand for those that the sensors take with the invitation.
     """
 
-    arrivals_us: dict[int, list[int]]  # by sensor: of the invitation, and then of each gradient
-    is_probe: bool  # The group only replies whether it would take the round.
+    deliveries: list[tuple[ToSensor, ArrivalTimes]]
+    is_probe: bool  # A group only replies which sensors would accept these invitations.
 
 
 class ScheduleReply(StepMessage, frozen=True):
-    """`attachments` has the group's sensors that take a `ScheduledRound`, which may be none."""
+    """`attachments` has the group's sensors that join a `ScheduledRound`, which may be none."""
+
+    battery_levels: dict[int, dict[int, float]]  # by the index of the delivery that reports them
 
 
 class MessageSizes(NamedTuple):
@@ -87,8 +94,16 @@ class MessageSizes(NamedTuple):
     front_weights: int
 
 
-ToSensor = Invitation | Gradient | StepRefusal | RoundExtension
-FromSensor = Activations | FrontWeights
+def create_reply(
+    environment: Environment, request: Invitation | Gradient, attachments: dict[int, int]
+) -> FromSensor:
+    """Return the message with which the sensors of `attachments` answer `request`."""
+    tag = request.tag
+    if isinstance(request, Invitation):
+        return Activations(attachments, tag)
+    tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
+    step_count = environment.get_phase(tag.base_version).scenario.training.steps_per_round
+    return (FrontWeights if tag.step == step_count else Activations)(attachments, tag)
 
 
 def count_tensor_bytes(message: StepMessage, learner: Learner) -> int:

@@ -4,7 +4,6 @@ The trainer shares nothing with the rest of the relay between the start of a rou
 result, which is what lets a cell run ahead of the global clock.
 """
 
-import itertools
 import random
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -32,13 +31,13 @@ from orbitsplit.protocol.training.steps import (
     StepRefusal,
     StepTag,
     ToSensor,
-    measure_round_messages,
     measure_step_message,
 )
 from orbitsplit.protocol.training.wakes import find_invitation_times
 from orbitsplit.records.events import (
     BatteriesReported,
     GradientsSent,
+    Row,
     TrainingFinished,
     TrainingStarted,
 )
@@ -73,6 +72,15 @@ class TrainingRound:
     step_limits: dict[int, int] = field(default_factory=dict)  # by straggler
     sent_byte_count: int = 0
     received_byte_count: int = 0
+    fronts: list[int] = field(default_factory=list)  # the sensors that have returned their layers
+
+    def remove_sensors(self, sensors: set[int]) -> None:
+        steps = [[item for item in step if item not in sensors] for step in self.steps]
+        self.steps = list(filter(None, steps))
+        self.fronts = [item for item in self.fronts if item not in sensors]
+        for sensor in sensors:
+            self.step_counts.pop(sensor, None)
+            self.received.pop(sensor, None)
 
 
 class Trainer:
@@ -83,14 +91,13 @@ class Trainer:
         self._base_version = 0  # of the last round that began
         self._relay = relay
         self._round: TrainingRound | None = None
-        self._previous: tuple[int, dict[int, int]] = (-1, {})  # invited_us and step_counts
+        self._previous: TrainingRound | None = None
         # They did not acknowledge an invitation, and have not associated since.
         self.silent_sensors: set[int] = set()
         self._slow_sensors: set[int] = set()  # passed over until a round completes a step
         self._tried_sensors: set[int] = set()  # invited in a usable wake since such a round
         self.timeout_us = NEVER_US
         self.earliest_end_us = 0  # of the round, as long as one sensor's link stays open
-        self.fastest_end_us = 0  # as long as one sensor takes every step
         self.clip_count = 0  # of the last round that ended
         self.plan: RoundPlan | None = None  # of that round, until its arithmetic is done
         self.battery_levels: dict[int, float] = {}  # by sensor, as last reported
@@ -126,14 +133,13 @@ class Trainer:
             tag, now_us, timeouts_us, dict(attachments), back_seed, base.relay_state, expires_us
         )
         self.timeout_us = now_us + timeouts_us[0]
-        self.fastest_end_us = now_us + sum(fastest_us)
         self.earliest_end_us = now_us + min(
             sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
         )
         if step_limits:
             environment.branch_counts["straggler_limited"] += 1
             self._round.step_limits = step_limits
-            self.fastest_end_us = self.earliest_end_us = now_us + fastest_us[0]
+            self.earliest_end_us = now_us + fastest_us[0]
         # Sensors that have stayed since the confirmation can have no later version than the relay.
         mobility, confirmed_us = environment.mobility, base.confirmed_us
         if not any(mobility.has_moved(sensor, confirmed_us, now_us) for sensor in sensors):
@@ -186,17 +192,15 @@ class Trainer:
             return select_sensors(phase, self._relay, now_us, generator, levels, avoided), avoided
         end_us = now_us + self._compute_max_wait_us(self._list_timeouts(sensors), 0, 0)
         overlapped = {sensor for sensor, time_us in times_us.items() if time_us <= end_us}
-        invited_us, step_counts = self._previous
-        if step_counts or invited_us < 0:  # An invited sensor may complete a step across its sleep.
-            overlapped -= set(sensors)
+        if not self._previous or self._previous.steps:
+            overlapped -= set(sensors)  # These may complete a step across a sleep.
         return ([] if overlapped else sensors), avoided
 
     def handle_message(self, now_us: int, message: FromSensor) -> None:
         current, tag, attachments = self._round, message.tag, message.attachments
         if current is None or tag.invited_us != current.tag.invited_us:
-            invited_us, step_counts = self._previous
-            if tag.invited_us == invited_us:
-                self._refuse_message(message, attachments, "late", step_counts)
+            if self._previous and tag.invited_us == self._previous.tag.invited_us:
+                self._refuse_message(message, attachments, "late", self._previous.step_counts)
             return
         if (tag.relay, tag.base_version) != (self._relay, current.tag.base_version):
             self._refuse_message(message, attachments, "misrouted", {})
@@ -220,6 +224,10 @@ class Trainer:
     def is_current(self, tag: StepTag) -> bool:
         """Return whether `tag` is of the open round."""
         return self._round is not None and tag.invited_us == self._round.tag.invited_us
+
+    def awaits_all(self, request: ToSensor) -> bool:
+        """Return whether the open step awaits the replies to `request`, and no others."""
+        return self._round is not None and self._round.awaited.keys() == request.attachments.keys()
 
     def get_expiry_us(self, invitation: Invitation) -> int:
         """Return the end of the round of `invitation`, with the extensions since it was sent."""
@@ -334,40 +342,27 @@ class Trainer:
         current.awaited, current.received, current.step_started_us = remaining, {}, now_us
         self.timeout_us = now_us + current.timeouts_us[tag.step + 1]
 
-    def meets_timeouts(self, completions_us: list[int]) -> bool:
-        """Return whether no step of the new round drops a sensor if each completes at its given time."""
-        current = self._round
-        if current is None or current.step_limits:
-            return False
-        return all(
-            end_us - start_us < timeout_us
-            for (start_us, end_us), timeout_us in zip(
-                itertools.pairwise([current.step_started_us, *completions_us]),
-                current.timeouts_us,
-                strict=True,
-            )
-        )
+    def confirm_steps(self, attachments: dict[int, int], rows: list[Row]) -> None:
+        """Log `rows`, which the last round has produced from predicted replies.
 
-    def complete_schedule(self, completions_us: list[int], attachments: dict[int, int]) -> None:
-        """End the new round, in which the sensors of `attachments` have taken every step."""
-        current = self._round
+        A sensor that is not among `attachments` was lost before it confirmed them, and is left out.
+        """
+        current = self._round or self._previous
         if current is None:
             return
-        tag, sensors = current.tag, sorted(attachments)
-        if sensors:
-            step_count, numbers = len(completions_us) - 1, [attachments[item] for item in sensors]
-            self.effects.history += [
-                GradientsSent(time_us, self._relay, tag.base_version, step, sensors, numbers)
-                for step, time_us in enumerate(completions_us[:-1])
-            ]
-            current.steps = [sensors] * step_count
-            current.step_counts = dict.fromkeys(sensors, step_count)
-            sizes = measure_round_messages(tag, self._environment)
-            current.sent_byte_count += len(sensors) * step_count * sizes.gradient
-            current.received_byte_count += len(sensors) * (
-                step_count * sizes.activations + sizes.front_weights
-            )
-        self._finish_round(completions_us[-1], current, sensors)
+        for known in (current.awaited, current.received):
+            known.update({item: attachments[item] for item in known if item in attachments})
+        if lost := {*current.step_counts, *current.received} - attachments.keys():
+            current.remove_sensors(lost)
+        for row in rows:
+            if isinstance(row, GradientsSent):
+                row.sensors = [sensor for sensor in row.sensors if sensor in attachments]
+                row.attachments = [attachments[sensor] for sensor in row.sensors]
+                if not row.sensors:
+                    continue
+            elif lost and isinstance(row, TrainingFinished):
+                row.clip_count = self._create_plan(current)
+            self.effects.history.append(row)
 
     def _get_step_limit_us(self, current: TrainingRound) -> int:
         """Return the latest end of a transfer for which the other sensors are kept waiting."""
@@ -394,28 +389,10 @@ class Trainer:
         )
 
     def _finish_round(self, now_us: int, current: TrainingRound, fronts: list[int]) -> None:
-        """Every completed step counts, because it changed the back layers."""
-        batch_size, step_counts = (
-            self._get_phase().scenario.training.batch_size,
-            current.step_counts,
-        )
-        clip_counts = {sensor: step_counts[sensor] * batch_size for sensor in fronts or step_counts}
-        if clip_counts:
+        current.fronts = fronts
+        if self._create_plan(current):
             self._slow_sensors.clear()
             self._tried_sensors.clear()
-            seed, invited_us = self._environment.scenario.seed, current.tag.invited_us
-            self.plan = RoundPlan(
-                self._relay,
-                invited_us,
-                current.tag.base_version,
-                current.back_seed,
-                {sensor: derive_seed(seed, sensor, invited_us) for sensor in current.steps[0]},
-                current.steps,
-                clip_counts,
-                bool(fronts),
-                current.relay_state,
-            )
-        self.clip_count = sum(step_counts.values()) * batch_size
         self.effects.history.append(
             TrainingFinished(
                 now_us,
@@ -426,8 +403,26 @@ class Trainer:
                 current.received_byte_count,
             )
         )
-        self._previous = (current.tag.invited_us, step_counts)
-        self._round, self.timeout_us = None, NEVER_US
+        self._previous, self._round, self.timeout_us = current, None, NEVER_US
+
+    def _create_plan(self, current: TrainingRound) -> int:
+        """Return the clip count. Every completed step counts, because it changed the back layers."""
+        batch_size, counts = self._get_phase().scenario.training.batch_size, current.step_counts
+        seed, invited_us = self._environment.scenario.seed, current.tag.invited_us
+        self.plan, self.clip_count = None, sum(counts.values()) * batch_size
+        if counts:
+            self.plan = RoundPlan(
+                self._relay,
+                invited_us,
+                current.tag.base_version,
+                current.back_seed,
+                {sensor: derive_seed(seed, sensor, invited_us) for sensor in current.steps[0]},
+                current.steps,
+                {sensor: counts[sensor] * batch_size for sensor in current.fronts or counts},
+                bool(current.fronts),
+                current.relay_state,
+            )
+        return self.clip_count
 
     def _refuse_message(
         self,
