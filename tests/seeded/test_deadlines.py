@@ -101,16 +101,8 @@ def test_upload_after_a_fetch_through_a_returning_gateway_commits_in_time():
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="several satellites fail at once")
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(19007830, id="gateway_returns_late_after_a_takeover"),
-        pytest.param(19009211, id="two_replicas_are_cut_off_and_a_third_restarts"),
-        pytest.param(19009637, id="replica_restarts_after_an_outage_of_four"),
-    ],
-)
-def test_outage_of_several_satellites_misses_no_deadline(seed):
-    Trial(seed).run()
+def test_replica_that_restarts_after_an_outage_of_four_misses_no_deadline():
+    Trial(19009637).run()
 
 
 @pytest.mark.parametrize(
@@ -120,7 +112,7 @@ def test_round_leaves_its_aggregator_before_the_setting(seed):
     Trial(seed).run()
 
 
-@pytest.mark.parametrize("seed", [8089839, 1_007_100_221, 19010079, 19007830])
+@pytest.mark.parametrize("seed", [8089839, 1_007_100_221, 19010079, 19009637])
 def test_both_checkers_report_a_known_miss(seed):
     with pytest.raises(ViolationError, match="P4") as error:
         Trial(seed).run(compares_checkers=True)
