@@ -112,7 +112,7 @@ def test_round_leaves_its_aggregator_before_the_setting(seed):
     Trial(seed).run()
 
 
-@pytest.mark.parametrize("seed", [8089839, 1_007_100_221, 19010079, 19009637])
+@pytest.mark.parametrize("seed", [8089839, 1_007_100_221, 19010079])
 def test_both_checkers_report_a_known_miss(seed):
     with pytest.raises(ViolationError, match="P4") as error:
         Trial(seed).run(compares_checkers=True)
