@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from orbitsplit.records import layout
 
-_NODE_PATTERN = r"(satellite|relay)-\d+"
+_NODE_PATTERN = r"(satellite|station|server|relay)-\d+"
 _ROOT_NAMES = (
     *(layout.RUN_FILE, layout.STATUS_FILE, layout.SUMMARY_FILE, layout.VERDICT_FILE),
     *(layout.METRICS_FILE, layout.CONTACTS_FILE, layout.MEASURES_FILE, layout.REPORT_FILE),
