@@ -54,7 +54,7 @@ class DeliveryBounds:
         self._carrier_loss_factor = 1 / (1 - max([links.loss_fraction, *fractions]))
         self._payload_byte_count = records.max_payload_byte_count + ROUND_TRIP_BYTE_COUNT
         self._version_byte_count = records.facts.version_byte_count + ROUND_TRIP_BYTE_COUNT
-        self._relay_hops: dict[bool, tuple[Rows, FloatArray]] = {}
+        self._relay_hops: dict[bool, tuple[Rows, FloatArray, FloatArray]] = {}
 
     def compute_upload_us(self, relay: int, ready_us: FloatArray, loss_us: float = 0) -> FloatArray:
         """Return U. The relay's own hop takes `loss_us` more."""
@@ -169,7 +169,7 @@ class DeliveryBounds:
         records, facts = self._records, self._records.facts
         if is_upload not in self._relay_hops:
             self._relay_hops[is_upload] = self._charge_relay_hops(is_upload)
-        rows, transfers_us = self._relay_hops[is_upload]
+        rows, transfers_us, own_us = self._relay_hops[is_upload]
         node = self._node_table.get_relay_node(relay)
         own = slice(
             *np.searchsorted(rows["source" if is_upload else "destination"], [node, node + 1])
@@ -182,10 +182,12 @@ class DeliveryBounds:
         count = max(
             math.ceil(usual_us / (records.pass_window_us / 2)), self._portion_counts[is_upload]
         )
-        return rows[own], transfers_us / count + self._margin_us, count
+        # A buffer's space is booked for as much of a payload as the pass can carry.
+        whole_us = (own_us[own] * loss_factor).clip(max=records.pass_window_us / 2)
+        return rows[own], np.maximum(transfers_us / count, whole_us) + self._margin_us, count
 
-    def _charge_relay_hops(self, is_upload: bool) -> tuple[Rows, FloatArray]:
-        """Return the contacts in order of relay, and the time of all transfers that can share each."""
+    def _charge_relay_hops(self, is_upload: bool) -> tuple[Rows, FloatArray, FloatArray]:
+        """Return the contacts by relay, and on each the time of all sharers' transfers, and of one."""
         links = self._records.scenario.links
         relay_end, satellite_end = ("source", "destination")[:: 1 if is_upload else -1]
         rows = select_rows(self._rows, self._node_table.is_relay(self._rows[relay_end]))
@@ -201,7 +203,7 @@ class DeliveryBounds:
         )
         own_us = byte_count * 8000 / rows["kbit_s"].clip(max=budget_kbit_s)
         # A budget is granted in whole transfers, so the relay's own follows those of all others.
-        return rows, (sharer_counts - 1) * byte_count * 8000 / budget_kbit_s + own_us
+        return rows, (sharer_counts - 1) * byte_count * 8000 / budget_kbit_s + own_us, own_us
 
 
 def _remove_faults(records: RunRecords, contacts: Contacts) -> Rows:

@@ -1,8 +1,9 @@
 """The faults after which a carried transfer's bound starts again.
 
 A fault does so at its start and at its end, if its victim can be on the relay's route. Meanwhile
-the bound uses the links that remain. No status names a satellite that is down or a link that is
-slow, so the detours around one in a route over crosslinks have no bound.
+the bound uses the links that remain. A status names the silent stations, but no satellite. So each
+pass of one that is down starts the bound again, and the detours around it over crosslinks have no
+bound. Nor has a route over a slowed link.
 """
 
 import numpy as np
@@ -17,6 +18,7 @@ from orbitsplit.verify.run_records import RunRecords
 class Disturbances:
     def __init__(self, records: RunRecords, contacts: Contacts) -> None:
         self._records = records
+        self._contacts = contacts
         node_table, window_us = records.node_table, records.pass_window_us
         is_satellite = node_table.is_satellite
         has_crosslinks = (is_satellite(contacts.source) & is_satellite(contacts.destination)).any()
@@ -46,6 +48,11 @@ class Disturbances:
         node = self._records.node_table.get_relay_node(relay)
         for fault in self._records.faults.list_node_faults(node):
             periods += [(fault.time_us, fault.time_us), (fault.end_us, fault.end_us)]
+        uplinks = self._contacts.select_source(node)
+        for fault in filter(is_disconnecting, self._records.faults.faults):
+            passes = uplinks.select_overlapping(fault.time_us, fault.end_us)
+            passes = passes.select_rows(np.isin(passes.destination, fault.nodes))
+            periods += zip(passes.start_us.tolist(), passes.end_us.tolist(), strict=True)
         return mark_overlaps(merge_intervals(periods), starts_us, ends_us)
 
 
