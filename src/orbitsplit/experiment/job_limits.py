@@ -22,6 +22,7 @@ from orbitsplit.experiment.preview.costs import (
     measure_job_size,
 )
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
+from orbitsplit.protocol.custody.forecast import explain_excluded_regions, forecast_regions
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
 from orbitsplit.records.layout import (
     CLUSTER_AGENTS_FILE,
@@ -30,7 +31,7 @@ from orbitsplit.records.layout import (
     find_record_root,
 )
 from orbitsplit.records.run import Run
-from orbitsplit.scenario.link_budget import check_crosslink_rate
+from orbitsplit.scenario.link_budget import check_crosslink_rate, refuse_exclusion
 from orbitsplit.scenario.sections.network import Impairment
 from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.world import World
@@ -80,6 +81,8 @@ def check_new_job(world: World) -> None:
     if reason := explain_short_step_timeout(world):
         raise InputError(reason)
     check_crosslinks(world)
+    if world.node_table.has_ground_core:
+        refuse_exclusion(world.scenario, explain_excluded_regions(world, forecast_regions(world)))
 
 
 def check_replica_set(world: World) -> None:

@@ -41,6 +41,7 @@ from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Overrides, Scenario
 from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.files import accept_absent_code
+from orbitsplit.scenario.link_budget import refuse_exclusion
 from orbitsplit.scenario.loading import StoredInputs, build_scenario, read_assignments
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 from orbitsplit.user_code.task_workspace import write_plan
@@ -153,7 +154,11 @@ def plan_job(
     scenario: Scenario | PathLike, *, overrides: Overrides = (), process_limit: int | None = None
 ) -> dict[str, Any]:
     """Return the dry run of `orbitsplit plan --json`: passes, gaps, skew, bytes and memory."""
-    return plan_scenarios({"": _resolve_scenario(scenario, overrides)}, process_limit)[""]
+    scenario = _resolve_scenario(scenario, overrides)
+    preview = plan_scenarios({"": scenario}, process_limit)[""]
+    for reason in preview.get("ground", {}).get("reasons", ()):
+        refuse_exclusion(scenario, reason)
+    return preview
 
 
 def plan_scenarios(

@@ -1,4 +1,4 @@
-"""Refuses crosslinks that are too slow to replicate, commit and hand over a round within a pass."""
+"""Refuses links that are too slow for a round within a pass, or for some region's carried cycle."""
 
 import math
 
@@ -49,3 +49,9 @@ def check_crosslink_rate(
     reason = explain_insufficient_rate(scenario, version_byte_count, pass_window_us, plan_kbit_s)
     if reason and not scenario.links.allow_insufficient_rate:
         raise InputError(reason)
+
+
+def refuse_exclusion(scenario: Scenario, reason: str | None) -> None:
+    """Raise InputError if there is a `reason` why carriers exclude a region, and inputs are strict."""
+    if reason and scenario.runtime.strict_inputs and scenario.training.scheme != "central":
+        raise InputError(f"{reason}. With runtime.strict_inputs = false, the job runs anyway")

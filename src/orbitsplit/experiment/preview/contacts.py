@@ -18,7 +18,6 @@ from orbitsplit.contacts.rows import (
     concatenate_contacts,
     join_adjacent,
     order_contacts,
-    select_crosslinks,
     select_rows,
     select_uplinks,
 )
@@ -85,8 +84,10 @@ def summarize_passes(contacts: Rows, plan: ContactPlan) -> dict[str, Any]:
 
 def summarize_crosslinks(contacts: Rows, plan: ContactPlan, horizon_us: int) -> dict[str, Any]:
     """Return the connectivity at sampled instants, and over the horizon with store-and-forward."""
-    count = len(plan.node_table.routers)
-    crosslinks = select_crosslinks(contacts, plan.node_table)
+    count, is_satellite = plan.node_table.satellite_count, plan.node_table.is_satellite
+    crosslinks = select_rows(
+        contacts, is_satellite(contacts["source"]) & is_satellite(contacts["destination"])
+    )
     times_us = (np.arange(CROSSLINK_SAMPLE_COUNT) + 0.5) * horizon_us / CROSSLINK_SAMPLE_COUNT
     sizes = [len(components[0]) for components in iterate_components(crosslinks, count, times_us)]
     return {

@@ -9,6 +9,7 @@ from orbitsplit.contacts.rows import Rows
 from orbitsplit.data.skew import summarize_skew
 from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.job_limits import check_training_duration, explain_short_step_timeout
+from orbitsplit.experiment.preview.carriers import summarize_carriers
 from orbitsplit.experiment.preview.contacts import (
     RelayCycles,
     choose_horizon_us,
@@ -53,6 +54,8 @@ def preview_scenario(
     cycles = estimate_cycles(contacts, world, horizon_us)
     crosslinks = summarize_crosslinks(contacts, world.plan, horizon_us)
     crosslinks["cut_off"] = summarize_cut_off_relays(world, contacts, horizon_us)
+    is_on_ground = world.node_table.has_ground_core
+    ground = summarize_carriers(world, contacts, horizon_us) if is_on_ground else None
     preview = {
         "satellite_count": world.node_table.satellite_count,
         "relay_count": world.node_table.relay_count,
@@ -67,14 +70,15 @@ def preview_scenario(
         "passes": summarize_passes(contacts, world.plan),
         "regions": _summarize_regions(world, cycles),
         "crosslinks": crosslinks,
+        **({"ground": ground} if ground else {}),
         "skew": summarize_skew(world.dataset, world.partition, world.relays, world.sensors),
         "model": world.learner.describe_model(),
         "cuts": describe_cuts(world),
         "bytes": estimate_traffic(world),
         "waits": _summarize_waits(world, cycles),
-        "wait_bound": _summarize_wait_bound(world, contacts, horizon_us),
+        "wait_bound": None if ground else _summarize_wait_bound(world, contacts, horizon_us),
         "costs": estimate_costs(world, process_limit, machine),
-        "three_window_promise": _assess_promise(world, cycles, crosslinks),
+        "three_window_promise": _assess_promise(world, cycles, crosslinks, ground),
     }
     capacity_warnings = list_capacity_warnings(world, process_limit, machine)
     return preview | {"warnings": capacity_warnings + _list_warnings(world, preview)}
@@ -128,15 +132,20 @@ def _summarize_wait_bound(world: World, contacts: Rows, horizon_us: int) -> dict
 
 
 def _assess_promise(
-    world: World, cycles: RelayCycles, crosslinks: dict[str, Any]
+    world: World, cycles: RelayCycles, crosslinks: dict[str, Any], ground: dict[str, Any] | None
 ) -> dict[str, Any]:
-    """Judge P4. It is infeasible if it can be missed, or if its conditions never hold."""
+    """Judge P4. It is infeasible if it can be missed, or if its conditions never hold.
+
+    With carriers, rule 5 holds whatever the coverage, so every region needs only a cycle.
+    """
     timing = world.timing
     window_s, shortest_s = to_seconds(timing.pass_window_us), cycles.shortest_cycle_s.min()
     takeover_us = timing.takeover_us + timing.write_us
     round_us = min(timing.round_us, timing.max_round_us)  # a long round closes early if it must
-    reasons = []
-    if reason := _explain_crosslinks(world, crosslinks) or explain_insufficient_rate(
+    reasons = list(ground["reasons"]) if ground else []
+    if reason := (
+        None if ground else _explain_crosslinks(world, crosslinks)
+    ) or explain_insufficient_rate(
         world.scenario,
         world.learner.version_byte_count,
         timing.pass_window_us,
@@ -151,12 +160,12 @@ def _assess_promise(
         )
     if reason := explain_short_step_timeout(world):
         reasons.append(reason)
-    if cycles.covered_interval_fraction == 0:
+    if not ground and cycles.covered_interval_fraction == 0:
         reasons.append(
             f"half of the relays never have contact within one window of {window_s:,.0f} s, so "
             "the promise never applies; add satellites or lower constellation.min_elevation_deg"
         )
-    elif cycles.eligible_interval_fraction == 0:
+    elif not ground and cycles.eligible_interval_fraction == 0:
         fastest = f"{shortest_s:,.0f} s" if np.isfinite(shortest_s) else "more than the horizon"
         reasons.append(
             f"no relay can fetch, train ({to_seconds(timing.training_us):,.0f} s) and upload, "
@@ -168,7 +177,7 @@ def _assess_promise(
         "feasible": not reasons,
         "reasons": reasons,
         "limit_s": 3 * window_s,
-        "eligible_fraction": cycles.eligible_interval_fraction,
+        "eligible_fraction": None if ground else cycles.eligible_interval_fraction,
         "shortest_cycle_s": _round_duration(shortest_s),
     }
 
@@ -220,6 +229,15 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         warnings.append(
             f"{len(unserved)} relays, first {unserved[0]}, cannot fetch a version and upload a "
             f"contribution in the first {preview['horizon_s']:,.0f} s"
+        )
+    longest_s = max(
+        (item["longest_cycle_s"] or 0 for item in preview.get("ground", {}).get("regions", ())),
+        default=0,
+    )
+    if longest_s > (limit_s := world.scenario.stop.max_commit_gap_s):
+        warnings.append(
+            f"a cycle can take {longest_s:,.0f} s, so the job may exceed stop.max_commit_gap_s = "
+            f"{limit_s:g}"
         )
     if unheld := preview["skew"]["unheld_classes"]:
         warnings.append(f"no sensor holds {len(unheld)} of the species, first {unheld[0]!r}")

@@ -26,7 +26,7 @@ def summarize_cut_off_relays(world: World, contacts: Rows, horizon_us: int) -> d
     step_us = max(window_us // SAMPLES_PER_PASS_WINDOW, horizon_us // MAX_SAMPLE_COUNT, 2)
     times_us = range(step_us // 2, horizon_us, step_us)
     samples = iterate_components(crosslinks, router_count, times_us[::SAMPLES_PER_PASS_WINDOW])
-    if all(len(components) == 1 for components in samples):
+    if node_table.has_ground_core or all(len(components) == 1 for components in samples):
         return {"relays": [], "never_connected_relays": [], "longest_s": 0.0}
     uplinks = select_uplinks(contacts, node_table)
     since_us = np.full(node_table.relay_count, NEVER_US)

@@ -2,6 +2,7 @@
 
 import itertools
 import textwrap
+from collections.abc import Callable
 from typing import Any
 
 from orbitsplit.scenario.keys import format_value
@@ -19,7 +20,8 @@ def format_preview(preview: dict[str, Any]) -> str:
     """Return the result of `preview_scenario` as text without markup."""
     sections = {
         f"Contacts in the first {format_duration(preview['horizon_s'])}": _list_contacts(preview),
-        "Coverage by region": _list_regions(preview["regions"]),
+        "Coverage by region": _list_named(preview["regions"], _describe_coverage),
+        **(_describe_ground(preview["ground"]) if "ground" in preview else {}),
         "Data": _list_skew(preview["skew"]),
         "Model": _list_model(preview["model"], preview["bytes"]),
         "Rounds": _list_rounds(preview),
@@ -35,10 +37,13 @@ def format_preview(preview: dict[str, Any]) -> str:
     lines += ["", "Valid cuts, for one sensor", *_format_cuts(preview["cuts"])]
     promise = preview["three_window_promise"]
     verdict = "feasible" if promise["feasible"] else "NOT feasible"
+    condition = "each relay's wait is bounded by its carriers' routes"
+    if promise["eligible_fraction"] is not None:
+        condition = f"{promise['eligible_fraction']:.0%} of the intervals are eligible"
     lines += [
         "",
         f"The three-window promise (P4) is {verdict}: 3W = {format_duration(promise['limit_s'])}, "
-        f"and {promise['eligible_fraction']:.0%} of the intervals are eligible.",
+        f"and {condition}.",
     ]
     lines += [_wrap_text(reason, "  - ") for reason in promise["reasons"]]
     lines += [_wrap_text(warning, "Warning: ") for warning in preview["warnings"]]
@@ -63,9 +68,10 @@ def _list_contacts(preview: dict[str, Any]) -> _Lines:
         )
     if crosslinks["contact_count"]:
         crosslink_text = (
-            f"connect all satellites {crosslinks['connected_fraction']:.0%} of the time; "
-            f"at most {crosslinks['hop_diameter']} hops at time 0"
+            f"connect all satellites {crosslinks['connected_fraction']:.0%} of the time"
         )
+        if "ground" not in preview:
+            crosslink_text += f"; at most {crosslinks['hop_diameter']} hops at time 0"
     return [
         ("Passes", pass_text),
         ("Pass window W", format_duration(preview["pass_window_s"])),
@@ -86,21 +92,50 @@ def _list_cut_off_relays(cut_off: dict[str, Any]) -> _Lines:
     ]
 
 
-def _list_regions(regions: list[dict[str, Any]]) -> _Lines:
+def _list_named(entries: list[dict[str, Any]], describe: Callable[[dict[str, Any]], str]) -> _Lines:
     lines = [
-        (
-            # A control character in a name must not reach the terminal.
-            region["name"] if region["name"].isprintable() else repr(region["name"]),
-            f"{_format_count(region['relay_count'], 'relay')}, "
-            f"covered {region['covered_fraction']:.0%}, "
-            f"longest gap {format_duration(region['longest_gap_s'])}, "
-            f"longest wait {format_duration(region['longest_wait_s'])}",
-        )
-        for region in regions[:MAX_LISTED_REGION_COUNT]
+        # A control character in a name must not reach the terminal.
+        (entry["name"] if entry["name"].isprintable() else repr(entry["name"]), describe(entry))
+        for entry in entries[:MAX_LISTED_REGION_COUNT]
     ]
-    if len(regions) > len(lines):
-        lines.append(("...", f"{len(regions) - len(lines):,} more in --json"))
+    if len(entries) > len(lines):
+        lines.append(("...", f"{len(entries) - len(lines):,} more in --json"))
     return lines
+
+
+def _describe_coverage(region: dict[str, Any]) -> str:
+    return (
+        f"{_format_count(region['relay_count'], 'relay')}, "
+        f"covered {region['covered_fraction']:.0%}, "
+        f"longest gap {format_duration(region['longest_gap_s'])}, "
+        f"longest wait {format_duration(region['longest_wait_s'])}"
+    )
+
+
+def _describe_ground(ground: dict[str, Any]) -> dict[str, _Lines]:
+    stations = _list_named(
+        ground["stations"],
+        lambda item: f"{item['pass_count']:,} passes, {format_duration(item['contact_s'])} in all",
+    )
+    if count := ground["satellites_without_station"]:
+        stations.append(("Without a pass", _format_count(count, "satellite")))
+    return {
+        "Ground stations": stations,
+        "Cycles by region, from a version to its contribution's arrival on idle links": _list_named(
+            ground["regions"], _describe_cycles
+        ),
+    }
+
+
+def _describe_cycles(region: dict[str, Any]) -> str:
+    if region["max_staleness"] is None:
+        return "none within a day"
+    refused = f", {region['refused_fraction']:.0%} refused" if region["refused_fraction"] else ""
+    return (
+        f"median {format_duration(region['median_cycle_s'])}, longest "
+        f"{format_duration(region['longest_cycle_s'])}; staleness {region['median_staleness']}, at "
+        f"most {region['max_staleness']}; {region['merges_per_relay_day']:.0f} merges a day{refused}"
+    )
 
 
 def _list_skew(skew: dict[str, Any]) -> _Lines:
@@ -197,12 +232,17 @@ def _list_rounds(preview: dict[str, Any]) -> _Lines:
     late_text = (
         f"{_format_count(len(late_relays), 'relay')} can wait longer: {_format_relays(late_relays)}"
     )
-    return [
-        (
-            "Round",
-            f"{round_text}; a relay trains for {format_duration(preview['training_s'])}",
-        ),
+    lines = [
+        ("Round", f"{round_text}; a relay trains for {format_duration(preview['training_s'])}"),
         ("Duration", _format_timeline(preview["costs"])),
+    ]
+    if "ground" in preview:
+        return [
+            *lines,
+            ("Staleness limit", _format_count(waits["max_staleness_versions"], "version")),
+        ]
+    return [
+        *lines,
         ("Longest wait", wait_text),
         ("Wait bound (F2)", _format_wait_bound(preview["wait_bound"])),
         (

@@ -1,0 +1,38 @@
+"""The grid and the bundle size of a job's carrier routes."""
+
+from orbitsplit.contacts.carrier_routes import CarrierRoutes
+from orbitsplit.contacts.plan import ContactPlan
+from orbitsplit.errors import InputError
+from orbitsplit.learning.learner import Learner
+from orbitsplit.protocol.timing import Timing, get_max_latency_us
+from orbitsplit.scenario import Scenario
+
+STEPS_PER_PASS_WINDOW = 48
+MIN_BUNDLE_BYTE_COUNT = 256
+
+
+def build_carrier_routes(
+    scenario: Scenario, plan: ContactPlan, timing: Timing, learner: Learner
+) -> CarrierRoutes | None:
+    """A step is a multiple of the poll, so that the nodes' events share slots."""
+    if not plan.node_table.has_ground_core:
+        return None
+    payload_byte_count = learner.max_update_byte_count
+    if scenario.constellation.buffer_bytes < payload_byte_count:
+        raise InputError(
+            f"constellation.buffer_bytes = {scenario.constellation.buffer_bytes} cannot hold one "
+            f"payload of {payload_byte_count:,} bytes"
+        )
+    poll_count = max(timing.pass_window_us // STEPS_PER_PASS_WINDOW // timing.poll_us, 1)
+    # The slowest link carries a bundle in W/16, so a larger payload can span its contacts.
+    kbit_s = plan.find_slowest_carrier_kbit_s(scenario.links)
+    bundle_byte_count = max(int(kbit_s * timing.pass_window_us / 16 / 8000), MIN_BUNDLE_BYTE_COUNT)
+    return CarrierRoutes(
+        plan,
+        poll_count * timing.poll_us,
+        timing.slot_us + get_max_latency_us(scenario, "crosslink"),
+        {
+            "up": min(payload_byte_count, bundle_byte_count),
+            "down": min(learner.version_byte_count, bundle_byte_count),
+        },
+    )
