@@ -43,6 +43,7 @@ CACHE_FORMAT_VERSION = 4
 _ROW_DTYPES = (CONTACT_DTYPE, CONTACT_DTYPE, REGION_PASS_DTYPE, np.dtype(np.uint8))
 _INDEX_DTYPE = np.dtype("<i8")
 _CONTACT = struct.Struct("<iiqqdq")  # a row of CONTACT_DTYPE
+_Key = TypeVar("_Key")
 _Entry = TypeVar("_Entry")
 
 
@@ -124,7 +125,7 @@ class Block:
 
 
 def retain_entry(
-    cache: dict[int, _Entry], index: int, entry: _Entry, max_count: int = RETAINED_BLOCK_COUNT
+    cache: dict[_Key, _Entry], index: _Key, entry: _Entry, max_count: int = RETAINED_BLOCK_COUNT
 ) -> _Entry:
     """Insert and return `entry`, and evict the oldest entry beyond `max_count`."""
     cache[index] = entry

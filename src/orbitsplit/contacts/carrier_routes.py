@@ -35,6 +35,7 @@ MIN_HORIZON_US = 24 * 3600 * SECOND_US  # A route that takes longer may not be f
 # A cost is an arrival's step times this, plus the route's hop count, which breaks ties.
 COST_PER_STEP = 64
 UNREACHABLE = 2**31 - 2
+VARIANT_COUNT = 3
 MAPPED_TABLE_COUNT = 4  # in each direction; a mapping holds a file descriptor
 
 Direction = Literal["up", "down"]
@@ -45,7 +46,12 @@ class CarrierRoutes:
     """Every answer is a pure function of the plan. Each hop takes at least one step."""
 
     def __init__(
-        self, plan: ContactPlan, step_us: int, hop_us: int, byte_counts: dict[Direction, int]
+        self,
+        plan: ContactPlan,
+        step_us: int,
+        hop_us: int,
+        byte_counts: dict[Direction, int],
+        excluded_stations: tuple[int, ...] = (),
     ) -> None:
         """A hop takes `hop_us`, the light time, and the transmission of its direction's bytes."""
         self._plan = plan
@@ -55,13 +61,28 @@ class CarrierRoutes:
         self.byte_counts = byte_counts
         self._max_span_count = -(-MIN_HORIZON_US // self.span_us) + 1
         self.horizon_us = self._max_span_count * self.span_us
-        self._key = compute_cache_key(SPAN_STEP_COUNT, step_us, hop_us, byte_counts)[:16]
+        self._excluded_stations = excluded_stations
+        self._variants: dict[tuple[int, ...], CarrierRoutes] = {}  # by excluded stations
+        settings = (SPAN_STEP_COUNT, step_us, hop_us, byte_counts, excluded_stations)
+        self._key = compute_cache_key(*settings)[:16]
         self._tables: dict[Direction, dict[int, memoryview]] = {"up": {}, "down": {}}
         self._links: dict[int, Rows] = {}  # by block
         self._prepared_index = 0
 
     def __reduce__(self) -> tuple[type["CarrierRoutes"], tuple[object, ...]]:
         return CarrierRoutes, (self._plan, self.step_us, self._hop_us, self.byte_counts)
+
+    def exclude_stations(self, stations: tuple[int, ...]) -> "CarrierRoutes":
+        """Return the routes that avoid `stations`. The first process that needs a table computes it."""
+        if not stations:
+            return self
+        if stations not in self._variants:
+            routes = CarrierRoutes(
+                self._plan, self.step_us, self._hop_us, self.byte_counts, stations
+            )
+            routes._links = self._links
+            retain_entry(self._variants, stations, routes, VARIANT_COUNT)
+        return self._variants[stations]
 
     def get_cost(self, carrier: int, step: int) -> int:
         """Return the cost of the best route to a station from the start of `step`, or NEVER_US."""
@@ -195,6 +216,7 @@ class CarrierRoutes:
         node_table = self._plan.node_table
         hops = np.stack([*nodes, first_steps, end_steps, hop_steps], axis=1)
         hops = hops[(first_steps < end_steps) & node_table.is_satellite(nodes[0])]
+        hops = hops[~np.isin(hops[:, 1], self._excluded_stations)]
         return search_costs(hops, node_table.stations, step_count)
 
     def _list_rows(self, start_us: int, end_us: int) -> Rows:

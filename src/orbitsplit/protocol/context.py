@@ -120,7 +120,11 @@ class NodeContext:
         self.now_us = boot_us
         self.device = device
         self.effects = Effects()
+        self.silent_stations: tuple[int, ...] = ()  # as in the newest status that it has seen
         self._timers: dict[Callable[[], None], int] = {}
+
+    def get_upward_routes(self) -> CarrierRoutes:
+        return self.environment.get_routes().exclude_stations(self.silent_stations)
 
     def send(self, destination: int, message: LinkMessage, kind: TrafficKind = "control") -> None:
         """Transmit `message` on the direct link to node `destination`."""

@@ -414,7 +414,7 @@ class ManifestReply(Message, frozen=True):
     merged: Outcome | None
 
 
-# Carriers (`custody/`). Only the status is routed. The others cross one link.
+# Carriers (`custody/`). Only the status and its receipt are routed. The others cross one link.
 
 
 class RoundStatus(Message, frozen=True):
@@ -425,6 +425,11 @@ class RoundStatus(Message, frozen=True):
     next_version_us: int  # no later version is scheduled before this time
     outcomes: bytes  # as in the record: each relay's last one
     earlier_outcomes: tuple[Outcome, ...]  # of lower bases, which relays have asked about
+    silent_stations: tuple[int, ...]  # Upward routes avoid them.
+
+
+class StatusReceipt(Message, frozen=True):
+    """A station's reply to a `RoundStatus`."""
 
 
 class StatusOffer(Message, frozen=True):
@@ -446,6 +451,7 @@ class StatusReply(Message, frozen=True):
     recorded_base_version: int
     outcome: Outcome | None
     version: int  # as in `StatusOffer`
+    silent_stations: tuple[int, ...]
 
 
 class CustodyRequest(UploadRequest, frozen=True):
@@ -453,10 +459,11 @@ class CustodyRequest(UploadRequest, frozen=True):
 
 
 class UploadDeferred(Message, frozen=True):
-    """The carrier has no space or volume for the upload before `retry_us`."""
+    """The carrier cannot take the upload before `retry_us`, nor deliver it before `arrival_us`."""
 
     digest_prefix: bytes
     retry_us: int
+    arrival_us: int
 
 
 class PendingReceipt(Message, frozen=True):
@@ -505,7 +512,7 @@ SatelliteMessage = (
     | Write | Heartbeat | ReplicaStatus | Probe | Retire | Prepare | Vote
     | WitnessRequest | WitnessReply | TermEnded | Nomination
     | BlobPart | BlobQuery | LinkTest | LinkTestReply | RateTest | RateProbe | Resignation
-    | Handoff | HolderMessage | ArchiveStatus | ManifestReply | RoundStatus
+    | Handoff | HolderMessage | ArchiveStatus | ManifestReply | RoundStatus | StatusReceipt
 )  # fmt: skip
 
 

@@ -109,6 +109,8 @@ class Satellite:
                 aggregator.handle_archive_status(source, message)
             case m.ManifestReply() if aggregator:
                 aggregator.handle_manifest_reply(source, message)
+            case m.StatusReceipt() if aggregator and aggregator.round.status:
+                aggregator.round.status.record_receipt(source)
             case m.LinkTestReply() if aggregator:
                 aggregator.leader.stall_detector.record_test_reply(source, message)
             case m.AggregatorQuery() if aggregator:

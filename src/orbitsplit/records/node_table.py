@@ -90,9 +90,6 @@ class NodeTable:
     def __repr__(self) -> str:
         return ", ".join(f"{len(nodes)} {tier}s" for tier, nodes in self._tiers.items() if nodes)
 
-    def get_core_tier(self) -> str:
-        return "server" if self.has_ground_core else "satellite"
-
     def list_nodes(self) -> list[int]:
         return [*self.disk_nodes, *self.sensors]
 

@@ -31,7 +31,7 @@ from orbitsplit.protocol.messages import (
 )
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.observations import WriteObserved
-from orbitsplit.units import NEVER_US
+from orbitsplit.units import NEVER_US, round_up
 
 FREQUENT_PROBE_WINDOW_COUNT = 3
 
@@ -186,7 +186,7 @@ class Aggregator:
             self._write_changes()
         else:
             leader.replicator.send_heartbeat()
-            context.set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
+            context.set_timer(self._handle_tick, self._get_next_tick_us())
             self._advance_round()
 
     def _can_write_at_tick(self) -> bool:
@@ -427,7 +427,16 @@ class Aggregator:
         is_recent = context.now_us <= self._last_tick_us + context.timing.tick_us
         can_postpone = is_recent and self.round.commit_rule.has_timer()
         set_timer = context.set_timer if can_postpone else context.advance_timer
-        set_timer(self._handle_tick, context.now_us + context.timing.tick_us)
+        set_timer(self._handle_tick, self._get_next_tick_us())
+
+    def _get_next_tick_us(self) -> int:
+        """A ground core's ticks share the slots of the carriers' polls."""
+        timing, tick_us = self._context.timing, self._context.now_us + self._context.timing.tick_us
+        return (
+            round_up(tick_us - timing.poll_us // 2, timing.poll_us)
+            if self.round.status
+            else tick_us
+        )
 
     def _confirm_write(self) -> None:
         leader = self.leader

@@ -112,6 +112,10 @@ class SatelliteCarrier(Carrier):
     def _handle_status(self, reader: StatusReader) -> None:
         self._buffer.apply_status(reader)
         self._gateway.handle_status()
+        if self._context.silent_stations != reader.status.silent_stations:
+            self._context.count_branch("routes_changed_by_status")
+            self._context.silent_stations = reader.status.silent_stations
+            self._schedule_forwarding()
 
 
 class Station(Carrier):
@@ -152,6 +156,7 @@ class Station(Carrier):
             case m.SlowSatellites():
                 self._network.slow_until_us.update(message.until_us)
             case m.RoundStatus():
+                self._network.send(source, m.StatusReceipt())
                 self._distributor.add_status(message)
                 self._query_version()
             case m.VersionReply(info=info, file=file, offset=offset):

@@ -8,6 +8,7 @@ other uplinks idle, and the first satellite in view may see no station for hours
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from orbitsplit.contacts.carrier_routes import CarrierRoutes
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol.access.gateway_selection import rank_by_hash
 from orbitsplit.protocol.context import NodeContext
@@ -15,6 +16,17 @@ from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
 MIN_PART_PASS_FRACTION = 0.125  # of W, for a part of an upload that no pass can carry whole
+
+
+class Limit(NamedTuple):
+    """What a relay has learned of a satellite, for its passes that start before `end_us`."""
+
+    start_us: int  # It takes no upload before this time.
+    arrival_us: int  # It delivers none before this time.
+    end_us: int
+
+
+NO_LIMIT = Limit(0, 0, 0)
 
 
 class Option(NamedTuple):
@@ -31,11 +43,14 @@ class Choice(NamedTuple):
 
 
 def choose_carrier(
-    context: NodeContext, byte_count: int, deadline_us: int, avoided_until_us: Mapping[int, int]
+    context: NodeContext, byte_count: int, deadline_us: int, limits: Mapping[int, Limit]
 ) -> Choice:
-    """Keep `deadline_us` if any pass can still meet it. `avoided_until_us` is by satellite."""
+    """Keep `deadline_us` if any pass can still meet it. `limits` is by satellite."""
     now_us, window_us = context.now_us, context.timing.pass_window_us
-    options = _list_options(context, byte_count, avoided_until_us)
+    options = _list_options(context, context.get_upward_routes(), byte_count, limits)
+    if not options and context.silent_stations:  # They may be back by the arrival.
+        routes = context.environment.get_routes()
+        options = _list_options(context, routes, byte_count, limits)
     if not options:
         step_us = context.environment.get_routes().step_us
         return Choice(None, 0, round_up(now_us + window_us, step_us))
@@ -65,22 +80,27 @@ def choose_carrier(
 
 
 def _list_options(
-    context: NodeContext, byte_count: int, avoided_until_us: Mapping[int, int]
+    context: NodeContext,
+    routes: CarrierRoutes,
+    byte_count: int,
+    limits: Mapping[int, Limit],
 ) -> list[Option]:
     """Return the usable passes that start before the best loaded arrival."""
     environment, now_us, timing = context.environment, context.now_us, context.timing
-    routes, links = environment.get_routes(), environment.scenario.links
-    regions = environment.relays.region_index
+    links, regions = environment.scenario.links, environment.relays.region_index
     region = regions[environment.node_table.get_relay_index(context.node)]
     region_byte_count = byte_count * int((regions == region).sum())
     shared_us = compute_transmission_us(region_byte_count, links.satellite_uplink_kbit_s)
     receipt_us = compute_receipt_us(environment.scenario, timing) + timing.link_timeout_us
+    delay_us = timing.link_timeout_us + timing.poll_us  # for the grant, and the poll of the upload
     options, end_us = [], NEVER_US
     for uplink in routes.iterate_passes(context.node, now_us, byte_count):
         if uplink.start_us >= end_us:
             break
         satellite, last_us = uplink.destination, uplink.end_us - receipt_us
-        start_us = max(uplink.start_us, avoided_until_us.get(satellite, 0))
+        limit = limits.get(satellite, NO_LIMIT)
+        limit = limit if uplink.start_us < limit.end_us else NO_LIMIT
+        start_us = max(uplink.start_us, limit.start_us)
         if start_us >= last_us:
             continue
         start_us = round_up(start_us, routes.step_us) if start_us > now_us else now_us
@@ -89,17 +109,19 @@ def _list_options(
         part_us = min(upload_us, int(MIN_PART_PASS_FRACTION * timing.pass_window_us))
         if start_us + part_us > last_us:
             continue
-        arrival_us = routes.get_arrival_us(satellite, min(start_us + upload_us, last_us))
+        arrival_us = routes.get_arrival_us(satellite, min(start_us + upload_us, last_us) + delay_us)
+        arrival_us = max(arrival_us, limit.arrival_us)
         if arrival_us == NEVER_US:
             continue
         loaded_us = start_us + max(upload_us, shared_us)
         if loaded_us <= last_us:
-            loaded_us = routes.get_arrival_us(satellite, loaded_us)
+            loaded_us = routes.get_arrival_us(satellite, loaded_us + delay_us)
         elif max(upload_us, shared_us) + receipt_us > timing.pass_window_us // 2:
             # Few passes have room for all, so the next ones are needed too.
             loaded_us = routes.get_arrival_us(satellite, last_us) + max(upload_us, shared_us)
         else:
             loaded_us = NEVER_US
-        options.append(Option(uplink, start_us, arrival_us, min(loaded_us, NEVER_US)))
+        loaded_us = min(max(loaded_us, arrival_us), NEVER_US)
+        options.append(Option(uplink, start_us, arrival_us, loaded_us))
         end_us = min(end_us, loaded_us)
     return options

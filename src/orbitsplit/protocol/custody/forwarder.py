@@ -51,7 +51,7 @@ class Forwarder:
 
     def find_departure(self, time_us: int) -> tuple[Contact, int] | None:
         """Return the first link of the best route from `time_us` on, and when a bundle takes it."""
-        context, routes = self._context, self._context.environment.get_routes()
+        context, routes = self._context, self._context.get_upward_routes()
         first_step = -(-time_us // routes.step_us)
         cost, arrival_us = (
             routes.get_cost(context.node, first_step),
@@ -79,7 +79,7 @@ class Forwarder:
                 break
             queued_byte_count -= int((link.end_us - start_us) * link.kbit_s / 8000)
             time_us = link.end_us
-        return self._context.environment.get_routes().get_arrival_us(self._context.node, time_us)
+        return self._context.get_upward_routes().get_arrival_us(self._context.node, time_us)
 
     def _forward_bundles(self) -> None:
         context, now_us, bundles = self._context, self._context.now_us, self._buffer.bundles
@@ -110,7 +110,7 @@ class Forwarder:
         context.set_timer(self._forward_bundles, min(item for item in times_us if item > now_us))
 
     def _get_retry_period_us(self) -> int:
-        step_us = self._context.environment.get_routes().step_us
+        step_us = self._context.get_upward_routes().step_us
         return round_up(self._context.timing.pass_window_us // 4, step_us)
 
     def _expire_detours(self) -> None:
@@ -128,7 +128,7 @@ class Forwarder:
     ) -> list[tuple[Contact, bool]]:
         """Return the links to use, the best first, and whether each is a detour."""
         context, environment = self._context, self._context.environment
-        routes, backoff = environment.get_routes(), self._neighbors.backoff
+        routes, backoff = context.get_upward_routes(), self._neighbors.backoff
         step = context.now_us // routes.step_us
         planned_cost = limit = min(routes.get_cost(context.node, step + 1), NEVER_US - 1)
         ranked = []

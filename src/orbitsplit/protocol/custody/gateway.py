@@ -15,7 +15,7 @@ from orbitsplit.protocol.custody.buffer import Buffer
 from orbitsplit.protocol.custody.distributor import Distributor
 from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.protocol.timing import compute_receipt_us
-from orbitsplit.units import NEVER_US
+from orbitsplit.units import NEVER_US, round_up
 
 
 class CarrierGateway:
@@ -85,8 +85,8 @@ class CarrierGateway:
         if outcome or status.confirmed_us >= query.confirmed_us or version >= query.minimum_version:
             del self._queries[node]
             base = reader.get_recorded_base(context.environment.node_table.get_relay_index(node))
-            reply = m.StatusReply(status.confirmed_us, status.latest.number, base, outcome, version)
-            context.send(node, reply)
+            answer = (status.confirmed_us, status.latest.number, base, outcome, version)
+            context.send(node, m.StatusReply(*answer, status.silent_stations))
 
     def _store_bundles(self, node: int, bundles: list[m.Bundle], start: int, end: int) -> None:
         """The receipt is sent after the sync. Without space, there is none."""
@@ -116,13 +116,16 @@ class CarrierGateway:
     def _serve_relays(self) -> None:
         context = self._context
         for sender in self._uplink.iterate_waiting():
+            if not self._admit_upload(sender):
+                break
             del self._uplink.waiting[sender.node]
-            self._grant_upload(sender)
         for receiver in self._downlink.iterate_waiting():
             self._start_download(receiver)
         for budget in (self._uplink, self._downlink):
             if budget.waiting and budget.is_full():
-                context.advance_timer(self._serve_relays, budget.get_refill_us())
+                poll_us = context.timing.poll_us  # Uploads arrive then, so the slot is shared.
+                refill_us = max(budget.get_refill_us() // poll_us * poll_us, context.now_us + 1)
+                context.advance_timer(self._serve_relays, round_up(refill_us, poll_us))
 
     def _start_download(self, relay: WaitingRelay[m.DownloadRequest]) -> None:
         if (part := self._distributor.create_part(relay.request)) is None:
@@ -134,8 +137,8 @@ class CarrierGateway:
             self._downlink.book_transfer(relay.node, booking)
             self._context.send(relay.node, part, "version")
 
-    def _grant_upload(self, relay: WaitingRelay[Any]) -> None:
-        """An empty buffer takes any upload, because a later carrier would be no less loaded."""
+    def _admit_upload(self, relay: WaitingRelay[Any]) -> bool:
+        """Grant or defer the upload. Return False if the queue waits for space that is near."""
         context, buffer, request = self._context, self._buffer, relay.request
         header, timing = request.header, context.timing
         booking = self._uplink.plan_transfer(
@@ -143,22 +146,28 @@ class CarrierGateway:
         )
         digest_prefix = header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]
         queued_count = buffer.byte_count + buffer.count_booked_bytes(header.relay)
+        stored_us = booking.end_us + timing.poll_us
+        arrival_us = self._forwarder.estimate_arrival_us(stored_us, queued_count)
         if not buffer.has_space(header.relay, booking.byte_count):
             context.count_branch("grant_waits_for_space")
-            context.send(relay.node, m.UploadDeferred(digest_prefix, self.find_space_us()))
-        elif not booking.byte_count or (
-            queued_count
-            and self._forwarder.estimate_arrival_us(booking.end_us, queued_count)
-            > request.deadline_us
-        ):
+            space_us = self.find_space_us()
+            if space_us < min(relay.pass_end_us, context.now_us + timing.pass_window_us // 4):
+                context.advance_timer(self._serve_relays, space_us)
+                return False
+            context.send(relay.node, m.UploadDeferred(digest_prefix, space_us, 0))
+        elif not booking.byte_count:
+            context.send(relay.node, m.UploadDeferred(digest_prefix, NEVER_US, 0))
+        elif arrival_us > request.deadline_us:
             context.count_branch("grant_lacks_volume")
-            context.send(relay.node, m.UploadDeferred(digest_prefix, NEVER_US))
+            retry_us = NEVER_US if arrival_us == NEVER_US else 0
+            context.send(relay.node, m.UploadDeferred(digest_prefix, retry_us, arrival_us))
         else:
             self._uplink.book_transfer(relay.node, booking)
             expiry_us = 2 * booking.end_us - context.now_us + timing.tick_us
             buffer.book_space(header.relay, booking.byte_count, expiry_us)
             grant = m.UploadGrant(digest_prefix, booking.byte_count, booking.end_us)
             context.send(relay.node, grant)
+        return True
 
     def find_space_us(self) -> int:
         """Return when the full buffer should have space again."""

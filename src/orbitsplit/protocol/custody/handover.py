@@ -9,7 +9,7 @@ from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.custody.carrier_choice import choose_carrier
+from orbitsplit.protocol.custody.carrier_choice import Limit, choose_carrier
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US
 
@@ -30,7 +30,7 @@ class Handover:
         self._uplink: Contact | None = None  # whose carrier has the request or the bytes
         self._is_sending = False
         self._timeout_us = 0
-        self._deferred_until_us: dict[int, int] = {}  # by satellite
+        self._limits: dict[int, Limit] = {}  # by satellite
 
     def get_overdue_us(self) -> int:
         """Return the time from which a status without the outcome shows that a copy is lost."""
@@ -59,7 +59,8 @@ class Handover:
 
     def handle_deferral(self, satellite: int, deferral: m.UploadDeferred) -> None:
         if self._uplink and self._uplink.destination == satellite and not self._is_sending:
-            self._deferred_until_us[satellite] = min(deferral.retry_us, self._uplink.end_us)
+            end_us = self._uplink.end_us
+            self._limits[satellite] = Limit(deferral.retry_us, deferral.arrival_us, end_us)
             self._uplink, self._timeout_us = None, 0
 
     def handle_undelivered(self, satellite: int) -> None:
@@ -91,13 +92,13 @@ class Handover:
             self._backoff.record_timeout(self._uplink.destination)
         self._is_sending = False
         needs_payload = not (self.is_query or upload.is_stale or header.defect)
-        avoided_until_us = self._deferred_until_us | {
-            satellite: self._backoff.get_retry_us(satellite)
+        limits = self._limits | {
+            satellite: Limit(self._backoff.get_retry_us(satellite), 0, NEVER_US)
             for satellite in self._backoff.list_delayed()
         }
         byte_count = header.byte_count - self._stored_count if needs_payload else 1
         uplink, self._deadline_us, self._timeout_us = choose_carrier(
-            context, byte_count, self._deadline_us, avoided_until_us
+            context, byte_count, self._deadline_us, limits
         )
         self._select_uplink(uplink)
         if uplink is None:

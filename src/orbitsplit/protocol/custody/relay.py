@@ -10,7 +10,7 @@ from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.gateway_selection import rank_by_hash
 from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
-from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.context import AdoptedVersion, NodeContext
 from orbitsplit.protocol.custody.handover import Handover
 from orbitsplit.protocol.relay import PROMPT_RELAY_COUNT, Relay
 from orbitsplit.protocol.training.trainer import TrainingResult
@@ -25,7 +25,10 @@ class CarriedRelay(Relay):
         self._backoff: Backoff[int] = Backoff(context, context.timing.poll_us)  # of the carriers
         self._handover: Handover | None = None
         self._oldest_nonce_us = NEVER_US  # unanswered; later ones need a status no sooner
-        self._retraining_us = 0
+        self._retraining_us = 0  # when it trains on the version that it holds
+        self._offered_version = -1  # with its last outcome
+        self._base_end_us = 0  # no version after its last base is scheduled before this time
+        self._status_us = -1  # of the newest status that it has seen
         self._queries: dict[int, tuple[m.StatusQuery, int]] = {}  # by satellite, with their expiry
         self._offers: dict[int, tuple[int, Contact]] = {}  # by satellite: its version and downlink
         self._source, self._download_timeout_us = -1, 0
@@ -86,6 +89,13 @@ class CarriedRelay(Relay):
     def _schedule_prefetch(self, earliest_us: int = 0) -> None:
         self._schedule_request(0)
 
+    def _start_training(self, base: AdoptedVersion) -> None:
+        if base.info.number < self._offered_version and self._context.now_us < self._retraining_us:
+            self._schedule_request(0)
+        else:
+            self._offered_version, self._base_end_us = -1, self._next_version_us
+            super()._start_training(base)
+
     def _get_handover(self) -> Handover | None:
         upload: Upload | None = self.upload
         if upload is None:
@@ -97,6 +107,8 @@ class CarriedRelay(Relay):
     def _receive_status(self, satellite: int, reply: m.StatusReply) -> None:
         context, environment = self._context, self._context.environment
         self._queries.pop(satellite, None)
+        if reply.confirmed_us > self._status_us:
+            self._status_us, context.silent_stations = reply.confirmed_us, reply.silent_stations
         byte_count = environment.learner.version_byte_count
         if downlink := self._plan.get_pass(satellite, context.node, context.now_us, byte_count):
             self._offers[satellite] = (reply.version, downlink)
@@ -112,9 +124,10 @@ class CarriedRelay(Relay):
         upload, outcome = handover.upload, reply.outcome
         if outcome and (outcome.base_version, outcome.payload_digest) == upload.get_row_key()[2:]:
             upload.announce_contribution(satellite)
-            # A prefetched version serves, unless a later one is sure to arrive in this pass.
-            minimum_version = reply.version if self._has_room(satellite) else 0
-            self._receive_outcome(upload, m.OutcomeReply(outcome, minimum_version, 0))
+            # A prefetched version serves, unless a later one arrives within W/2.
+            self._offered_version = reply.version
+            self._retraining_us = context.now_us + self._plan.pass_window_us // 2
+            self._receive_outcome(upload, m.OutcomeReply(outcome, 0, 0))
             return
         staleness = reply.latest_version - upload.header.base_version
         upload.is_stale |= staleness > environment.scenario.round.get_max_staleness()
@@ -150,11 +163,13 @@ class CarriedRelay(Relay):
     def _has_room(self, satellite: int) -> bool:
         """Return whether the pass of an offer had room for a download by each relay of the region."""
         context, (_, downlink) = self._context, self._offers.get(satellite, (0, None))
-        environment = context.environment
-        byte_count = self._region_relay_count * environment.learner.version_byte_count
-        kbit_s = environment.scenario.links.satellite_downlink_kbit_s
-        duration_us = compute_transmission_us(byte_count, kbit_s)
-        return downlink is not None and context.now_us + duration_us < downlink.end_us
+        if downlink is None:
+            return False
+        byte_count = context.environment.learner.version_byte_count
+        kbit_s = context.environment.scenario.links.satellite_downlink_kbit_s
+        duration_us = compute_transmission_us(self._region_relay_count * byte_count, kbit_s)
+        duration_us += compute_transmission_us(byte_count, downlink.kbit_s)
+        return context.now_us + duration_us + context.timing.tick_us // 2 < downlink.end_us
 
     def _request_download(self, request: m.DownloadRequest) -> int:
         """Return when to ask again, or NEVER_US if no carrier in view has offered the version."""
@@ -191,11 +206,13 @@ class CarriedRelay(Relay):
             self._oldest_nonce_us, handover.get_overdue_us() if handover else NEVER_US
         )
         # No earlier status is of use. The plan's hops are slower than the real ones.
-        news_us = min(
-            self._oldest_nonce_us,
-            handover.first_arrival_us - window_us // 4 if handover else NEVER_US,
-            NEVER_US if minimum_version == NEVER_US else self._next_version_us,
-        )
+        news_us = self._oldest_nonce_us
+        if handover:  # With an earlier outcome, the relay would still wait for a version.
+            news_us = min(
+                news_us, max(handover.first_arrival_us - window_us // 4, self._base_end_us)
+            )
+        if minimum_version != NEVER_US:
+            news_us = min(news_us, self._next_version_us)
         if news_us > NEVER_US // 2:
             return NEVER_US
         routes, wake_us = context.environment.get_routes(), NEVER_US

@@ -11,6 +11,8 @@ from orbitsplit.protocol.messages import ContributionHeader, RoundStatus
 from orbitsplit.protocol.network import Network
 from orbitsplit.units import NEVER_US
 
+SILENT_STATUS_COUNT = 2  # without a receipt, after which routes avoid their station
+
 
 class StatusPublisher:
     """It publishes a write only if a relay can act on it, and otherwise one in every W/2.
@@ -25,6 +27,11 @@ class StatusPublisher:
         self.has_news = False  # an outcome whose relay can train again
         self._confirmed_us, self._version = -NEVER_US, -1
         self._earlier_outcomes: dict[int, Outcome] = {}  # by relay
+        self._unanswered_counts = dict.fromkeys(context.environment.node_table.stations, 0)
+
+    def record_receipt(self, station: int) -> None:
+        self.has_news |= self._unanswered_counts[station] > SILENT_STATUS_COUNT
+        self._unanswered_counts[station] = 0
 
     def is_due(self) -> bool:
         """Return whether a write should begin, although the record has not changed."""
@@ -46,8 +53,16 @@ class StatusPublisher:
         self._confirmed_us, self._version = started_us, latest.number
         self.has_news &= is_dirty
         earlier = tuple(self._earlier_outcomes.values())
-        status = RoundStatus(started_us, latest, next_version_us, record.round.outcomes, earlier)
-        self._network.multicast(self._context.environment.node_table.stations, status)
+        counts = self._unanswered_counts
+        silent = tuple(station for station, count in counts.items() if count >= SILENT_STATUS_COUNT)
+        silent = silent if len(silent) < len(counts) else ()  # Any of them may return first.
+        self._unanswered_counts = {station: count + 1 for station, count in counts.items()}
+        self._network.multicast(
+            counts,
+            RoundStatus(
+                started_us, latest, next_version_us, record.round.outcomes, earlier, silent
+            ),
+        )
 
 
 class StatusReader:
