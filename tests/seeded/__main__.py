@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 
 from tests.seeded.promises import ViolationError
-from tests.seeded.scenarios import PROFILE_SHARES, get_profile
+from tests.seeded.scenarios import FIRST_GROUND_SEED, PROFILE_SHARES, get_profile
 from tests.seeded.trial import Trial
 
 # By a profile that reaches them.
@@ -33,6 +33,16 @@ REQUIRED_BRANCHES = {
         "takeover_inside_joint_change",
     ),
     "disks_lost": ("outcome_from_archive", "corrupt_blob_found"),
+}  # fmt: skip
+
+GROUND_BRANCHES = {
+    "within_budget": (
+        "bundle_detour", "bundle_without_space", "duplicate_bundle_dropped", "grant_lacks_volume",
+        "grant_waits_for_space", "refused_duplicate", "refused_stale", "routes_changed_by_status",
+        "stale_bundle_reduced", "upload_assembled_from_parts", "upload_retransmitted",
+    ),
+    "disks_survive": ("aggregator_lost_quorum", "cold_start", "resume"),
+    "disks_lost": ("outcome_from_archive",),
 }  # fmt: skip
 
 
@@ -79,10 +89,11 @@ def run_campaign(seeds, worker_count, compares_checkers):
             failure_count += bool(violations)
             for text in violations.values():
                 print(f"seed {seed} ({get_profile(seed)}) {text}", flush=True)
+    required = GROUND_BRANCHES if min(seeds) >= FIRST_GROUND_SEED else REQUIRED_BRANCHES
     unreached = [
         name
         for profile in cpu_times_s
-        for name in REQUIRED_BRANCHES.get(profile, ())
+        for name in required.get(profile, ())
         if not branch_counts[name]
     ]
     print(f"branches: {dict(sorted(branch_counts.items()))}")

@@ -6,6 +6,7 @@ from orbitsplit.records import events
 from orbitsplit.records.run import load_run
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify import verify_run
+from orbitsplit.verify.carriers.checker import check_carriers
 from orbitsplit.verify.copies import check_copies
 from orbitsplit.verify.handoffs import check_handoffs
 from orbitsplit.verify.progress import check_progress
@@ -41,9 +42,14 @@ def find_timed_violations(run_directory, start_us, end_us):
     links = records.scenario.links
     impairments = [replace(entry, late_fraction=0.0) for entry in links.impairments]
     records.scenario = replace(records.scenario, links=replace(links, impairments=impairments))
+    checks = {promise: Check(promise, promise) for promise in (*TIMED_PROMISES, "F2")}
     for promise, check_promise in TIMED_PROMISES.items():
-        check = Check(promise, promise)
-        check_promise(records, check)
+        if promise == "F1" and records.node_table.has_ground_core:
+            check_carriers(records, checks)
+        else:
+            check_promise(records, checks[promise])
+    for promise in TIMED_PROMISES:
+        check = checks[promise]
         yield from (f"{promise}: {text}" for text in check.violations + check.unconfirmed)
 
 

@@ -42,7 +42,7 @@ def write_run_directory(directory, world, files, logs, versions, end_us, status)
             safetensors.numpy.save_file(
                 {"sum": merged_sum}, directory / f"audit/{stem}.safetensors"
             )
-    for satellite in world.node_table.satellites:
+    for satellite in world.node_table.core_nodes:
         if disk := files.disks[satellite]:
             node_disk = NodeDisk(directory / "nodes" / world.node_table.format_name(satellite))
             node_disk.commit(disk, needs_sync=False)

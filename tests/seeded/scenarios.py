@@ -4,7 +4,7 @@ import itertools
 import math
 from dataclasses import dataclass
 
-from tests.seeded import contact_plans, fault_schedules
+from tests.seeded import contact_plans, fault_schedules, ground_scenarios
 
 from orbitsplit.scenario import Scenario, load_scenario
 
@@ -33,6 +33,9 @@ KILL_PROFILES = ("within_budget", "disks_survive", "disks_lost")
 FIRST_COMMIT_RULE_SEED = 1_000_000_000
 # From this seed on, a trial has any commit rule, more relays, weak relays and full shared budgets.
 FIRST_CONTENTION_SEED = 2_000_000_000
+# From this seed on, a trial has ground stations and carriers, and any commit rule.
+FIRST_GROUND_SEED = 3_000_000_000
+GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more
 # model.conv_channels, and the approximate bytes of a version. A record holds four times as many.
@@ -220,13 +223,24 @@ def draw_contention_settings(generator, settings, window_s):
     return contention
 
 
+def draw_ground_settings(generator, profile, directory, relay_counts, window_s):
+    model = LARGE_MODEL if window_s > 100 else SMALL_MODEL
+    if profile == "orbits":
+        return ground_scenarios.draw_orbit_settings(generator, model)
+    end_s = GROUND_TIME_FACTOR * (FAULT_WINDOW_COUNT + RECOVERY_WINDOW_COUNT) * window_s
+    return ground_scenarios.draw_plan_settings(
+        generator, directory / "plan.csv", relay_counts, window_s, end_s, model
+    )
+
+
 def draw_specification(generator, seed, directory):
     """Draw the trial of `seed`. Its contact plan, if it has a file, is written to `directory`."""
     profile = get_profile(seed)
     is_beyond_budget = profile in ("disks_survive", "disks_lost")
     has_time_bounds = profile not in KILL_PROFILES or generator.random() < 0.4
     relay_counts = [generator.randint(1, 3) for _ in range(generator.choice([1, 2, 2, 3]))]
-    if seed >= FIRST_CONTENTION_SEED:
+    is_on_ground = seed >= FIRST_GROUND_SEED
+    if seed >= FIRST_CONTENTION_SEED and (not is_on_ground or generator.random() < 0.3):
         relay_counts = [count * generator.randint(2, 3) for count in relay_counts]
     if profile in KILL_PROFILES:
         window_s = generator.choice([100, 100, 450])
@@ -236,10 +250,14 @@ def draw_specification(generator, seed, directory):
         window_s = generator.choice([100, 450, 450, 900])
     round_s = generator.choice([0.6, 1.2, 1.2, 2.5]) * window_s
     fault_end_s = (6 if profile == "long_routes" else FAULT_WINDOW_COUNT) * window_s
-    if profile == "long_job":
+    if profile == "long_job" and not is_on_ground:
         relay_counts, round_s = [2], 0.4 * window_s
         fault_end_s = generator.randint(200, 400) * round_s
-    if profile == "orbits":
+    if is_on_ground:
+        fault_end_s *= GROUND_TIME_FACTOR
+        settings = draw_ground_settings(generator, profile, directory, relay_counts, window_s)
+        satellite_count = crossing_s = 0
+    elif profile == "orbits":
         settings, satellite_count, crossing_s = draw_orbit_settings(generator)
     else:
         plan_end_s = fault_end_s + RECOVERY_WINDOW_COUNT * window_s
@@ -265,11 +283,23 @@ def draw_specification(generator, seed, directory):
         "round.handoff": profile == "long_job" or generator.random() < 0.9,
         "stop.max_commit_gap_s": 25 * window_s,
         "runtime.cell_lookahead": generator.random() < 0.8,
-        "faults": draw_faults(
-            generator, profile, window_s, fault_end_s, satellite_count, killable_relay_count
+        "faults": (
+            ground_scenarios.draw_faults(
+                generator, profile, window_s, fault_end_s, killable_relay_count
+            )
+            if is_on_ground
+            else draw_faults(
+                generator, profile, window_s, fault_end_s, satellite_count, killable_relay_count
+            )
         ),
     }
-    if seed >= FIRST_CONTENTION_SEED:
+    if is_on_ground:
+        del settings["round.handoff"]
+        settings["round.max_staleness_versions"] = generator.choice(["auto", "auto", 40, 1])
+        settings["stop.max_commit_gap_s"] *= GROUND_TIME_FACTOR
+        if generator.random() < 0.3:
+            settings |= draw_contention_settings(generator, settings, window_s)
+    elif seed >= FIRST_CONTENTION_SEED:
         settings |= draw_contention_settings(generator, settings, window_s)
     elif seed >= FIRST_COMMIT_RULE_SEED:
         settings |= draw_commit_rule(generator, sum(relay_counts))

@@ -42,7 +42,7 @@ class Trial:
         self.specification = specification = draw(generator, seed, Path(self._directory.name))
         self.profile = specification.profile
         self.world = build_world(specification.scenario)
-        self._satellites = self.world.node_table.satellites
+        self._core_nodes = self.world.node_table.core_nodes
         self._files = MemoryFiles(generator)
         self._crash_fraction = specification.kill_fraction
         self._fault_end_us = specification.fault_end_s * SECOND_US
@@ -99,7 +99,7 @@ class Trial:
     def record_event(self, row):
         self.events.append(row)
         if isinstance(row, events.FaultFired) and row.fault_index >= 0 and row.kind == "crash":
-            self._loss_times_us += [row.time_us for node in row.nodes if node in self._satellites]
+            self._loss_times_us += [row.time_us for node in row.nodes if node in self._core_nodes]
         if isinstance(row, events.TermStarted) and self.profile == "within_budget":
             has_cause = self._loss_times_us or self.world.scenario.links.loss_fraction
             require(
@@ -115,7 +115,7 @@ class Trial:
         if info.number == len(self.versions):
             self.versions.append(published)
             copy_count = sum(
-                format_blob_key(info.digest) in self._files.disks[node] for node in self._satellites
+                format_blob_key(info.digest) in self._files.disks[node] for node in self._core_nodes
             )
             require(
                 copy_count + self._count_recent_losses() >= 3,
@@ -138,7 +138,7 @@ class Trial:
         pass
 
     def list_disks(self):
-        return [self._files.disks[node].get for node in self._satellites]
+        return [self._files.disks[node].get for node in self._core_nodes]
 
     def read_history(self):
         logs = [rows for name, rows in self._files.logs.items() if name.startswith("history/")]
@@ -185,16 +185,16 @@ class Trial:
                 )
             victims, self._victims = self._victims, []
             for node in victims:
-                if node in self._satellites and self._corrupt_replica(node):
+                if node in self._core_nodes and self._corrupt_replica(node):
                     self._loss_times_us.append(self._simulation.now_us)
                 disks = (
                     ["intact"]
-                    if self.profile == "disks_survive" and node in self._satellites
+                    if self.profile == "disks_survive" and node in self._core_nodes
                     else ["intact", "empty", "old"]
                 )
                 self._simulation.crash_unplanned([node], self._generator.choice(disks))
                 # A later rollback can bring a version back, so each loss is examined.
-                if self.profile == "disks_lost" and node in self._satellites:
+                if self.profile == "disks_lost" and node in self._core_nodes:
                     self._was_version_destroyed |= self._has_destroyed_version()
             if self._simulation.now_us > self._restart_us:
                 self._restart_us = float("inf")
@@ -263,7 +263,7 @@ class Trial:
 
     def _choose_victim(self, node, effects):
         """Prefer the slots in which a node stores or changes role."""
-        now_us, is_satellite = self._simulation.now_us, node in self._satellites
+        now_us, is_core_node = self._simulation.now_us, node in self._core_nodes
         weight = 1 if effects.stores or effects.observations or effects.history else 0.05
         if (
             now_us >= self._fault_end_us
@@ -271,11 +271,14 @@ class Trial:
         ):
             return False
         relay = self.world.node_table.get_relay_index(node)
-        if not is_satellite and relay >= self.specification.killable_relay_count:
+        if (
+            self.world.node_table.is_relay(node)
+            and relay >= self.specification.killable_relay_count
+        ):
             return False
-        if is_satellite and self.profile == "within_budget" and self._count_recent_losses() >= 2:
+        if is_core_node and self.profile == "within_budget" and self._count_recent_losses() >= 2:
             return False
-        if is_satellite:
+        if is_core_node:
             self._loss_times_us.append(now_us)
             started = self._simulation.progress.started
             self.world.branch_counts["crash_inside_joint_change"] += bool(

@@ -1,0 +1,40 @@
+import re
+
+import pytest
+
+from orbitsplit import InputError, load_scenario
+from orbitsplit.records.node_table import NodeTable
+
+GROUND = {"round.aggregator_site": "ground", "ground.stations": [{"name": "a"}]}
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ({"round.aggregator_site": "ground"}, "requires [[ground.stations]]"),
+        ({"ground.stations": [{"name": "a"}]}, "cannot use ground stations yet"),
+        ({"round.max_staleness_versions": "auto"}, 'requires round.aggregator_site = "ground"'),
+        ({"faults": [{"targets": ["server-0"]}]}, 'requires round.aggregator_site = "ground"'),
+        (GROUND | {"faults": [{"targets": ["server-5"]}]}, "servers are numbered 0 to 4"),
+        (GROUND | {"faults": [{"targets": ["successor"]}]}, "has no handoff"),
+        (GROUND | {"faults": [{"trigger": "handoff_started"}]}, "has no handoff"),
+        (GROUND | {"round.handoff": False}, "has no effect"),
+        (GROUND | {"ground.stations": [{"name": "a b"}, {"name": "A_B"}]}, "2 times"),
+        (GROUND | {"round.partial_sums": True}, "is not implemented"),
+        (GROUND | {"round.commit_deadline": False}, "is not implemented"),
+        (GROUND | {"fleet.relay_site": "satellite"}, "is not implemented"),
+    ],
+)
+def test_invalid_settings_name_the_cause(settings, message):
+    with pytest.raises(InputError, match=re.escape(message)):
+        load_scenario(None, settings)
+
+
+def test_stations_and_servers_follow_the_satellites():
+    table = NodeTable(3, 2, 4, station_count=2)
+    names = [table.format_name(node) for node in (2, 3, 4, 5, 9, 10)]
+    assert names == ["satellite-2", "station-0", "station-1", "server-0", "server-4", "relay-0"]
+    assert [table.parse_name(name) for name in names] == [2, 3, 4, 5, 9, 10]
+    assert (table.core_nodes, table.carriers) == (range(5, 10), range(5))
+    without_stations = NodeTable(3, 2, 4)
+    assert (without_stations.relays, without_stations.core_nodes) == (range(3, 5), range(3))
