@@ -146,6 +146,8 @@ class CarrierGateway:
         )
         digest_prefix = header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]
         queued_count = buffer.byte_count + buffer.count_booked_bytes(header.relay)
+        size = context.environment.get_routes().byte_counts["up"]
+        queued_count += max(booking.byte_count - 1, 0) // size * size  # ahead of its last bundle
         stored_us = booking.end_us + timing.poll_us
         arrival_us = self._forwarder.estimate_arrival_us(stored_us, queued_count)
         if not buffer.has_space(header.relay, booking.byte_count):
