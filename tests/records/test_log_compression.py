@@ -34,13 +34,14 @@ def write_batches(path, batches):
     return ends
 
 
-def list_batches(frames):
-    return [rows for rows, _ in frames]
+def list_batches(batches):
+    return [rows for batch in batches for rows in batch.frames]
 
 
 def test_compressed_log_is_under_half_of_a_plain_one(tmp_path):
     ends = write_batches(path := tmp_path / "a.log", BATCHES)
-    assert list(read_frames(path)) == list(zip(BATCHES, ends, strict=True))
+    assert list_batches(read_frames(path)) == BATCHES
+    assert [end for batch in read_frames(path) for end in batch.ends] == ends
     assert 2 * MAX_SEGMENT_BYTE_COUNT < ends[-1] < sum(map(len, map(encode_frame, BATCHES))) / 2
 
 

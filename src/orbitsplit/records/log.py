@@ -9,16 +9,16 @@ A power loss can damage any frame that was not synced; the log then ends before 
 Damage to a frame that was synced is always an error, even if it is the last.
 """
 
+import bisect
 import contextlib
 import itertools
 import os
 import struct
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from operator import itemgetter
 from pathlib import Path
 from types import TracebackType
-from typing import Self, Union
+from typing import NamedTuple, Self, Union
 
 import msgspec
 
@@ -33,7 +33,16 @@ from orbitsplit.records.log_compression import (
     find_segment_start,
 )
 
-Frame = tuple[list[Row], int]  # its rows, and the offset of its end
+
+class FrameBatch(NamedTuple):
+    """Consecutive frames."""
+
+    frames: list[list[Row]]
+    ends: list[int]  # of each frame, as an offset
+
+    def list_rows(self) -> list[Row]:
+        return list(itertools.chain.from_iterable(self.frames))
+
 
 ROW_TYPES: tuple[type[Row], ...] = tuple(
     value
@@ -43,7 +52,7 @@ ROW_TYPES: tuple[type[Row], ...] = tuple(
     and isinstance(value.__struct_config__.tag, int)
 )
 
-_BATCH_ROW_COUNT = 2**12  # Their objects stay in the L2 cache.
+_BATCH_BYTE_COUNT = 2**14  # as stored; the objects of a batch stay in the L2 cache.
 _HEADER = struct.Struct("<II")
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(list[Union[ROW_TYPES]])  # type: ignore[valid-type]  # noqa: UP007
@@ -156,7 +165,7 @@ def truncate_unsynced_damage(
             stream.write(data[synced_byte_count:valid_length])
 
 
-def read_synced_frames(path: Path, final_byte_count: int = 0) -> Iterator[Frame]:
+def read_synced_frames(path: Path, final_byte_count: int = 0) -> Iterator[FrameBatch]:
     """Yield the frames of a log that was synced to its end.
 
     Whole frames filled `final_byte_count` when the job ended. A shorter log yields what it has, so
@@ -169,7 +178,7 @@ def read_synced_frames(path: Path, final_byte_count: int = 0) -> Iterator[Frame]
 
 def read_frames(
     path: Path, synced_byte_count: int | None = None, is_frame_end: bool = False
-) -> Iterator[Frame]:
+) -> Iterator[FrameBatch]:
     """Yield the frames of the log at `path` in the order written. The log may be growing.
 
     With `synced_byte_count`, an invalid frame beyond it ends the log. Without `is_frame_end`, that
@@ -181,7 +190,7 @@ def read_frames(
     return _decode_frames(path, data)
 
 
-def read_frame_range(path: Path, start: int, end: int | None = None) -> Iterator[Frame]:
+def read_frame_range(path: Path, start: int, end: int | None = None) -> Iterator[FrameBatch]:
     """Yield the frames from `start`, where one begins, up to `end` or else to a torn tail."""
     with path.open("rb") as stream:
         stream.seek(first := max(start - MAX_SEGMENT_BYTE_COUNT, 0))
@@ -189,8 +198,7 @@ def read_frame_range(path: Path, start: int, end: int | None = None) -> Iterator
     if first + len(data) < (end or start):
         raise InputError(f"{path}: it ends before byte {end or start}")
     offset = max(find_segment_start(data[start - first + _HEADER.size :], start), first)
-    frames = _decode_frames(path, data[offset - first :], offset, whole_byte_count=end or start)
-    return itertools.dropwhile(lambda frame: frame[1] <= start, frames)
+    return _decode_frames(path, data[offset - first :], offset, start, False, end or start)
 
 
 def read_rows(
@@ -205,44 +213,57 @@ def decode_rows(path: Path, data: bytes) -> Iterator[Row]:
     return chain_rows(_decode_frames(path, data))
 
 
-def chain_rows(frames: Iterable[Frame]) -> Iterator[Row]:
-    return itertools.chain.from_iterable(map(itemgetter(0), frames))
-
-
-def batch_frames(frames: Iterable[Frame]) -> Iterator[list[Frame]]:
-    """Yield consecutive `frames` with about `_BATCH_ROW_COUNT` rows in all."""
-    batch, row_count = [], 0
-    for frame in frames:
-        batch.append(frame)
-        row_count += len(frame[0])
-        if row_count >= _BATCH_ROW_COUNT:
-            yield batch
-            batch, row_count = [], 0
-    if batch:
-        yield batch
+def chain_rows(batches: Iterable[FrameBatch]) -> Iterator[Row]:
+    frames = itertools.chain.from_iterable(batch.frames for batch in batches)
+    return itertools.chain.from_iterable(frames)
 
 
 def _decode_frames(
-    path: Path, data: bytes, base: int = 0, is_synced: bool = False, whole_byte_count: int = 0
-) -> Iterator[Frame]:
-    """`data` is the log from offset `base`. A week has millions of frames, so no helper is called."""
-    decompress_payload, decode = FrameDecompressor().decompress_payload, _DECODER.decode
-    offset, header_size, last_offset = 0, _HEADER.size, len(data) - _HEADER.size
-    while offset <= last_offset:
-        length, checksum = _HEADER.unpack_from(data, offset)
-        end = offset + header_size + length
-        payload = data[offset + header_size : end]
-        if not (0 < length == len(payload) and zlib.crc32(payload) == checksum):
+    path: Path,
+    data: bytes,
+    base: int = 0,
+    start: int = 0,
+    is_synced: bool = False,
+    whole_byte_count: int = 0,
+) -> Iterator[FrameBatch]:
+    """`data` is the log from offset `base`. The frames before `start` are only decompressed."""
+    decompress_payload, offset = FrameDecompressor().decompress_payload, 0
+    while offset < len(data):
+        payloads, ends = _split_frames(data, offset, offset + _BATCH_BYTE_COUNT)
+        if not payloads:
             break
+        starts, offset = [base + offset, *(base + end for end in ends)], ends[-1]
+        skipped_count = bisect.bisect_left(starts, start, hi=len(payloads))
         try:
-            rows = decode(
-                decompress_payload(payload, base + offset) if payload[0] == MARKER else payload
-            )
+            payloads = [
+                decompress_payload(payload, position) if payload[0] == MARKER else payload
+                for payload, position in zip(payloads, starts, strict=False)
+            ]
+            frames = list(map(_DECODER.decode, payloads[skipped_count:]))
         except (msgspec.DecodeError, zlib.error) as error:
-            raise InputError(f"{path}: invalid row before byte {base + end}: {error}") from error
-        yield rows, base + end
-        offset = end
+            raise InputError(f"{path}: invalid row before byte {base + offset}: {error}") from error
+        if frames:
+            yield FrameBatch(frames, starts[skipped_count + 1 :])
     _check_tail(path, data[offset:], base + offset, is_synced, whole_byte_count)
+
+
+def _split_frames(data: bytes, offset: int, limit: int) -> tuple[list[bytes], list[int]]:
+    """Return the payloads and the ends of the valid frames that begin from `offset` to `limit`.
+
+    A week has millions of frames, so this calls no helper.
+    """
+    payloads, ends = [], []
+    unpack_header, header_size, compute_crc = _HEADER.unpack_from, _HEADER.size, zlib.crc32
+    limit = min(limit, len(data) - header_size)
+    while offset < limit:
+        length, checksum = unpack_header(data, offset)
+        offset += header_size + length
+        payload = data[offset - length : offset]
+        if not (0 < length == len(payload) and compute_crc(payload) == checksum):
+            break
+        payloads.append(payload)
+        ends.append(offset)
+    return payloads, ends
 
 
 class LogWriter:

@@ -1,6 +1,7 @@
 """Holds a job's rows in memory: the frequent types as columns, which are a tenth of their objects."""
 
 import itertools
+import struct
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from operator import attrgetter
@@ -16,7 +17,7 @@ from orbitsplit.records.log import ROW_TYPES
 
 RowType = TypeVar("RowType", bound=Row)
 
-BATCH_ROW_COUNT = 2**10  # The objects of a batch stay in the L2 cache.
+BATCH_ROW_COUNT = 2**12  # The objects of a batch stay in the L2 cache.
 TYPE_CODES = {row_type: code for code, row_type in enumerate(ROW_TYPES)}
 _COLUMNAR_TYPES = (
     events.StepSent,
@@ -26,6 +27,11 @@ _COLUMNAR_TYPES = (
     events.GradientsSent,
     events.Transmission,
 )
+INTEGER_TYPES = frozenset(
+    row_type
+    for row_type in _COLUMNAR_TYPES
+    if all(field.type is int for field in msgspec.structs.fields(row_type))
+)
 _INTEGER_LIMITS = {dtype: np.iinfo(dtype).max for dtype in (np.int8, np.int16, np.int32, np.int64)}
 
 
@@ -34,6 +40,19 @@ def narrow_integers(values: NDArray[Any]) -> NDArray[Any]:
     limit = max(-int(values.min(initial=0)) - 1, int(values.max(initial=0)))
     dtype = next(dtype for dtype, maximum in _INTEGER_LIMITS.items() if limit <= maximum)
     return values.astype(dtype, copy=False)
+
+
+def batch_rows(rows: Iterable[Row]) -> Iterator[list[Row]]:
+    iterator = iter(rows)
+    return iter(lambda: list(itertools.islice(iterator, BATCH_ROW_COUNT)), [])
+
+
+def tabulate_integers(row_type: type[Row], rows: Sequence[Row]) -> NDArray[np.int64]:
+    """Return a matrix of `rows`, which have `row_type`, one of `INTEGER_TYPES`."""
+    field_count = len(row_type.__struct_fields__)
+    pack_fields = struct.Struct(f"{field_count}q").pack
+    data = b"".join(itertools.starmap(pack_fields, map(msgspec.structs.astuple, rows)))
+    return np.frombuffer(data, np.int64).reshape(-1, field_count)
 
 
 def group_rows(rows: list[Row]) -> dict[type[Row], tuple[NDArray[np.int64], list[Any]]]:
@@ -55,13 +74,15 @@ class _Column:
         self._dtype: np.dtype[Any] = np.dtype(np.int8 if is_narrowed else dtype)
 
     def append_values(self, values: Iterable[Any]) -> None:
-        part: NDArray[Any] = np.fromiter(values, self._input_dtype)
+        self.append_array(np.fromiter(values, self._input_dtype))
+
+    def append_array(self, part: NDArray[Any]) -> None:
         if self._is_narrowed:
             part = narrow_integers(part)
         if part.itemsize > self._dtype.itemsize:
             self._buffer = bytearray(self.get_array().astype(part.dtype).data)
             self._dtype = part.dtype
-        self._buffer += part.astype(self._dtype, copy=False).data
+        self._buffer += np.ascontiguousarray(part, self._dtype).data
 
     def get_array(self) -> NDArray[Any]:
         return np.frombuffer(self._buffer, self._dtype)
@@ -130,9 +151,18 @@ class RowTable(Generic[RowType]):
         return self.select_rows(np.arange(len(self)))
 
     def append_rows(self, rows: Sequence[RowType]) -> None:
+        if self._row_type in INTEGER_TYPES:
+            self.append_matrix(tabulate_integers(self._row_type, rows))
+            return
         self._row_count += len(rows)
         for name, column in self._columns.items():
             column.append_values(map(attrgetter(name), rows))
+
+    def append_matrix(self, matrix: NDArray[np.int64]) -> None:
+        """Append a result of `tabulate_integers`."""
+        self._row_count += len(matrix)
+        for column, values in zip(self._columns.values(), matrix.T, strict=True):
+            column.append_array(values)
 
     def get_column(self, name: str) -> NDArray[Any]:
         """Return a field's numbers. For a list, these are the items of all rows."""
@@ -164,15 +194,21 @@ class RowTable(Generic[RowType]):
 class RowStore:
     """Rows by type, each in the order given."""
 
-    def __init__(self, rows: Iterable[Row]) -> None:
+    def __init__(self, rows: Iterable[Row] = ()) -> None:
         self._lists: defaultdict[type, list[Any]] = defaultdict(list)
         self._tables: dict[type, RowTable[Any]] = {key: RowTable(key) for key in _COLUMNAR_TYPES}
-        iterator, lists = iter(rows), self._lists
-        while batch := list(itertools.islice(iterator, BATCH_ROW_COUNT)):
-            for row in batch:
-                lists[type(row)].append(row)
-            for row_type in self._tables.keys() & lists.keys():
-                self._tables[row_type].append_rows(lists.pop(row_type))
+        self.add_rows(rows)
+
+    def add_rows(self, rows: Iterable[Row]) -> None:
+        for batch in batch_rows(rows):
+            for row_type, (_, group) in group_rows(batch).items():
+                self.add_group(row_type, group)
+
+    def add_group(self, row_type: type[RowType], rows: list[RowType]) -> None:
+        if row_type in self._tables:
+            self._tables[row_type].append_rows(rows)
+        else:
+            self._lists[row_type] += rows
 
     def get_rows(self, row_type: type[RowType]) -> list[RowType]:
         """Return the rows as objects. For a frequent type, `get_table` needs far less memory."""

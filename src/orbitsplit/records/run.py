@@ -62,7 +62,7 @@ from orbitsplit.records.layout import (
     find_record_root,
     omit_broadcast,
 )
-from orbitsplit.records.log import Frame, chain_rows, read_frames, read_synced_frames
+from orbitsplit.records.log import FrameBatch, chain_rows, read_frames, read_synced_frames
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.records.scheduled_rounds import DriverRow, resolve_schedules
 from orbitsplit.records.watermark import Watermark, read_final_watermark, read_watermark
@@ -75,7 +75,7 @@ if TYPE_CHECKING:
     from orbitsplit.data.preprocessing import Preprocessing
 
 COMPLETE_STATUSES = ("finished", "target_not_reached")
-LogReader = Callable[[], Iterator[Frame]]
+LogReader = Callable[[], Iterator[FrameBatch]]
 
 
 class Run:
@@ -319,7 +319,7 @@ class Run:
         def list_readers(generation: Generation) -> dict[str, LogReader]:
             return self.list_log_readers(pattern)
 
-        def read_log(name: str) -> Iterator[Frame]:
+        def read_log(name: str) -> Iterator[FrameBatch]:
             return read_consistently(
                 self.path, lambda generation: list_readers(generation).get(name, lambda: iter(()))()
             )
@@ -334,7 +334,7 @@ class Run:
         recorded = watermark or read_final_watermark(self.path)
         byte_counts = recorded.byte_counts if recorded else {}
 
-        def read_log(name: str) -> Iterator[Frame]:
+        def read_log(name: str) -> Iterator[FrameBatch]:
             path, byte_count = root / name, byte_counts.get(name, 0)
             if watermark is None:
                 return read_synced_frames(path, byte_count) if has_ended else read_frames(path)

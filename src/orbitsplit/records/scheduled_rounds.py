@@ -20,7 +20,7 @@ from orbitsplit.records.events import (
 
 DriverRow = TrainingComputed | TrainingExtended | StepDelayed  # in a relay's log, but not its own
 
-_RESOLVED_TYPES = frozenset(
+RESOLVED_TYPES = frozenset(
     (GradientsScheduled, GradientsSent, ScheduleAccepted, *get_args(DriverRow))
 )
 
@@ -38,7 +38,7 @@ def resolve_schedules(
     schedules: dict[tuple[int, int], GradientsScheduled] = {}  # by relay and time of invitation
     first_steps: dict[tuple[int, int], list[int]] = {}  # the logged sensors, by relay and time
     for row in rows:
-        if type(row) not in _RESOLVED_TYPES:
+        if type(row) not in RESOLVED_TYPES:
             yield row
         elif isinstance(row, GradientsSent):
             if row.step == 0:

@@ -2,13 +2,13 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from orbitsplit.records import events
-from orbitsplit.records.log import Frame, batch_frames, chain_rows
+from orbitsplit.records.log import FrameBatch
 from orbitsplit.records.row_tables import group_rows
 from orbitsplit.verify.adoptions import ADOPTION_TYPES, AdoptionLog
 from orbitsplit.verify.links import HANDOFF_KINDS, IntArray
@@ -46,13 +46,9 @@ class LogScan:
         self.last_transmission_us = 0  # its start
         self._has_disk_row = False
 
-    def add_frames(self, frames: Iterable[Frame], context: ScanContext) -> None:
-        for batch in batch_frames(frames):
-            self._add_batch(batch, context)
-
-    def _add_batch(self, frames: list[Frame], context: ScanContext) -> None:
-        rows, plan = list(chain_rows(frames)), context.plan
-        frame_indices = np.repeat(np.arange(len(frames)), [len(frame[0]) for frame in frames])
+    def add_batch(self, batch: FrameBatch, context: ScanContext) -> None:
+        rows, plan = batch.list_rows(), context.plan
+        frame_indices = np.repeat(np.arange(len(batch.frames)), list(map(len, batch.frames)))
         located: list[IntArray] = []  # windows, and the frames that have a row of them
         kept_indices: list[int] = []
         for row_type, (indices, group) in group_rows(rows).items():
@@ -73,7 +69,7 @@ class LogScan:
                 self.last_transmission_us = max(self.last_transmission_us, last_us)
                 kept_indices += indices[[row.kind in HANDOFF_KINDS for row in group]].tolist()
         self.rows += map(rows.__getitem__, sorted(kept_indices))
-        offsets = np.array([self.end, *(frame[1] for frame in frames)])
+        offsets = np.array([self.end, *batch.ends])
         if located:
             self._add_ranges(np.hstack(located), offsets)
         self.end = int(offsets[-1])
@@ -104,6 +100,8 @@ class LogScan:
         ]
 
     def _add_ranges(self, located: IntArray, offsets: IntArray) -> None:
+        is_new = np.append(True, np.diff(located).any(axis=0))  # Most rows repeat a neighbour's.
+        located = located[:, is_new]
         windows, frames = located[:, np.lexsort(located[::-1])]
         starts, ends = offsets[frames], offsets[frames + 1]
         is_first = np.ones(len(windows), np.bool_)

@@ -16,7 +16,6 @@ from operator import attrgetter, itemgetter
 from typing import Annotated, Any, TypeVar
 
 import msgspec
-import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
@@ -33,8 +32,8 @@ from orbitsplit.records.layout import (
     VERSION_DIRECTORY,
     find_record_root,
 )
-from orbitsplit.records.log import batch_frames, chain_rows, read_frame_range
-from orbitsplit.records.row_tables import RowTable, group_rows
+from orbitsplit.records.log import chain_rows, read_frame_range
+from orbitsplit.records.row_tables import RowTable, batch_rows
 from orbitsplit.records.run import LogReader, Run
 from orbitsplit.records.scheduled_rounds import resolve_schedules
 from orbitsplit.scenario import Scenario
@@ -167,26 +166,24 @@ class RunIndex:
         """Return the windows that have a row in a log whose name matches `pattern`."""
         return sorted(set().union(*(scan.ranges for scan in self._list_scans(pattern))))
 
-    def read_window_rows(self, pattern: str, window: int) -> Iterator[events.Row]:
-        """Yield the window's rows, log by log in the order written, and any `ScheduleAccepted` nearby."""
-
-        def select_rows(rows: list[events.Row]) -> Iterator[events.Row]:
-            is_own = np.ones(len(rows), np.bool_)
-            for row_type, (indices, group) in group_rows(rows).items():
-                if row_type is not events.ScheduleAccepted:  # It follows its schedule.
-                    is_own[indices] = self.plan.locate_rows(row_type, group) == window
-            return itertools.compress(rows, is_own.tolist())
-
-        batches = (list(chain_rows(frames)) for frames in self._read_ranges(pattern, window))
-        return itertools.chain.from_iterable(map(select_rows, batches))
+    def read_near_rows(self, pattern: str, window: int) -> Iterator[list[events.Row]]:
+        """Yield batches with the window's rows and some others, log by log in the order written."""
+        root = find_record_root(self.run.path, pattern)
+        return batch_rows(
+            chain_rows(
+                itertools.chain.from_iterable(
+                    read_frame_range(root / scan.name, *byte_range)
+                    for scan in self._list_scans(pattern)
+                    for byte_range in scan.ranges.get(window, ())
+                )
+            )
+        )
 
     def read_transmissions(self, window: int) -> Transmissions:
         """Return those that start in `window`, and the earlier ones that reach it."""
         table = RowTable(events.Transmission)
-        for frames in self._read_ranges(LINK_LOG_PATTERN, window):
-            table.append_rows(
-                [row for row in chain_rows(frames) if type(row) is events.Transmission]
-            )
+        for rows in self.read_near_rows(LINK_LOG_PATTERN, window):
+            table.append_rows([row for row in rows if type(row) is events.Transmission])
         links = collect_transmissions(table)
         firsts, lasts = map(self.plan.locate_times, (links.start_us, links.end_us))
         return links.select_rows((firsts == window) | ((firsts < window) & (window <= lasts)))
@@ -313,7 +310,8 @@ class RunIndex:
 
         def scan_log(name: str) -> LogScan:
             scan = LogScan(name)
-            scan.add_frames(readers[name](), context)
+            for batch in readers[name]():
+                scan.add_batch(batch, context)
             return scan
 
         for pattern in _SCAN_ORDER:
@@ -333,17 +331,6 @@ class RunIndex:
 
     def _list_scans(self, pattern: str) -> list[LogScan]:
         return [scan for name, scan in self.scans.items() if fnmatch(name, pattern)]
-
-    def _read_ranges(self, pattern: str, window: int) -> Iterator[list[Any]]:
-        """Yield batches of the frames that hold the rows of `window`."""
-        root = find_record_root(self.run.path, pattern)
-        return batch_frames(
-            itertools.chain.from_iterable(
-                read_frame_range(root / scan.name, *byte_range)
-                for scan in self._list_scans(pattern)
-                for byte_range in scan.ranges.get(window, ())
-            )
-        )
 
     def _iterate_client_rows(self) -> Iterator[events.Row]:
         """Yield the scanned history again, in no particular order."""

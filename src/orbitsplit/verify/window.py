@@ -1,15 +1,25 @@
 """The clients' rows and the manifests' entries of one window of base versions."""
 
 import bisect
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
 
+import numpy as np
+
 from orbitsplit.records import events
 from orbitsplit.records.layout import HISTORY_LOG_PATTERN
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.records.row_tables import RowStore, RowTable, RowType
-from orbitsplit.records.scheduled_rounds import DriverRow, resolve_schedules
+from orbitsplit.records.row_tables import (
+    INTEGER_TYPES,
+    RowStore,
+    RowTable,
+    RowType,
+    group_rows,
+    tabulate_integers,
+)
+from orbitsplit.records.scheduled_rounds import RESOLVED_TYPES, DriverRow, resolve_schedules
 from orbitsplit.verify.manifests import ManifestEntry
 from orbitsplit.verify.run_index import RunIndex
 
@@ -38,8 +48,29 @@ class Window:
         ]
         self.inferred_gradients: list[events.GradientsSent] = []  # absent from their relays' logs
         self.driver_rows: list[DriverRow] = []  # Formats 1 to 3 have none.
-        rows = records.read_window_rows(HISTORY_LOG_PATTERN, index)
-        self._store = RowStore(resolve_schedules(rows, self.inferred_gradients, self.driver_rows))
+        self._index, self._store = index, RowStore()
+        batches = records.read_near_rows(HISTORY_LOG_PATTERN, index)
+        unresolved = itertools.chain.from_iterable(map(self._add_batch, batches))
+        self._store.add_rows(
+            resolve_schedules(unresolved, self.inferred_gradients, self.driver_rows)
+        )
+
+    def _add_batch(self, rows: list[events.Row]) -> Iterator[events.Row]:
+        """Store those of `rows` that belong to this window, but return those about schedules."""
+        plan, is_unresolved = self.records.plan, np.zeros(len(rows), np.bool_)
+        for row_type, (indices, group) in group_rows(rows).items():
+            if row_type in INTEGER_TYPES:
+                matrix = tabulate_integers(row_type, group)
+                is_own = plan.locate_matrix(row_type, matrix) == self._index
+                self._store.get_table(row_type).append_matrix(matrix[is_own])
+            elif row_type is events.ScheduleAccepted:  # It counts only with its schedule.
+                is_unresolved[indices] = True
+            elif row_type in RESOLVED_TYPES:
+                is_unresolved[indices] = plan.locate_rows(row_type, group) == self._index
+            else:
+                is_own = plan.locate_rows(row_type, group) == self._index
+                self._store.add_group(row_type, list(itertools.compress(group, is_own.tolist())))
+        return map(rows.__getitem__, np.flatnonzero(is_unresolved).tolist())
 
     def get_rows(self, row_type: type[RowType]) -> list[RowType]:
         """Return the rows in each client's own order."""

@@ -56,10 +56,16 @@ class WindowPlan:
 
     def locate_rows(self, row_type: type[Row], rows: Sequence[Row]) -> IntArray:
         """Return the window of each of `rows`, which all have `row_type`."""
-        keys = read_column(rows, field := _KEY_FIELDS[row_type])
-        windows: IntArray = (
-            self.locate_times(keys) if field == "time_us" else keys // self.version_count
-        )
+        return self._locate_keys(row_type, read_column(rows, _KEY_FIELDS[row_type]))
+
+    def locate_matrix(self, row_type: type[Row], matrix: IntArray) -> IntArray:
+        """Like `locate_rows`, for a result of `tabulate_integers`."""
+        column = row_type.__struct_fields__.index(_KEY_FIELDS[row_type])
+        return self._locate_keys(row_type, matrix[:, column])
+
+    def _locate_keys(self, row_type: type[Row], keys: IntArray) -> IntArray:
+        is_time = _KEY_FIELDS[row_type] == "time_us"
+        windows: IntArray = self.locate_times(keys) if is_time else keys // self.version_count
         return windows
 
     def list_windows(self, start_us: int, end_us: int) -> list[int]:
