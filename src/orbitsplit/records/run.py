@@ -185,7 +185,11 @@ class Run:
     @cached_property
     def manifests(self) -> list[dict[str, Any]]:
         """The manifests that existed at the first use, in version order."""
-        return [_read_json(path) for path in self.list_manifest_paths()]
+        return list(self.iterate_manifests())
+
+    def iterate_manifests(self) -> Iterator[dict[str, Any]]:
+        """Yield them in version order, without keeping them in memory."""
+        return map(_read_json, self.list_manifest_paths())
 
     def list_manifest_paths(self) -> list[Path]:
         paths = (
@@ -225,9 +229,10 @@ class Run:
         at which the round closed is the closest that is recorded.
         """
         times_s = {number: to_seconds(row.time_us) for number, row in self.read_adoptions().items()}
+        paths = {int(path.stem): path for path in self.list_manifest_paths()}
         return {
-            manifest["version"]: times_s.get(manifest["version"], manifest["time_s"])
-            for manifest in self.manifests
+            number: times_s[number] if number in times_s else _read_json(path)["time_s"]
+            for number, path in paths.items()
         }
 
     def read_stop_time_s(self) -> float | None:
@@ -313,19 +318,29 @@ class Run:
         return load_preprocessing(self)
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
-        """A replay may move the logs while the caller iterates, so each is found when it is read."""
+        return itertools.chain.from_iterable(read_log() for read_log in self.list_logs(pattern))
+
+    def list_logs(self, pattern: str) -> list[Callable[[], Iterator[Row]]]:
+        """Return a function that reads each log, in the order of their names.
+
+        A replay may move the logs in the meantime, so each is found when it is read.
+        """
 
         @cache
         def list_readers(generation: Generation) -> dict[str, LogReader]:
             return self.list_log_readers(pattern)
 
-        def read_log(name: str) -> Iterator[FrameBatch]:
-            return read_consistently(
-                self.path, lambda generation: list_readers(generation).get(name, lambda: iter(()))()
+        def read_log(name: str) -> Iterator[Row]:
+            return chain_rows(
+                read_consistently(
+                    self.path,
+                    lambda generation: list_readers(generation).get(name, lambda: iter(()))(),
+                )
             )
 
-        names = sorted(read_consistently(self.path, list_readers))
-        return chain_rows(itertools.chain.from_iterable(map(read_log, names)))
+        return [
+            partial(read_log, name) for name in sorted(read_consistently(self.path, list_readers))
+        ]
 
     def list_log_readers(self, pattern: str) -> dict[str, LogReader]:
         """Return them by the log's name. They are valid until a continuation moves the logs."""

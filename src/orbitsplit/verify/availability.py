@@ -1,15 +1,15 @@
 """When each relay could have trained, by the simulation's log of its sensors.
 
-The log is read once, as a stream, and only its changes are kept. Its rows are independent, and so
-are its relays: a wait is judged alike from any part of the log that covers it.
+The log is read once, as a stream. Its rows are independent, and so are its relays:
+a wait is judged alike from any part of the log that covers it.
 """
 
 import bisect
+import functools
 import itertools
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +23,11 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
-from orbitsplit.verify.links import FloatArray
+from orbitsplit.verify.links import FloatArray, IntArray
+from orbitsplit.verify.period_table import PeriodTable, Rows
+
+_DTYPE = np.dtype([(name, np.int64) for name in ("relay", "start_us", "end_us", "training_us")])
+_BLOCK_VALUE_COUNT = 2**16
 
 
 class Opportunity(NamedTuple):
@@ -76,19 +80,27 @@ class Availability:
     def __init__(
         self,
         rows: Iterable[SensorAvailability],
-        trainings: Iterable[tuple[int, Interval]],
+        trainings: Iterable[tuple[IntArray, IntArray, IntArray]],
         delays: Iterable[tuple[int, Interval]],
         planned_training_us: int,
         stop_us: int,
     ) -> None:
-        """`trainings` are those with a result, which show what their relays could do without a log."""
-        # By relay, the fields of each `Opportunity` in turn.
-        self._opportunities: defaultdict[int, array[int]] = defaultdict(partial(array, "q"))
+        """`trainings` are the relays, starts and ends of those with a result.
+
+        They show what their relays could do without a log.
+        """
+        self._table = PeriodTable(_DTYPE)
+        self._relays: set[int] = set()  # that have an opportunity
+        self._select_period = functools.lru_cache(1)(self._sort_period)
         logged: list[Interval] = []
+        numbers = array("q")
         for row in rows:
             logged = merge_intervals([*logged, (row.time_us, row.end_us)])
-            for period in row.iterate_periods():
-                self._add_opportunity(*period)
+            numbers.extend(itertools.chain.from_iterable(row.iterate_periods()))
+            if len(numbers) > _BLOCK_VALUE_COUNT:
+                self._add_block(np.frombuffer(numbers, _DTYPE))
+                numbers = array("q")
+        self._add_block(np.frombuffer(numbers, _DTYPE))
         self._assumed = [
             Opportunity(start_us - planned_training_us, end_us, planned_training_us)
             for start_us, end_us in invert_intervals(logged)
@@ -97,36 +109,46 @@ class Availability:
         self.delays: defaultdict[int, list[Interval]] = defaultdict(list)  # by relay
         for relay, delay in sorted(delays):
             self.delays[relay].append(delay)
-        for relay, (start_us, end_us) in trainings:
-            delayed_us = measure_overlap_us(self.delays[relay], start_us, end_us)
-            self._add_opportunity(relay, start_us, start_us + 1, end_us - start_us - delayed_us)
+        for relays, starts_us, ends_us in trainings:
+            durations_us = ends_us - starts_us
+            for index in np.flatnonzero(np.isin(relays, list(self.delays))).tolist():
+                period = int(starts_us[index]), int(ends_us[index])
+                durations_us[index] -= measure_overlap_us(self.delays[relays[index]], *period)
+            columns = np.stack((relays, starts_us, starts_us + 1, durations_us), axis=1)
+            self._add_block(columns.ravel().view(_DTYPE))
 
     def is_complete(self) -> bool:
         """Return whether the log covers all of the time until training stopped."""
         return not self._assumed
 
     def has_opportunity(self, relay: int) -> bool:
-        return bool(self._opportunities[relay])
+        return relay in self._relays
 
     def select_relay(
-        self, relay: int, assumes_sensors: bool, period: Interval = (0, NEVER_US)
+        self, relay: int, assumes_sensors: bool, period: Interval = (-NEVER_US, NEVER_US)
     ) -> RelayAvailability:
         """Return the trainings that can start in the closed `period`, and some others.
 
         With `assumes_sensors`, the relay can train as planned wherever the log has no row.
         """
-        rows = np.array(self._opportunities[relay], np.int64).reshape(-1, len(Opportunity._fields))
-        rows = rows[(rows[:, 0] <= period[1]) & (period[0] <= rows[:, 1])]
-        opportunities = [*map(Opportunity._make, rows.tolist())]
+        rows, relays = self._select_period(*period)
+        first, end = np.searchsorted(relays, [relay, relay + 1])
+        opportunities: list[Opportunity] = []
+        for _, start_us, end_us, training_us in rows[first:end].tolist():
+            if opportunities and opportunities[-1][1:] == (start_us, training_us):
+                start_us = opportunities.pop().start_us
+            opportunities.append(Opportunity(start_us, end_us, training_us))
         opportunities += self._assumed if assumes_sensors else []
         return RelayAvailability(opportunities, self.delays[relay])
 
-    def _add_opportunity(self, relay: int, start_us: int, end_us: int, training_us: int) -> None:
-        own = self._opportunities[relay]
-        if own and own[-2] == start_us and own[-1] == training_us:
-            own[-2] = end_us
-        else:
-            own.extend((start_us, end_us, training_us))
+    def _add_block(self, rows: Rows) -> None:
+        self._table.append_block(rows)
+        self._relays.update(np.unique(rows["relay"]).tolist())
+
+    def _sort_period(self, start_us: int, end_us: int) -> tuple[Rows, IntArray]:
+        rows = self._table.select_rows(start_us, end_us)
+        rows = rows.take(np.argsort(rows["relay"], kind="stable"))
+        return rows, rows["relay"].copy()
 
 
 def describe_unlogged_findings(findings: list[str]) -> list[str]:

@@ -14,6 +14,7 @@ import numpy as np
 from orbitsplit.records.events import FaultFired
 from orbitsplit.records.layout import LINK_LOG_PATTERN
 from orbitsplit.units import NEVER_US
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.intervals import split_groups
 from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray, Transmissions
 from orbitsplit.verify.messages import describe_earlier_contacts, format_time
@@ -96,17 +97,19 @@ class LinkTotals:
     def _check_links(
         self,
         records: RunRecords,
-        contacts: Contacts,
+        table: ContactTable,
         links: Transmissions,
         is_own: BoolArray,
         kbit_s: FloatArray,
     ) -> None:
         check, node_table = self.check, records.node_table
         # A job that has not finished writes the contacts only up to its last start of one.
-        is_judged = (links.start_us <= contacts.start_us.max(initial=0)) | records.is_finished
+        is_judged = links.start_us <= (
+            NEVER_US if records.is_finished else table.last_starts_us.max()
+        )
         first_us = int(links.start_us.min(initial=NEVER_US)) - 2 * ROUNDING_US
         last_us = int(np.maximum(links.start_us, links.end_us).max(initial=0)) + ROUNDING_US
-        contacts = contacts.select_overlapping(first_us, last_us)
+        contacts = table.select_overlapping(first_us, last_us)
         contact_indices = _match_contacts(records, contacts, links)
         is_open, is_current = (
             contact_indices >= 0,

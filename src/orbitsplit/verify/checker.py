@@ -20,6 +20,7 @@ from orbitsplit.records.layout import (
     RUN_FILE,
     VERSION_DIRECTORY,
 )
+from orbitsplit.records.readers import count_readers
 from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
 from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.records.watermark import find_short_logs
@@ -50,11 +51,7 @@ TITLES = {
     "F2": "Link budgets hold, and no relay starves",
     "F3": "No stale or misrouted gradient is applied",
 }
-MAX_PROCESS_COUNT = 12  # With these, the check of a week of 200 relays stays below 1 GiB.
-MIN_PARALLEL_ROUND_COUNT = 4000  # of all relays; they take about a second
-_RELAYS_PER_MERGE = 50  # The check of a version's bytes costs as much as that of their rounds.
-_PROCESS_BYTE_COUNT = 100 * 2**20
-_JOB_BYTE_COUNT = 400 * 2**20
+_JOB_BYTE_COUNT = 400 * 2**20  # to verify a long job in one process
 # It yields the directory that holds a job's records.
 RecordOpener = Callable[[Path], AbstractContextManager[Path]]
 
@@ -98,21 +95,9 @@ def _judge_with_hash_seed(path: str, runs_code: bool, process_limit: int | None)
 
 def _judge_snapshot(path: str, runs_code: bool, process_limit: int | None) -> Verdict:
     def judge_run(run: Run) -> Verdict:
-        return judge_records(RunRecords(run, count_processes(run, process_limit)), runs_code)
+        return judge_records(RunRecords(run, count_readers(run, process_limit)), runs_code)
 
     return apply_to_snapshot(path, judge_run)
-
-
-def count_processes(run: Run, process_limit: int | None = None) -> int:
-    """Return how many processes should read the logs of `run`. Forks do not pay for a small one."""
-    version_count = len(run.list_manifest_paths())
-    if (
-        version_count * max(run.node_table.relay_count, _RELAYS_PER_MERGE)
-        < MIN_PARALLEL_ROUND_COUNT
-    ):
-        return 1
-    memory_limit = max(read_memory_allowance().amount // 2 // _PROCESS_BYTE_COUNT, 1)
-    return min(process_limit or count_workers(), MAX_PROCESS_COUNT, memory_limit)
 
 
 def judge_records(records: RunRecords, runs_code: bool) -> Verdict:

@@ -18,6 +18,7 @@ from orbitsplit.records.events import (
 )
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.availability import RelayAvailability
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
 from orbitsplit.verify.faults import is_disconnecting
@@ -31,7 +32,6 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
-from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.transfers import Transfers
@@ -75,7 +75,7 @@ class Deadlines:
     def __init__(
         self,
         records: RunRecords,
-        contacts: Contacts,
+        contacts: ContactTable,
         period: Interval,
         log_gaps: Sequence[Interval] = (),
         assumes_sensors: bool = True,

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbitsplit.records import events
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.faults import Loss, list_third_losses
 from orbitsplit.verify.ground_links import RateLimit
 from orbitsplit.verify.intervals import Interval, merge_intervals
@@ -29,7 +30,7 @@ class Exemptions(NamedTuple):
 
 
 def find_exemptions(
-    records: RunRecords, contacts: Contacts, start_us: int, end_us: int
+    records: RunRecords, contacts: ContactTable, start_us: int, end_us: int
 ) -> Exemptions:
     """Return the exemptions that can affect the range."""
     recovery_us = records.pass_window_us // 2
@@ -67,13 +68,13 @@ def list_repair_periods(records: RunRecords, losses: list[Loss]) -> list[Interva
 
 
 def _sample_partitions(
-    records: RunRecords, contacts: Contacts, start_us: int, end_us: int
+    records: RunRecords, contacts: ContactTable, start_us: int, end_us: int
 ) -> Iterator[tuple[int, int, list[int], bool]]:
     """Yield periods, the satellites cut off from the quorum, and whether that is an exemption."""
     relay_count = records.node_table.relay_count
-    contacts = contacts.select_overlapping(start_us, end_us)
-    crosslinks = contacts.select_crosslinks(records.node_table)
-    uplinks = contacts.select_uplinks(records.node_table)
+    near = contacts.select_overlapping(start_us, end_us)
+    crosslinks = near.select_crosslinks(records.node_table)
+    uplinks = near.select_uplinks(records.node_table)
     step_us = max(1, records.pass_window_us // _SAMPLES_PER_PASS_WINDOW)
     times_us = {*range(start_us, end_us, step_us), end_us}
     for fault in records.faults.faults:

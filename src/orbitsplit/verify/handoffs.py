@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_seconds
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.intervals import merge_intervals, unite_intervals
 from orbitsplit.verify.late_handoffs import (
     find_exemption,
@@ -24,6 +25,7 @@ from orbitsplit.verify.late_handoffs import (
     is_disconnected,
     is_overdue,
 )
+from orbitsplit.verify.links import Contacts, concatenate_contacts
 from orbitsplit.verify.messages import describe_earlier_contacts, format_time
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
@@ -203,9 +205,8 @@ def _check_pass_end(
     if contacts is None or links.contact_failure_fraction or links.contact_early_end_fraction:
         return
     window_us, slot_us = records.pass_window_us, records.slot_us
-    own = records.select_passes(term.satellite).select_overlapping(
-        min(term.time_us, term.pass_end_us - slot_us), term.pass_end_us + window_us
-    )
+    period = min(term.time_us, term.pass_end_us - slot_us), term.pass_end_us + window_us
+    own = _select_passes(records, contacts, term.satellite, *period)
     subject = f"satellite-{term.satellite} reported that it sets at {format_time(term.pass_end_us)}"
     if term.anchor_region < 0:
         if ((own.start_us < term.pass_end_us) & (own.end_us > term.time_us + slot_us)).any():
@@ -239,8 +240,24 @@ def _check_pass_end(
 
 def _find_setting_us(records: RunRecords, term: events.TermStarted) -> int:
     """Return the end of the aggregator's first pass after the start of `term`, or NEVER_US."""
-    if records.contacts is None:
-        return NEVER_US
-    own = records.select_passes(term.satellite)
-    own = own.select_rows(own.end_us > term.time_us + records.slot_us)
-    return min(unite_intervals(own.start_us, own.end_us), default=(0, NEVER_US))[1]
+    start_us, duration_us = term.time_us + records.slot_us, 16 * records.pass_window_us + 1
+    while records.contacts and start_us + duration_us < NEVER_US:
+        own = _select_passes(
+            records, records.contacts, term.satellite, start_us, start_us + duration_us
+        )
+        passes = unite_intervals(own.start_us, own.end_us)
+        if passes and passes[0][1] < start_us + duration_us:
+            return passes[0][1]
+        duration_us *= 4
+    return NEVER_US
+
+
+def _select_passes(
+    records: RunRecords, contacts: ContactTable, satellite: int, start_us: int, end_us: int
+) -> Contacts:
+    """Return the satellite's uplinks in the closed range. A plan file's downlinks may have other times."""
+    parts = [
+        part.select_rows((part.destination == satellite) & records.node_table.is_relay(part.source))
+        for part in contacts.iterate_parts(start_us, end_us)
+    ]
+    return concatenate_contacts(parts)

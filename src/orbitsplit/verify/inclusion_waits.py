@@ -6,6 +6,7 @@ interrupts. A crash also costs its turn, and so does a first step whose messages
 """
 
 import itertools
+from array import array
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
@@ -18,6 +19,7 @@ from orbitsplit.contacts.rows import CONTACT_DTYPE, create_rows
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
 from orbitsplit.verify.availability import RelayAvailability, describe_unlogged_findings
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
@@ -34,7 +36,7 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
-from orbitsplit.verify.links import Contacts, FloatArray
+from orbitsplit.verify.links import FloatArray
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.trainings import Training
@@ -71,7 +73,7 @@ def check_inclusion_waits(records: RunRecords, check: Check) -> None:
 
 
 class _WaitChecker:
-    def __init__(self, records: RunRecords, contacts: Contacts, phase: Scenario) -> None:
+    def __init__(self, records: RunRecords, contacts: ContactTable, phase: Scenario) -> None:
         self._records = records
         self._contacts = contacts
         self._phase = phase
@@ -128,9 +130,10 @@ class _WaitChecker:
             for index in np.flatnonzero(commit_counts >= ATTEMPT_COUNT * self._version_count):
                 yield _Wait(relay, int(edges_us[index]), int(edges_us[index + 1]))
 
-    def _list_wait_starts_us(self) -> defaultdict[int, list[int]]:
+    def _list_wait_starts_us(self) -> "defaultdict[int, array[int]]":
         """Return by relay its inclusions, and its results that could not be merged."""
-        records, starts_us = self._records, defaultdict[int, list[int]](list)
+        records = self._records
+        starts_us: defaultdict[int, array[int]] = defaultdict(partial(array, "q"))
         for relay, version, _ in records.iterate_inclusions(records.latest_version):
             starts_us[relay].append(records.commit_times_us[version])
         for refusal in records.work.outcomes.invalid_results:

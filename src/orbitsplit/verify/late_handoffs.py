@@ -2,6 +2,7 @@
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, SECOND_US
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.exemptions import (
     find_exemptions,
@@ -19,7 +20,6 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
-from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.planned_splits import is_split_avoidable
 from orbitsplit.verify.run_records import RunRecords
 
@@ -73,7 +73,7 @@ def find_exemption(
     return None
 
 
-def _is_obstructed(records: RunRecords, contacts: Contacts, term: events.TermStarted) -> bool:
+def _is_obstructed(records: RunRecords, contacts: ContactTable, term: events.TermStarted) -> bool:
     """Return whether the aggregator could not reach a quorum during the last possible handoff.
 
     That is one quorum write before the setting. A slowed satellite counts as cut off only if the
@@ -101,7 +101,9 @@ def _is_obstructed(records: RunRecords, contacts: Contacts, term: events.TermSta
     return False
 
 
-def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, end_us: int) -> int:
+def _find_recovery_end_us(
+    records: RunRecords, contacts: ContactTable, set_us: int, end_us: int
+) -> int:
     """Return `set_us` plus W/2 for each victim of a fault since W before it, as in P4's cycle.
 
     That clock stops during an exemption, a partition, and the pause or outage of a satellite.
@@ -118,21 +120,24 @@ def _find_recovery_end_us(records: RunRecords, contacts: Contacts, set_us: int, 
 
 
 def _find_successor_uptime(
-    records: RunRecords, contacts: Contacts, aggregator: int, start_us: int, end_us: int
+    records: RunRecords, contacts: ContactTable, aggregator: int, start_us: int, end_us: int
 ) -> list[Interval]:
     """Return when any other satellite is live that is also live in a ground contact in the range."""
-    rows = contacts.select_uplinks(records.node_table)
-    rows = rows.select_rows((rows.end_us > start_us) & (rows.start_us < end_us))
     uptime: list[Interval] = []
-    for satellite in set(rows.destination.tolist()) - {aggregator}:
-        faults = filter(is_disconnecting, records.faults.list_node_faults(satellite))
-        live = invert_intervals(merge_intervals((item.time_us, item.end_us) for item in faults))
-        if live == [(0, NEVER_US)]:
-            return live
-        own = rows.select_rows(rows.destination == satellite)
-        passes = zip(own.start_us.clip(min=start_us).tolist(), own.end_us.tolist(), strict=True)
-        if any(find_time_inside(live, rise_us) < set_us for rise_us, set_us in passes):
-            uptime += live
+    counted = {aggregator}
+    for part in contacts.iterate_parts(start_us, end_us):
+        rows = part.select_uplinks(records.node_table)
+        rows = rows.select_rows(rows.start_us < end_us)
+        for satellite in set(rows.destination.tolist()) - counted:
+            faults = filter(is_disconnecting, records.faults.list_node_faults(satellite))
+            live = invert_intervals(merge_intervals((item.time_us, item.end_us) for item in faults))
+            if live == [(0, NEVER_US)]:
+                return live
+            own = rows.select_rows(rows.destination == satellite)
+            passes = zip(own.start_us.clip(min=start_us).tolist(), own.end_us.tolist(), strict=True)
+            if any(find_time_inside(live, rise_us) < set_us for rise_us, set_us in passes):
+                uptime += live
+                counted.add(satellite)
     return merge_intervals(uptime)
 
 
@@ -143,12 +148,7 @@ def is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int
         return False
     exemptions = find_exemptions(records, contacts, term.pass_end_us, held_until_us)
     # The round cannot move while the satellite with the next pass is cut off.
-    rows = contacts.select_uplinks(records.node_table)
-    rows = rows.select_rows((rows.destination != term.satellite) & (rows.end_us > term.pass_end_us))
-    if term.anchor_region < 0 and term.cause != "takeover":  # The round has just left that pass.
-        predecessor = records.roles.find_aggregator(term.time_us - 1)
-        rows = rows.select_rows((rows.destination != predecessor) | (rows.start_us > term.time_us))
-    successor = rows.destination[rows.start_us.argmin()] if len(rows.source) else None
+    successor = _find_next_satellite(records, contacts, term)
     periods = merge_intervals(
         exemptions.periods
         + [
@@ -167,6 +167,26 @@ def is_overdue(records: RunRecords, term: events.TermStarted, held_until_us: int
             return bool(uptime)
         periods = stopped
     return False
+
+
+def _find_next_satellite(
+    records: RunRecords, contacts: ContactTable, term: events.TermStarted
+) -> int | None:
+    """Return the other satellite whose pass, of those that outlast the aggregator's, begins first."""
+    candidates: list[tuple[int, int, int]] = []
+    for part in contacts.iterate_parts(term.pass_end_us):
+        rows = part.select_uplinks(records.node_table)
+        rows = rows.select_rows(rows.destination != term.satellite)
+        if (
+            term.anchor_region < 0 and term.cause != "takeover"
+        ):  # The round has just left that pass.
+            predecessor = records.roles.find_aggregator(term.time_us - 1)
+            rows = rows.select_rows(
+                (rows.destination != predecessor) | (rows.start_us > term.time_us)
+            )
+        rows = rows.select_rows(rows.start_us == rows.start_us.min(initial=NEVER_US))
+        candidates += zip(rows.start_us, rows.source, rows.destination.tolist(), strict=True)
+    return int(min(candidates)[2]) if candidates else None
 
 
 def has_fault_intervened(

@@ -1,21 +1,15 @@
-"""`contacts.csv` and the transmission log as arrays."""
+"""Contacts and transmissions as arrays."""
 
-import functools
 from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.errors import InputError
 from orbitsplit.records.events import Transmission
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.records.row_tables import RowTable
-from orbitsplit.tables.parser import Converter
-from orbitsplit.tables.reader import read_table
-from orbitsplit.units import SECOND_US
 
 IntArray = NDArray[np.int64]
 FloatArray = NDArray[np.float64]
@@ -23,13 +17,6 @@ BoolArray = NDArray[np.bool_]
 Neighbors = dict[int, list[int]]
 
 HANDOFF_KINDS = ("handoff", "rotation")
-_CONTACT_COLUMNS = {
-    "source": str,
-    "destination": str,
-    "start_s": float,
-    "end_s": float,
-    "kbit_s": float,
-}
 
 
 @dataclass(frozen=True)
@@ -47,7 +34,7 @@ class Transmissions:
 
 @dataclass(frozen=True)
 class Contacts:
-    """Directed contacts between node numbers, sorted by source, destination and start."""
+    """Directed contacts between node numbers. Unless noted, by source, destination and start."""
 
     source: IntArray
     destination: IntArray
@@ -84,6 +71,13 @@ class Contacts:
         return neighbors
 
 
+def concatenate_contacts(parts: list[Contacts]) -> Contacts:
+    integers = np.empty(0, np.int64)
+    empty = Contacts(integers, integers, integers, integers, np.empty(0))
+    columns = zip(*(vars(part).values() for part in (empty, *parts)), strict=True)
+    return Contacts(*map(np.concatenate, columns))
+
+
 def count_hops(neighbors: Neighbors, origin: int) -> dict[int, int]:
     """Return the hops from `origin` to each node that it reaches."""
     hop_counts, queue = {origin: 0}, deque([origin])
@@ -106,38 +100,4 @@ def collect_transmissions(table: RowTable[Transmission]) -> Transmissions:
         end_us=table.get_column("end_us"),
         byte_count=table.get_column("byte_count"),
         is_round_traffic=is_round_kind[table.get_column("kind")],
-    )
-
-
-def load_contacts(path: Path, node_table: NodeTable) -> Contacts:
-    """Read `contacts.csv`, joining consecutive rows that continue one link at one rate."""
-    parse_name = functools.cache(node_table.parse_name)
-
-    def parse_nodes(column: str, cells: NDArray[np.str_]) -> IntArray:
-        try:
-            return np.fromiter(map(parse_name, cells.tolist()), np.int64, len(cells))
-        except InputError as error:
-            raise InputError(f"{path}: column {column}: {error}") from error
-
-    def parse_times(times_s: FloatArray) -> IntArray:
-        return np.rint(times_s * SECOND_US).astype(np.int64)
-
-    converters: dict[str, Converter] = {"start_s": parse_times, "end_s": parse_times}
-    converters |= {name: functools.partial(parse_nodes, name) for name in ("source", "destination")}
-    columns = read_table(path, _CONTACT_COLUMNS, converters=converters).columns
-
-    def select_columns(indices: IntArray) -> None:  # One at a time, to hold no second table.
-        for name in columns:
-            columns[name] = columns[name][indices]
-
-    select_columns(np.lexsort([columns[name] for name in ("start_s", "destination", "source")]))
-    is_first = np.ones(len(columns["source"]), np.bool_)
-    is_first[1:] = columns["start_s"][1:] > columns["end_s"][:-1]
-    for name in ("source", "destination", "kbit_s"):
-        is_first[1:] |= columns[name][1:] != columns[name][:-1]
-    first_indices = np.flatnonzero(is_first)
-    ends_us = np.maximum.reduceat(columns.pop("end_s"), first_indices)
-    select_columns(first_indices)
-    return Contacts(
-        columns["source"], columns["destination"], columns["start_s"], ends_us, columns["kbit_s"]
     )

@@ -9,13 +9,12 @@ import numpy as np
 
 from orbitsplit.records import events
 from orbitsplit.records.log import FrameBatch
-from orbitsplit.records.row_tables import group_rows
+from orbitsplit.records.row_tables import RowTable, group_rows
 from orbitsplit.verify.adoptions import ADOPTION_TYPES, AdoptionLog
 from orbitsplit.verify.links import HANDOFF_KINDS, IntArray
 from orbitsplit.verify.manifests import ManifestHeader
 from orbitsplit.verify.window_plan import WindowPlan, read_column
 
-MOVE_FIELDS = ("time_us", "sensor", "relay", "attachment")
 _MAX_SKIPPED_BYTE_COUNT = 2048  # of other windows' frames within one range
 # Only a window has these, and the rows with a base version.
 _WINDOWED_TYPES = (
@@ -41,7 +40,7 @@ class LogScan:
         # By window, the byte ranges that hold its rows. They can hold other rows too.
         self.ranges: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
         self.rows: list[events.Row] = []  # of the rare types, in the order written
-        self.moves: list[IntArray] = []  # the columns of `MOVE_FIELDS`
+        self.moves = RowTable(events.SensorMoved)
         self.adoptions = AdoptionLog()
         self.last_transmission_us = 0  # its start
         self._has_disk_row = False
@@ -58,7 +57,7 @@ class LogScan:
                 windows = plan.locate_rows(row_type, group)
                 located.append(np.stack((windows, frame_indices[indices])))
             elif row_type is events.SensorMoved:
-                self.moves.append(np.stack([read_column(group, name) for name in MOVE_FIELDS]))
+                self.moves.append_rows(group)
             elif row_type is events.DiskChanged:
                 kept_indices += self._select_disk_changes(indices, group, context)
             elif row_type not in _UNREAD_TYPES:
@@ -100,7 +99,9 @@ class LogScan:
         ]
 
     def _add_ranges(self, located: IntArray, offsets: IntArray) -> None:
-        is_new = np.append(True, np.diff(located).any(axis=0))  # Most rows repeat a neighbour's.
+        is_new = np.append(
+            True, (np.diff(located[0]) | np.diff(located[1])) != 0
+        )  # Most rows repeat a neighbour's.
         located = located[:, is_new]
         windows, frames = located[:, np.lexsort(located[::-1])]
         starts, ends = offsets[frames], offsets[frames + 1]

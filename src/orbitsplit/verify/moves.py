@@ -4,22 +4,27 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbitsplit.records.row_tables import narrow_integers
+from orbitsplit.records.events import SensorMoved
+from orbitsplit.records.row_tables import RowTable
 from orbitsplit.verify.links import IntArray
 
 ABSENT = -1  # in place of a time or an index
 
 
 class Moves:
-    def __init__(self, parts: Sequence[IntArray]) -> None:
-        """Each part has the rows time_us, sensor, relay and attachment."""
-        # A move of no sensor comes first, so that every search has a result.
-        moves = np.hstack((np.full((4, 1), ABSENT), *parts))
-        moves = moves[:, np.lexsort((moves[0], moves[1]))]
+    def __init__(self, tables: Sequence[RowTable[SensorMoved]]) -> None:
+        def join_column(name: str) -> IntArray:
+            """A move of no sensor comes first, so that every search has a result."""
+            return np.concatenate(
+                [np.array([ABSENT], np.int8), *(item.get_column(name) for item in tables)]
+            )
+
         # NumPy orders complex numbers by real part, then imaginary part: by sensor, then time.
-        self._keys = moves[1] + 1j * moves[0]
-        self._destinations = narrow_integers(moves[2:]).copy()
-        self.sensors = np.unique(moves[1, 1:])
+        keys = join_column("sensor") + 1j * join_column("time_us")
+        order = np.argsort(keys, kind="stable")
+        self._keys = keys[order]
+        self._destinations = [join_column(name)[order] for name in ("relay", "attachment")]
+        self.sensors = np.unique(join_column("sensor")[1:])
 
     def find_last_moves(self, sensors: IntArray, times_us: IntArray) -> list[IntArray]:
         """Return the time, relay and attachment of each sensor's last move by its time, or -1."""
@@ -27,4 +32,5 @@ class Moves:
         rows = np.flatnonzero(np.isin(sensors, self.sensors))
         found = np.searchsorted(self._keys, sensors[rows] + 1j * times_us[rows], "right") - 1
         indices[rows] = np.where(self._keys.real[found] == sensors[rows], found, 0)
-        return [self._keys.imag[indices].astype(np.int64), *self._destinations[:, indices]]
+        times_us = self._keys.imag[indices].astype(np.int64)
+        return [times_us, *(column[indices] for column in self._destinations)]

@@ -13,7 +13,7 @@ from msgspec.structs import astuple
 from orbitsplit.records import events
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.units import NEVER_US
-from orbitsplit.verify.links import Contacts
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_index import RunIndex
 from orbitsplit.verify.verdict import Check
@@ -77,7 +77,7 @@ class OutcomeTotals:
         self._unsent += later._unsent
         self.invalid_results += later.invalid_results
 
-    def report_totals(self, records: RunIndex, contacts: Contacts | None, check: Check) -> None:
+    def report_totals(self, records: RunIndex, contacts: ContactTable | None, check: Check) -> None:
         """A trained round must be sent or lost, unless its relay stays out of contact."""
         for outcome in self._superseded:
             objection = "its relay had sent no contribution with a later base"
@@ -87,7 +87,7 @@ class OutcomeTotals:
             if (
                 not records.faults.is_silent(node, records.end_us, records.end_us)
                 and contacts is not None
-                and (contacts.select_source(node).start_us > row.time_us).any()
+                and (contacts.last_starts_us[node : node + 1] > row.time_us).any()
             ):
                 check.add_violation(
                     f"{format_contribution_id(row.relay, row.base_version)} was trained by "

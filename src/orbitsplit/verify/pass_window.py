@@ -5,6 +5,8 @@ A job can end within the plan's first hours, whose median pass W is. So unless t
 those, so their plan is built again, if that needs no file.
 """
 
+from collections import Counter
+
 import numpy as np
 
 from orbitsplit.contacts.plan import build_contact_plan
@@ -12,7 +14,8 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.scenario import list_input_files
 from orbitsplit.units import to_microseconds, to_seconds
-from orbitsplit.verify.links import Contacts, IntArray
+from orbitsplit.verify.contact_table import ContactTable, compute_median, count_values
+from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
@@ -20,18 +23,24 @@ from orbitsplit.verify.verdict import Check
 _MIN_PASS_COUNT = 30  # Each is below the median with probability 1/2.
 
 
-def check_pass_window(records: RunRecords, check: Check, contacts: Contacts) -> None:
-    durations_us, pass_count = _list_pass_durations(records, contacts)
+def check_pass_window(records: RunRecords, check: Check, contacts: ContactTable) -> None:
+    durations_us, pass_count = Counter[float](), 0
+    for counts, group_pass_count in records.map_items(
+        lambda group: _count_pass_durations(records, contacts.select_uplink_group(group)),
+        contacts.list_uplink_groups(),
+    ):
+        durations_us.update(counts)
+        pass_count += group_pass_count
     window_us, scenario = records.pass_window_us - records.slot_us, records.scenario
-    if len(durations_us):
-        check.measures["median_pass_s"] = to_seconds(float(np.median(durations_us)))
-        if window_us <= np.median(durations_us):
+    if durations_us:
+        check.measures["median_pass_s"] = to_seconds(median_us := compute_median(durations_us))
+        if window_us <= median_us:
             return
     subject = f"run.json has pass_window_s = {records.facts.pass_window_s:g}"
     try:
         planned_us = _compute_planned_window_us(records)
     except InputError as error:
-        if window_us <= durations_us.max(initial=0):
+        if window_us <= max(durations_us, default=0):
             return
         if (
             pass_count >= _MIN_PASS_COUNT
@@ -39,8 +48,8 @@ def check_pass_window(records: RunRecords, check: Check, contacts: Contacts) -> 
             and not (scenario.links.always_connected or scenario.links.contact_early_end_fraction)
         ):
             check.add_violation(
-                f"{subject}, but the longest of {len(durations_us):,} passes in contacts.csv is "
-                f"{format_time(durations_us.max())}"
+                f"{subject}, but the longest of {durations_us.total():,} passes in contacts.csv is "
+                f"{format_time(max(durations_us))}"
             )
         else:
             check.omissions.append(f"W, which is above every pass in contacts.csv ({error})")
@@ -61,15 +70,14 @@ def _compute_planned_window_us(records: RunRecords) -> int:
     return build_contact_plan(scenario, build_relays(scenario)).pass_window_us
 
 
-def _list_pass_durations(records: RunRecords, contacts: Contacts) -> tuple[IntArray, int]:
-    """Return the durations of the relays' whole passes, and the number of the regions' passes."""
-    node_table = records.node_table
-    rows = contacts.select_uplinks(node_table)
+def _count_pass_durations(records: RunRecords, rows: Contacts) -> tuple[Counter[float], int]:
+    """Return the durations of the whole passes in the uplinks `rows`, and the regions' number of passes."""
+    node_table, durations_us = records.node_table, Counter[float]()
     is_last = np.ones(len(rows.source), bool)  # of a pass, which may have several adjacent rows
     is_last[:-1] = (np.diff(rows.source) != 0) | (np.diff(rows.destination) != 0)
     is_last[:-1] |= rows.start_us[1:] != rows.end_us[:-1]
     uplinks = rows.select_rows(np.roll(is_last, 1))
-    durations_us = (rows.end_us[is_last] - uplinks.start_us)[uplinks.start_us > 0]
+    count_values(durations_us, (rows.end_us[is_last] - uplinks.start_us)[uplinks.start_us > 0])
     uplinks = uplinks.select_rows(uplinks.start_us > 0)
     # The relays of a region see the same pass, so they are not independent samples.
     regions = np.array(records.facts.relay_regions)[node_table.get_relay_index(uplinks.source)]

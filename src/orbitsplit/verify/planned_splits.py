@@ -1,6 +1,7 @@
 """F1: whether a handoff before a planned split of the crosslinks would have avoided a late one."""
 
 from orbitsplit.records.events import TermStarted
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.exemptions import find_quorum_side, list_components
 from orbitsplit.verify.intervals import has_time_in_range, merge_intervals
@@ -9,7 +10,7 @@ from orbitsplit.verify.run_records import RunRecords
 
 
 def is_split_avoidable(
-    records: RunRecords, contacts: Contacts, term: TermStarted, held_until_us: int
+    records: RunRecords, contacts: ContactTable, term: TermStarted, held_until_us: int
 ) -> bool:
     """Return whether one other satellite could have held the round until `held_until_us`.
 
@@ -29,11 +30,11 @@ def is_split_avoidable(
     ):
         return False
     costs = measure_cycle_costs(records, records.max_payload_byte_count)
-    contacts = contacts.select_overlapping(term.time_us, held_until_us)
-    crosslinks = contacts.select_crosslinks(node_table)
+    near = contacts.select_overlapping(term.time_us, held_until_us)
+    crosslinks = near.select_crosslinks(node_table)
     # The write's duration assumes the median rate.
     crosslinks = crosslinks.select_rows(crosslinks.kbit_s >= records.crosslink_kbit_s)
-    uplinks = contacts.select_uplinks(node_table)
+    uplinks = near.select_uplinks(node_table)
     edges_us = {term.time_us, *crosslinks.start_us.tolist(), *crosslinks.end_us.tolist()}
     holders, arrival_us = set(node_table.core_nodes) - {term.satellite}, term.pass_end_us
     for time_us in sorted(

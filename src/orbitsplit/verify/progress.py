@@ -14,9 +14,9 @@ from operator import itemgetter
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.availability import describe_unlogged_findings
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.deadlines import Deadline, Deadlines
 from orbitsplit.verify.intervals import Interval, group_by_period
-from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.measures import list_commit_times
 from orbitsplit.verify.messages import describe_earlier_contacts, format_time
 from orbitsplit.verify.pass_window import check_pass_window
@@ -45,7 +45,7 @@ def check_progress(records: RunRecords, check: Check) -> None:
 
 
 class _RuleChecker:
-    def __init__(self, records: RunRecords, contacts: Contacts, check: Check) -> None:
+    def __init__(self, records: RunRecords, contacts: ContactTable, check: Check) -> None:
         self._records = records
         self._check = check
         self._create_deadlines = partial(Deadlines, records, contacts)

@@ -8,7 +8,8 @@ import numpy as np
 
 from orbitsplit.records.events import ReplicasChanged, TermStarted
 from orbitsplit.records.node_table import NodeTable
-from orbitsplit.verify.links import Contacts, Transmissions
+from orbitsplit.verify.contact_table import ContactTable
+from orbitsplit.verify.links import Transmissions
 
 _get_time_us = attrgetter("time_us")
 
@@ -24,7 +25,7 @@ class Roles:
         terms: Sequence[TermStarted],
         replica_sets: Sequence[ReplicasChanged],
         read_transmissions: Callable[[int, int], Iterable[Transmissions]],
-        contacts: Contacts | None,
+        contacts: ContactTable | None,
         node_table: NodeTable,
         pass_window_us: int,
     ) -> None:
@@ -60,7 +61,7 @@ class Roles:
             satellite in row.satellites for row in self._replica_sets[first : last + 1]
         ):
             return True
-        own = self._contacts.select_source(satellite).select_overlapping(start_us, end_us)
+        own = self._contacts.select_overlapping(start_us, end_us).select_source(satellite)
         if self._node_table.is_relay(own.destination).any():
             return True
         start_us -= self._window_us

@@ -9,7 +9,6 @@ import contextlib
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import BrokenExecutor
 from fnmatch import fnmatch
 from functools import cached_property
 from operator import attrgetter, itemgetter
@@ -19,7 +18,6 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
-from orbitsplit.process_pool import map_in_pool
 from orbitsplit.records import events
 from orbitsplit.records.format_history import read_format_history
 from orbitsplit.records.layout import (
@@ -33,6 +31,7 @@ from orbitsplit.records.layout import (
     find_record_root,
 )
 from orbitsplit.records.log import chain_rows, read_frame_range
+from orbitsplit.records.readers import map_in_readers
 from orbitsplit.records.row_tables import RowTable, batch_rows
 from orbitsplit.records.run import LogReader, Run
 from orbitsplit.records.scheduled_rounds import resolve_schedules
@@ -154,13 +153,7 @@ class RunIndex:
         self, function: Callable[[Item], Result], items: Sequence[Item]
     ) -> Iterator[Result]:
         """Yield `function` of each item, in order. Forked processes compute them, if there are any."""
-        result_count, worker_count = 0, min(self.process_limit, len(items))
-        if worker_count > 1:
-            with contextlib.suppress(BrokenExecutor, BlockingIOError):  # killed, or not started
-                for result in map_in_pool(function, items, worker_count):
-                    result_count += 1
-                    yield result
-        yield from map(function, items[result_count:])
+        return map_in_readers(function, items, self.process_limit)
 
     def list_windows(self, pattern: str) -> list[int]:
         """Return the windows that have a row in a log whose name matches `pattern`."""
@@ -203,7 +196,7 @@ class RunIndex:
 
     @cached_property
     def moves(self) -> Moves:
-        return Moves([part for scan in self.scans.values() for part in scan.moves])
+        return Moves([scan.moves for scan in self.scans.values() if len(scan.moves)])
 
     def list_first_adoptions(self) -> list[Adoption]:
         """Return the reader's, and the relays' first of each version. A sensor's follows its relay's."""

@@ -3,21 +3,19 @@
 import functools
 from functools import cached_property
 
-import numpy as np
-
 from orbitsplit.records import events
 from orbitsplit.records.availability_digest import (
     AVAILABILITY_DIGEST_KEY,
     compute_availability_digest,
 )
 from orbitsplit.records.layout import CONTACTS_FILE
-from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.availability import Availability
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.cycle import compute_round_trip_us
 from orbitsplit.verify.faults import Loss
 from orbitsplit.verify.intervals import Interval
-from orbitsplit.verify.links import Contacts, IntArray, count_hops, load_contacts
+from orbitsplit.verify.links import count_hops
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.roles import Roles
 from orbitsplit.verify.run_index import RunIndex
@@ -35,12 +33,14 @@ class RunRecords(RunIndex):
         return [(0, self.facts.contacts_start_us)] if self.facts.contacts_start_us else []
 
     @cached_property
-    def contacts(self) -> Contacts | None:
+    def contacts(self) -> ContactTable | None:
         """The contacts that really opened, or None if `contacts.csv` is absent."""
         path = self.run.path / CONTACTS_FILE
         # A job that was interrupted while it wrote the file has left only a part of it.
         is_partial = self.interruptions.has_gap(NEVER_US - 1, NEVER_US)
-        return load_contacts(path, self.node_table) if path.exists() and not is_partial else None
+        if is_partial or not path.exists():
+            return None
+        return ContactTable(path, self.node_table, self.process_limit)
 
     @cached_property
     def crosslink_kbit_s(self) -> float:
@@ -48,9 +48,8 @@ class RunRecords(RunIndex):
         contacts, node_table = self.contacts, self.node_table
         if node_table.has_ground_core:
             return self.scenario.links.terrestrial_kbit_s
-        rates = contacts.select_crosslinks(node_table).kbit_s if contacts else np.empty(0)
-        rates = rates[rates > 0]
-        return float(np.median(rates)) if len(rates) else self.scenario.links.crosslink_kbit_s
+        kbit_s = contacts.compute_median_crosslink_kbit_s() if contacts else None
+        return kbit_s or self.scenario.links.crosslink_kbit_s
 
     @cached_property
     def hop_count(self) -> int:
@@ -60,21 +59,6 @@ class RunRecords(RunIndex):
         neighbors = crosslinks.list_neighbors(0, self.node_table.routers)
         origin = max(neighbors, key=lambda satellite: len(neighbors[satellite]))
         return max(1, *count_hops(neighbors, origin).values())
-
-    def select_passes(self, satellite: int) -> Contacts:
-        """Return its uplinks: a plan file's downlinks may have other times."""
-        assert self.contacts is not None
-        indices, destinations = self._uplink_order
-        first, end = np.searchsorted(destinations, [satellite, satellite + 1])
-        return self.contacts.select_rows(indices[first:end])
-
-    @cached_property
-    def _uplink_order(self) -> tuple[IntArray, IntArray]:
-        """The uplinks' indices by destination, and those destinations."""
-        assert self.contacts is not None
-        indices = np.flatnonzero(self.node_table.is_relay(self.contacts.source))
-        indices = indices[np.argsort(self.contacts.destination[indices], kind="stable")]
-        return narrow_integers(indices), self.contacts.destination[indices]
 
     @cached_property
     def roles(self) -> Roles:
@@ -100,12 +84,8 @@ class RunRecords(RunIndex):
         round_trip_us = compute_round_trip_us(self.scenario, "sensor")
         return Availability(
             () if self.has_foreign_availability else self.run.read_availability(),
-            (
-                (item.relay, (item.start_us, item.end_us + round_trip_us))
-                for item in self.work.trainings.iterate_trainings()
-                if item.clip_count
-            ),
-            self.work.trainings.iterate_delays(),
+            self.work.trainings.iterate_results(round_trip_us),
+            self.work.trainings.delays,
             to_microseconds(self.facts.training_duration_s),
             self.stop_us,
         )
@@ -154,7 +134,7 @@ class RunRecords(RunIndex):
 
         A relay draws its sensors, so rule 2 does not expect it to fit a pass with only the fastest.
         """
-        longest_us = self.work.trainings.find_longest_durations_us()
+        longest_us = self.work.trainings.longest_durations_us
         planned_us = to_microseconds(self.facts.training_duration_s)
         relays = range(self.node_table.relay_count)
         return [min(planned_us, longest_us.get(relay, planned_us)) for relay in relays]

@@ -7,9 +7,9 @@ Where a longer gap may follow, the version is only counted.
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us, to_microseconds
+from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.intervals import measure_overlap_us, merge_intervals, unite_intervals
-from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
@@ -24,8 +24,10 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
     required_count = scenario.round.get_contribution_count(records.node_table.relay_count)
     if required_count is None or contacts is None:
         return
-    uplinks = contacts.select_uplinks(records.node_table)
-    covered = unite_intervals(uplinks.start_us, uplinks.end_us)
+    uplinks = (part.select_uplinks(records.node_table) for part in contacts.iterate_parts())
+    covered = merge_intervals(
+        period for part in uplinks for period in unite_intervals(part.start_us, part.end_us)
+    )
     horizon_us = _PLANNED_WINDOW_COUNT * window_us
     horizon_us += to_microseconds(records.facts.training_duration_s)
     # A resume can follow an earlier drain, whose `TrainingStopped` row it has removed.
@@ -67,20 +69,20 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
 
 
 def _has_only_brief_gaps(
-    records: RunRecords, contacts: Contacts, start_us: int, end_us: int
+    records: RunRecords, contacts: ContactTable, start_us: int, end_us: int
 ) -> bool:
     """Return whether enough relays' cycles take at most W/2, with all their gaps in the range."""
     node_table, links = records.node_table, records.scenario.links
     costs = measure_cycle_costs(records, records.facts.update_byte_count)
-    contacts = contacts.select_overlapping(start_us, end_us)
+    near = contacts.select_overlapping(start_us, end_us)
     served_count = 0
     for node in node_table.relays:
         cycle_us = to_microseconds(records.facts.training_duration_s) + costs.quorum_write_us
         for nodes, byte_count, budget_kbit_s in (
-            (contacts.destination, costs.fetch_byte_count, links.satellite_downlink_kbit_s),
-            (contacts.source, costs.upload_byte_count, links.satellite_uplink_kbit_s),
+            (near.destination, costs.fetch_byte_count, links.satellite_downlink_kbit_s),
+            (near.source, costs.upload_byte_count, links.satellite_uplink_kbit_s),
         ):
-            own = contacts.select_rows((nodes == node) & (contacts.kbit_s > 0))
+            own = near.select_rows((nodes == node) & (near.kbit_s > 0))
             periods = merge_intervals(zip(own.start_us.tolist(), own.end_us.tolist(), strict=True))
             cycle_us += end_us - start_us - measure_overlap_us(periods, start_us, end_us)
             kbit_s = own.kbit_s.min(initial=budget_kbit_s)

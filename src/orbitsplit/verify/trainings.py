@@ -2,14 +2,16 @@
 
 import bisect
 from collections.abc import Iterator
+from functools import cached_property
 from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
 from orbitsplit.records.events import StepDelayed
-from orbitsplit.verify.intervals import Interval
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify.links import IntArray
+from orbitsplit.verify.period_table import PeriodTable
 from orbitsplit.verify.window import Window
 
 
@@ -21,44 +23,52 @@ class Training(NamedTuple):
     busy_us: int  # of its links and sensors, or -1 if that is not logged
 
 
+_DTYPE = np.dtype([(name, np.int64) for name in Training._fields])
+
+
 class Trainings:
-    """Those that have ended, in each relay's own order."""
+    """Those that have ended, in one window or in several, and in each relay's own order."""
 
     def __init__(self, window: Window) -> None:
         rows = []
+        self.longest_durations_us: dict[int, int] = {}  # by relay, of those with a result
         for start_us, row in window.iterate_trainings():
             results = window.computed_trainings.get((row.relay, row.base_version), ())
             index = bisect.bisect_left(results, row.time_us, key=attrgetter("time_us"))
             busy_us = results[index].busy_us if index < len(results) else -1
             rows.append((row.relay, start_us, row.time_us, row.clip_count, busy_us))
-        delays = [
-            (row.relay, row.time_us, row.end_us)
+            if row.clip_count:
+                self._record_duration(row.relay, row.time_us - start_us)
+        self._rows = np.array(rows, _DTYPE)  # of the first window
+        self.delays = [  # each with its relay
+            (row.relay, (row.time_us, row.end_us))
             for row in window.driver_rows
             if isinstance(row, StepDelayed)
         ]
-        self._parts: list[IntArray] = [np.array(rows, np.int64).reshape(-1, len(Training._fields))]
-        self._delay_parts: list[IntArray] = [np.array(delays, np.int64).reshape(-1, 3)]
 
     def add_trainings(self, later: "Trainings") -> None:
-        self._parts += later._parts
-        self._delay_parts += later._delay_parts
+        self._table.append_block(later._rows)
+        self.delays += later.delays
+        for relay, duration_us in later.longest_durations_us.items():
+            self._record_duration(relay, duration_us)
 
-    def iterate_trainings(self, start_us: int = 0, end_us: int | None = None) -> Iterator[Training]:
+    def iterate_trainings(self, start_us: int = 0, end_us: int = NEVER_US) -> Iterator[Training]:
         """Yield those that overlap the closed range."""
-        for part in self._parts:
-            if end_us is not None:
-                part = part[(part[:, 1] <= end_us) & (start_us <= part[:, 2])]
-            yield from map(Training._make, part.tolist())
+        for rows in self._table.iterate_blocks(start_us, end_us):
+            yield from map(Training._make, rows.tolist())
 
-    def iterate_delays(self) -> Iterator[tuple[int, Interval]]:
-        """Yield each `StepDelayed` as its relay and period."""
-        for part in self._delay_parts:
-            yield from ((relay, (start_us, end_us)) for relay, start_us, end_us in part.tolist())
+    def iterate_results(self, added_us: int) -> Iterator[tuple[IntArray, IntArray, IntArray]]:
+        """Yield blocks of those with a result, as relays, starts, and ends plus `added_us`."""
+        for rows in self._table.iterate_blocks():
+            rows = rows.compress(rows["clip_count"] != 0)
+            yield rows["relay"], rows["start_us"], rows["end_us"] + added_us
 
-    def find_longest_durations_us(self) -> dict[int, int]:
-        """Return them by relay, of the trainings with a result."""
-        longest_us: dict[int, int] = {}
-        for item in self.iterate_trainings():
-            if item.clip_count and item.end_us - item.start_us > longest_us.get(item.relay, -1):
-                longest_us[item.relay] = item.end_us - item.start_us
-        return longest_us
+    @cached_property
+    def _table(self) -> PeriodTable:
+        table = PeriodTable(_DTYPE)
+        table.append_block(self._rows)
+        return table
+
+    def _record_duration(self, relay: int, duration_us: int) -> None:
+        if duration_us > self.longest_durations_us.get(relay, -1):
+            self.longest_durations_us[relay] = duration_us

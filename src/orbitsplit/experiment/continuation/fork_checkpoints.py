@@ -56,7 +56,8 @@ def _renumber_faults(source: Run, byte_count: int, original: Scenario, scenario:
     pairs = zip(list_fault_spans(original), list_fault_spans(scenario), strict=False)
     indices = {former.row_index: span.row_index for former, span in pairs}
     frames = []
-    for rows, _ in read_frame_range(source.find_record_path(layout.EVENT_LOG), 0, byte_count):
+    batches = read_frame_range(source.find_record_path(layout.EVENT_LOG), 0, byte_count)
+    for rows in (rows for batch in batches for rows in batch.frames):
         renumbered = [
             replace(row, fault_index=indices.get(row.fault_index, row.fault_index))
             if isinstance(row, FaultFired)

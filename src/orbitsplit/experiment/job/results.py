@@ -12,10 +12,11 @@ import numpy as np
 from orbitsplit.backends.recovery import install_frozen_part, write_version
 from orbitsplit.data.targets import find_exempt_labels
 from orbitsplit.errors import InputError, JobError
+from orbitsplit.experiment.history_totals import sum_history
 from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.job.metrics_file import MetricsFile
 from orbitsplit.experiment.job.stop_rule import StopRule
-from orbitsplit.experiment.measures import count_uploaded_bytes
+from orbitsplit.experiment.measures import list_uploaded_bytes
 from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.learning.training.central import count_version_clips
@@ -23,7 +24,13 @@ from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.availability_digest import compute_availability_digest
-from orbitsplit.records.events import BATTERIES_DEPLETED, ReaderAdopted, Row, TrainingStopped
+from orbitsplit.records.events import (
+    BATTERIES_DEPLETED,
+    ReaderAdopted,
+    Row,
+    TrainingStopped,
+    Transmission,
+)
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
@@ -175,14 +182,11 @@ class Results:
             down_names = set(map(self._world.node_table.format_name, down_nodes))
             install_frozen_part(self._directory, self._frozen_part, down_names)
 
-    def count_uploaded_bytes(self) -> list[int]:
-        """Return the bytes that sensors and relays had uploaded at each commit. No node is running."""
-        times_s = [version["time_s"] for version in self.versions]
-        return count_uploaded_bytes(Run(self._directory), times_s)
-
-    def count_transmissions(self) -> int:
-        """Return the number of transmissions in the link logs. No node is running."""
-        return sum(1 for _ in Run(self._directory).read_transmissions())
+    def count_traffic(self) -> tuple[list[int], int]:
+        """Return the bytes uploaded at each commit, and the transmissions. No node is running."""
+        times_us = [to_microseconds(version["time_s"]) for version in self.versions]
+        totals = sum_history(Run(self._directory), times_us, NEVER_US)
+        return list_uploaded_bytes(totals), totals.row_counts[Transmission]
 
     def compute_availability_digest(self) -> str | None:
         """Return None if the log is damaged, which a failed job must still be able to report."""

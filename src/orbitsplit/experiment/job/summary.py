@@ -215,6 +215,8 @@ def summarize_job(
         for row in cold_starts
         if is_unplanned_fault(row)
     ]
+    # Counted here, in parallel with other jobs, so that a sweep's report reads no history.
+    uploaded_byte_counts, transmission_count = ([], None) if failure else results.count_traffic()
     return {
         "format_version": FORMAT_VERSION,
         "status": "failed" if failure else "finished" if is_finished else "target_not_reached",
@@ -248,9 +250,8 @@ def summarize_job(
         "stop_time_s": stop_time_s if stopped else None,
         "simulated_time_s": to_seconds(end_us),
         "trained_clip_count": sum(version["clip_count"] for version in versions),
-        # Counted here, in parallel with other jobs, so that a sweep's report reads no history.
-        "uploaded_byte_counts": [] if failure else results.count_uploaded_bytes(),
-        "transmission_count": None if failure else results.count_transmissions(),
+        "uploaded_byte_counts": uploaded_byte_counts,
+        "transmission_count": transmission_count,
         AVAILABILITY_DIGEST_KEY: results.compute_availability_digest(),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "max_commit_gap_s": compute_max_commit_gap_s(

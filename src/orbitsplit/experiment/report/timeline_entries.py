@@ -1,5 +1,6 @@
 """What a job's timeline shows, read from `contacts.csv`, `events.log` and the manifests."""
 
+import itertools
 from collections.abc import Iterator
 from operator import attrgetter
 from typing import NamedTuple
@@ -11,9 +12,10 @@ from orbitsplit.experiment.report.event_tables import MAX_NAMED_VICTIM_COUNT
 from orbitsplit.experiment.takeovers import list_terms
 from orbitsplit.records import events
 from orbitsplit.records.layout import CONTACTS_FILE
+from orbitsplit.records.readers import count_readers, map_in_readers
 from orbitsplit.records.run import Run
 from orbitsplit.units import to_seconds
-from orbitsplit.verify.links import load_contacts
+from orbitsplit.verify.contact_table import ContactTable
 
 
 class TimelineEntry(NamedTuple):
@@ -48,14 +50,21 @@ def _iterate_passes(run: Run) -> Iterator[TimelineEntry]:
     path = run.path / CONTACTS_FILE
     if not path.exists():
         return
-    contacts = load_contacts(path, run.node_table)
-    if not (run.node_table.is_relay(contacts.source)).any():
-        return
-    columns = (contacts.source, contacts.destination, contacts.start_us, contacts.end_us)
-    rows = create_rows(CONTACT_DTYPE, *columns, contacts.kbit_s, 0)
-    region_index = np.array(run.info["relay_regions"], dtype=np.int64)
-    passes = compute_region_passes(rows, run.node_table, region_index)
-    for satellite, region, start_us, end_us, _ in passes.tolist():
+    reader_count, region_index = count_readers(run), np.array(run.info["relay_regions"], np.int64)
+    table = ContactTable(path, run.node_table, reader_count)
+
+    def list_passes(group: int) -> list[tuple[int, int, int, int, int]]:
+        contacts = table.select_uplink_group(group)
+        rows = create_rows(CONTACT_DTYPE, *vars(contacts).values(), 0)
+        return (
+            list(compute_region_passes(rows, run.node_table, region_index).tolist())
+            if len(rows)
+            else []
+        )
+
+    groups = map_in_readers(list_passes, table.list_uplink_groups(), reader_count)
+    passes = sorted(itertools.chain.from_iterable(groups))
+    for satellite, region, start_us, end_us, _ in passes:
         times_s = to_seconds(start_us), to_seconds(end_us)
         name = run.info["region_names"][region]
         yield TimelineEntry("pass", *times_s, run.node_table.format_name(satellite), name)

@@ -16,7 +16,8 @@ def check_carriers(records: RunRecords, checks: dict[str, Check]) -> None:
     """Without contacts.csv, `check_progress` and `check_budgets` report what is not judged."""
     assert records.work.relay_times is not None
     waits = records.work.relay_times.list_waits()
-    if contacts := records.contacts:
+    if table := records.contacts:
+        contacts = table.select_all()
         CarriedProgress(records, contacts, waits, checks["P4"]).check_rules()
         check_antennas(records, checks["F2"], contacts)
     check_buffers(records, checks["F2"])

@@ -17,8 +17,9 @@ from orbitsplit.verify.run_records import RunRecords
 
 class Disturbances:
     def __init__(self, records: RunRecords, contacts: Contacts) -> None:
-        self._records = records
         self._contacts = contacts
+        self._records, table = records, records.contacts
+        assert table is not None
         node_table, window_us = records.node_table, records.pass_window_us
         is_satellite = node_table.is_satellite
         has_crosslinks = (is_satellite(contacts.source) & is_satellite(contacts.destination)).any()
@@ -37,7 +38,7 @@ class Disturbances:
                 self.unbounded.append((fault.time_us, fault.end_us))
             if any(map(node_table.is_server, routers)):
                 end_us = min(fault.end_us, records.end_us) + window_us
-                self._shared += find_exemptions(records, contacts, fault.time_us, end_us).periods
+                self._shared += find_exemptions(records, table, fault.time_us, end_us).periods
         if records.scenario.links.has_contact_faults():  # contacts.csv lacks the failed contacts.
             self.unbounded.append((0, records.end_us))
         self.unbounded = merge_intervals(self.unbounded)

@@ -3,6 +3,7 @@
 import bisect
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import lru_cache, partial
 
 import numpy as np
 
@@ -29,7 +30,8 @@ class CarriedProgress:
         self, records: RunRecords, contacts: Contacts, waits: dict[int, list[Wait]], check: Check
     ) -> None:
         self._records = records
-        self._contacts = contacts
+        assert records.contacts is not None
+        self._contacts = records.contacts
         self._waits = waits
         self._check = check
         self._window_us = records.pass_window_us
@@ -300,11 +302,14 @@ class CarriedProgress:
             self._records,
             to_microseconds(self._records.facts.training_duration_s),
         )
+        select_sensors = lru_cache(1)(
+            partial(records.availability.select_relay, assumes_sensors=False)
+        )
         for relay, free_us, started_us in self._iterate_idle_periods():
             started_us = min(started_us, records.stop_us)
             if started_us - free_us <= self._window_us:
                 continue
-            sensors = records.availability.select_relay(relay, False, (free_us, started_us))
+            sensors = select_sensors(relay)
             deadline_us = sensors.find_result_us(free_us, planned_us) + self._window_us
             node = records.node_table.get_relay_node(relay)
             if deadline_us < started_us and not (
