@@ -1,11 +1,10 @@
 """The history and the transmission log as JSON Lines."""
 
-import heapq
 import itertools
 from collections.abc import Callable, Iterable, Iterator
 from fnmatch import fnmatch
-from operator import attrgetter
-from typing import Any, TextIO
+from functools import cache, partial
+from typing import Any, NamedTuple, TextIO
 
 import msgspec
 
@@ -18,11 +17,19 @@ from orbitsplit.records.layout import (
     HISTORY_LOG_PATTERN,
     LINK_LOG_PATTERN,
     RELAY_LOG_PATTERN,
+    find_record_root,
 )
 from orbitsplit.records.names import format_contribution_id, parse_contribution_id
-from orbitsplit.records.row_order import sort_history, sort_transmissions
+from orbitsplit.records.readers import count_readers, map_in_readers
+from orbitsplit.records.row_order import (
+    FLEET_LINK_TYPES,
+    sort_fleet_rows,
+    sort_history,
+    sort_transmissions,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.records.snapshot import apply_to_snapshot
+from orbitsplit.records.time_partition import TimePartition
 from orbitsplit.records.watermark import find_short_logs
 from orbitsplit.units import NEVER_US, SECOND_US, to_microseconds, to_seconds
 
@@ -68,8 +75,31 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.StepDelayed: "step_delayed",
     events.TrainingComputed: "training_computed",
 }
-_LINES_PER_WRITE = 512
+PERIOD_BYTE_COUNT = 2**19  # of the logs; the rows of such a period are sorted together
+_PERIODS_PER_READER = 2
+_LINES_PER_BATCH = 512
 _STEP_FIELD_COUNT = len(events.StepRow.__struct_fields__)
+
+
+class _Export(NamedTuple):
+    patterns: tuple[str, ...]  # of the logs
+    read_rows: Callable[[Run], Iterable[Row]]
+    sort_rows: Callable[[list[Row]], Iterable[Row]]  # first by time
+
+
+def _read_fleet_rows(run: Run) -> Iterator[Row]:
+    yield from (row for row in run.read_link_rows() if isinstance(row, FLEET_LINK_TYPES))
+    yield from run.read_events()
+
+
+_HISTORY = _Export((HISTORY_LOG_PATTERN,), Run.read_history, sort_history)
+_LINKS = _Export((LINK_LOG_PATTERN,), Run.read_transmissions, sort_transmissions)
+_FLEET = _Export((LINK_LOG_PATTERN, EVENT_LOG), _read_fleet_rows, sort_fleet_rows)
+_AVAILABILITY = _Export(
+    (AVAILABILITY_LOG, RELAY_LOG_PATTERN),
+    lambda run: itertools.chain(run.read_availability(), run.read_sensor_link_rows()),
+    partial(sorted, key=lambda row: (row.time_us, getattr(row, "relay", -1))),
+)
 
 
 def write_history(
@@ -87,69 +117,52 @@ def write_history(
     """
     if links + fleet + availability + (contribution is not None) > 1:
         raise InputError("--links, --fleet, --availability and --contribution cannot be combined")
-    entries = apply_to_snapshot(
-        run, lambda run: _read_entries(run, links, contribution, fleet, availability)
+    if contribution is not None:
+        entries = apply_to_snapshot(run, lambda run: _trace_contribution(run, contribution))
+        stream.write(_encode_lines(entries))
+        return
+    export = _LINKS if links else _FLEET if fleet else _AVAILABILITY if availability else _HISTORY
+    # Every row is read before the first line is written, so a resume cannot mix two histories.
+    partition = apply_to_snapshot(run, lambda run: _partition_rows(run, export))
+    formatter, periods, reader_count = (
+        _RowFormatter(run),
+        partition.list_periods(),
+        count_readers(run),
     )
-    encoder = msgspec.json.Encoder()
-    while batch := list(itertools.islice(entries, _LINES_PER_WRITE)):
-        stream.write(encoder.encode_lines(batch).decode())
+
+    def format_period(period: int) -> str:
+        return _encode_lines(
+            map(formatter.format_row, export.sort_rows(partition.read_period(period)))
+        )
+
+    # A slow consumer must not let the text of all periods accumulate.
+    for start in range(0, len(periods), step := _PERIODS_PER_READER * reader_count):
+        for text in map_in_readers(format_period, periods[start : start + step], reader_count):
+            stream.write(text)
 
 
-def _read_entries(
-    run: Run, links: bool, contribution: str | None, fleet: bool, availability: bool
-) -> Iterator[Entry]:
-    if availability:
-        patterns = [AVAILABILITY_LOG, RELAY_LOG_PATTERN]
-    elif links or fleet:
-        patterns = [LINK_LOG_PATTERN, *([EVENT_LOG] if fleet else [])]
-    else:
-        patterns = [HISTORY_LOG_PATTERN, *([] if contribution is None else [EVENT_LOG])]
+def _partition_rows(run: Run, export: _Export) -> TimePartition:
+    _require_whole_logs(run, export.patterns)
+    byte_count = sum(
+        path.stat().st_size
+        for pattern in export.patterns
+        for path in find_record_root(run.path, pattern).glob(pattern)
+    )
+    end_us = to_microseconds(max(run.read_commit_times_s().values(), default=0))
+    period_us = end_us * PERIOD_BYTE_COUNT // max(byte_count, 1)
+    return TimePartition(export.read_rows(run), max(period_us, SECOND_US))
+
+
+def _require_whole_logs(run: Run, patterns: Iterable[str]) -> None:
     for name in find_short_logs(run.path):
         if any(fnmatch(name, pattern) for pattern in patterns):
             raise InputError(f"{run.path / name} is absent, or lacks rows that were synced")
-    entries: Iterator[Entry]
-    if links:
-        entries = _export_transmissions(run)
-    elif availability:
-        entries = _export_availability(run)
-    elif fleet:
-        disk_types = (events.DiskChanged, events.DiskListed, events.BufferChanged)
-        disk_rows = sorted(
-            (row for row in run.read_link_rows() if isinstance(row, disk_types)),
-            key=attrgetter("satellite"),
-        )
-        lost_rows = sorted(
-            (row for row in run.read_link_rows() if isinstance(row, events.TransmissionLost)),
-            key=attrgetter("source_node", "destination_node"),
-        )
-        rows = sorted([*run.read_events(), *disk_rows, *lost_rows], key=attrgetter("time_us"))
-        entries = map(_RowFormatter(run).format_row, rows)
-    elif contribution is not None:
-        entries = iter(_trace_contribution(run, contribution))
-    else:
-        entries = map(_RowFormatter(run).format_row, sort_history(run.read_history()))
-    first_entries = list(itertools.islice(entries, 1))  # Sorting reads every row before the first.
-    return itertools.chain(first_entries, entries)
 
 
-def _export_transmissions(run: Run) -> Iterator[Entry]:
-    for row in sort_transmissions(run.read_link_rows()):
-        yield {
-            "source": run.node_table.format_name(row.source_node),
-            "destination": run.node_table.format_name(row.destination_node),
-            "start_s": to_seconds(row.time_us),
-            "end_s": to_seconds(row.end_us),
-            "byte_count": int(row.byte_count) if row.byte_count.is_integer() else row.byte_count,
-            "kind": row.kind,
-        }
-
-
-def _export_availability(run: Run) -> Iterator[Entry]:
-    measured_rows = sorted(run.read_sensor_link_rows(), key=attrgetter("time_us", "relay"))
-    rows: Iterable[Row] = heapq.merge(
-        run.read_availability(), measured_rows, key=attrgetter("time_us")
-    )
-    return map(_RowFormatter(run).format_row, rows)
+def _encode_lines(entries: Iterable[Entry]) -> str:
+    iterator, encoder = iter(entries), msgspec.json.Encoder()
+    batches = iter(lambda: list(itertools.islice(iterator, _LINES_PER_BATCH)), [])
+    return b"".join(map(encoder.encode_lines, batches)).decode()
 
 
 def _format_periods(row: events.SensorAvailability) -> list[Entry]:
@@ -167,9 +180,10 @@ def _format_periods(row: events.SensorAvailability) -> list[Entry]:
 def _trace_contribution(run: Run, contribution_id: str) -> list[Entry]:
     """Return the rows from the adoption of the base version to the version that merged it."""
     relay, base_version = parse_contribution_id(contribution_id)
+    _require_whole_logs(run, (HISTORY_LOG_PATTERN, EVENT_LOG))
     merges = [
         (manifest, entry)
-        for manifest in run.manifests
+        for manifest in run.iterate_manifests()
         for entry in manifest.get("contributions", ())
         if entry["id"] == contribution_id
     ]
@@ -233,6 +247,7 @@ class _RowFormatter:
 
     def __init__(self, run: Run) -> None:
         format_satellite = run.node_table.format_name  # or a server
+        self._format_name = cache(run.node_table.format_name)
         # Stored field -> (exported key, conversion). Other fields are exported unchanged.
         self._conversions: dict[str, tuple[str, Callable[[Any], object]]] = {
             "digest": ("digest", bytes.hex),
@@ -257,9 +272,21 @@ class _RowFormatter:
             "checksums": ("checksums", lambda items: [f"{item:016x}" for item in items]),
         }
 
+    def _format_transmission(self, row: events.Transmission) -> Entry:
+        return {
+            "source": self._format_name(row.source_node),
+            "destination": self._format_name(row.destination_node),
+            "start_s": to_seconds(row.time_us),
+            "end_s": to_seconds(row.end_us),
+            "byte_count": int(row.byte_count) if row.byte_count.is_integer() else row.byte_count,
+            "kind": row.kind,
+        }
+
     def format_row(self, row: Row) -> Entry:
         if isinstance(row, events.StepRow):  # Most rows are steps, so they bypass the loop.
             return _format_step(row)
+        if isinstance(row, events.Transmission):
+            return self._format_transmission(row)
         entry: Entry = {"time_s": row.time_us / SECOND_US}
         if isinstance(row, events.SensorRow):
             entry.update(client=f"sensor-{row.sensor}", event=EVENT_NAMES[type(row)])

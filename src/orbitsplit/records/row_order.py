@@ -20,6 +20,20 @@ from orbitsplit.records.row_tables import (
     narrow_integers,
 )
 
+_DISK_TYPES = (events.DiskChanged, events.DiskListed, events.BufferChanged)
+FLEET_LINK_TYPES = (*_DISK_TYPES, events.TransmissionLost)
+
+
+def sort_fleet_rows(rows: Iterable[Row]) -> list[Row]:
+    """At one time, the events come first, then the disks' rows by node, and then the losses by link."""
+
+    def get_key(row: Row) -> tuple[int, ...]:
+        if isinstance(row, events.TransmissionLost):
+            return row.time_us, 2, row.source_node, row.destination_node
+        return (row.time_us, 1, row.satellite) if isinstance(row, _DISK_TYPES) else (row.time_us, 0)
+
+    return sorted(rows, key=get_key)
+
 
 def sort_transmissions(rows: Iterable[Row]) -> Iterator[events.Transmission]:
     """Yield the transmissions among `rows` by time, source and destination."""

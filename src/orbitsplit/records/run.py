@@ -18,8 +18,6 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records.earlier_settings import upgrade_table
 from orbitsplit.records.events import (
-    DiskChanged,
-    DiskListed,
     GradientsSent,
     ReaderAdopted,
     Row,
@@ -243,11 +241,6 @@ class Run:
     def read_transmissions(self) -> Iterator[Transmission]:
         """Yield the link model's rows, file by file."""
         return (row for row in self._read_logs(LINK_LOG_PATTERN) if isinstance(row, Transmission))
-
-    def read_disk_changes(self) -> Iterator[DiskChanged | DiskListed]:
-        """Yield what the satellites' disks gained and lost, file by file. Format 1 has none."""
-        rows = self._read_logs(LINK_LOG_PATTERN)
-        return (row for row in rows if isinstance(row, DiskChanged | DiskListed))
 
     def read_link_rows(self) -> Iterator[Row]:
         """Yield the transmissions and the disks' changes in one pass, file by file."""
