@@ -2,13 +2,16 @@
 
 from unittest import mock
 
-from orbitsplit.verify import intervals, verify_run, window_plan
+from orbitsplit.records import spill_file
+from orbitsplit.verify import contact_table, intervals, verify_run, window_plan
 
 
 def verify_in_small_windows(directory):
     with (
         mock.patch.object(window_plan, "MAX_WINDOW_VERSION_COUNT", 1),
         mock.patch.object(intervals, "PERIOD_IN_PASS_WINDOWS", 1),
+        mock.patch.multiple(contact_table, BLOCK_BYTE_COUNT=500, MAX_GROUP_ROW_COUNT=30),
+        mock.patch.object(spill_file, "MAX_MEMORY_BYTE_COUNT", 1000),
     ):
         return verify_run(directory)
 

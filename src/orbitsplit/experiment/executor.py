@@ -81,6 +81,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     stored_directory: str = ""  # For a check: the job that the scenario would continue.
     archive_directory: str = ""  # For `unpack`: the parts of a run, from a cluster's worker.
     is_in_sweep: bool = False
+    is_verified: bool = False  # For a job: a long one is verified as it runs.
     process_limit: int | None = None
     encoded_agents: bytes = b""  # The `AgentGroup` of a job whose hosts are spread over machines.
     encoded_pool_access: bytes = b""  # The `PoolAccess` of a pool, or of a job that uses pools.

@@ -3,8 +3,9 @@
 import hashlib
 import os
 import re
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import (
@@ -23,9 +24,14 @@ from orbitsplit.records.layout import (
     VERDICT_FILE,
 )
 from orbitsplit.records.ownership import list_entries
+from orbitsplit.threads import map_in_threads
+
+if TYPE_CHECKING:
+    from orbitsplit.verify import Verdict
 
 DIGEST_KEY = "evidence_sha256"
 
+_FILES_PER_THREAD = 1024  # A small run is hashed in one.
 _CHECKER_DIRECTORY = Path(__file__).parent.parent / "verify"
 # The checker reads none of these entries of a run directory, nor any hidden one.
 _IGNORED_NAMES = frozenset(
@@ -43,21 +49,25 @@ _IGNORED_NAMES = frozenset(
 _PATH_SETTING = re.compile(rb"^\w*(path|factory) = .*$", re.MULTILINE)
 
 
-def save_verdict(run_directory: Path) -> None:
+def save_verdict(
+    run_directory: Path, create_verdict: "Callable[[], Verdict] | None" = None
+) -> bool:
     """Verify the run, and write the verdict with the digest of what was judged.
 
-    A verdict for which the job's own code was not available gets no digest, so it is never reused.
+    Return whether it has one. A verdict for which the job's own code was not available gets no
+    digest, so it is never reused.
     """
     from orbitsplit.verify import verify_run
     from orbitsplit.verify.audit import UNLOADED_CODE_OMISSION
 
     digest = compute_evidence_digest(run_directory)  # First: a concurrent change invalidates it.
-    verdict = verify_run(run_directory)
+    verdict = create_verdict() if create_verdict else verify_run(run_directory)
     omissions = [omission for check in verdict.checks for omission in check.omissions]
     is_final = not any(omission.startswith(UNLOADED_CODE_OMISSION) for omission in omissions)
     write_json(
         run_directory / VERDICT_FILE, verdict.to_dict() | {DIGEST_KEY: digest if is_final else None}
     )
+    return is_final
 
 
 def load_saved_verdict(run_directory: Path) -> dict[str, Any] | None:
@@ -80,16 +90,25 @@ def load_or_compute_verdict(run: os.PathLike[str]) -> dict[str, Any]:
 def compute_evidence_digest(run_directory: Path) -> str:
     """Return one SHA-256 of the checker's source and of the names and bytes of the run's records."""
     digest = hashlib.sha256()
-    for path in sorted(_CHECKER_DIRECTORY.glob("*.py")):
+    for path in sorted(_CHECKER_DIRECTORY.rglob("*.py")):
         digest.update(path.read_bytes())
-    for name in sorted(_list_record_names(run_directory)):
-        with (run_directory / name).open("rb") as stream:
-            if name == SCENARIO_FILE:
-                file_digest = hashlib.sha256(_PATH_SETTING.sub(b"", stream.read()))
-            else:
-                file_digest = hashlib.file_digest(stream, "sha256")
-        digest.update(b"%b\0%b" % (os.fsencode(name), file_digest.digest()))
+    names = sorted(_list_record_names(run_directory))
+    count = len(names) // _FILES_PER_THREAD + 1
+
+    def hash_files(index: int) -> list[bytes]:
+        return [_hash_record(run_directory, name) for name in names[index::count]]
+
+    file_digests = map_in_threads(hash_files, range(count))
+    for index, name in enumerate(names):
+        digest.update(b"%b\0%b" % (os.fsencode(name), file_digests[index % count][index // count]))
     return digest.hexdigest()
+
+
+def _hash_record(run_directory: Path, name: str) -> bytes:
+    with (run_directory / name).open("rb") as stream:
+        if name == SCENARIO_FILE:
+            return hashlib.sha256(_PATH_SETTING.sub(b"", stream.read())).digest()
+        return hashlib.file_digest(stream, "sha256").digest()
 
 
 def _list_record_names(directory: Path) -> list[str]:

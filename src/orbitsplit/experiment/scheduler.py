@@ -240,6 +240,7 @@ class Scheduler:
             expected_platform=job.expected_platform,
             resume=is_job and job.continuation.is_replayed,
             is_in_sweep=self.is_sweep,
+            is_verified=is_job and self.verify,
             process_limit=self.process_limit if is_job else None,
             pending_count=pending_count,
             has_current_figures=kind == "report" and self._has_current_figures,

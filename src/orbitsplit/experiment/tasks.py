@@ -1,7 +1,6 @@
 """The body of each kind of task. Importing this module imports the whole simulator."""
 
 import contextlib
-import gc
 import importlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -44,6 +43,7 @@ from orbitsplit.experiment.job_limits import (
     check_training_duration,
     fit_job,
 )
+from orbitsplit.experiment.live_verification import can_be_long, follow_job
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.preview.costs import (
     count_certain_versions,
@@ -133,8 +133,14 @@ def run_hosts(task: Task, machine: Resources, directory: Path) -> None:
 def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
     """Run `task` in this process, and convert an expected exception into a result."""
     try:
-        with _enter_task_workspace(task, hosts_directory):
-            return _dispatch_task(task, machine, hosts_directory)
+        is_followed = task.is_verified and can_be_long(_load_task_scenario(task))
+        with follow_job(Path(task.directory), is_followed) as await_verdict:
+            with _enter_task_workspace(task, hosts_directory):
+                result = _dispatch_task(task, machine, hosts_directory)
+            # Only now, because the end of the workspace adds to the job's records.
+            if await_verdict():
+                return msgspec.structs.replace(result, has_current_verdict=True)
+            return result
     except InputError as error:
         return create_failure(task, str(error), "invalid_input")
     except OtherMachineError as error:
@@ -189,7 +195,6 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "job":
             _execute_job_task(task, machine, hosts_directory)
         case "verify":
-            gc.disable()  # The rows live until the end, and scanning them takes a fifth of the time.
             save_verdict(directory)
         case "pool":
             _serve_pool_task(task, machine)

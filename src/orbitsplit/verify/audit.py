@@ -8,9 +8,10 @@ the segment's result counts if the previous segment ends with that state, and is
 import contextlib
 import itertools
 import re
-from collections.abc import Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,6 +41,9 @@ UNLOADED_CODE_OMISSION = f"{_UNMERGED_OMISSION} the strategy cannot be loaded"
 _MERGE_KEY = re.compile(
     r"(before_fork\[\d+]\.)?(strategy\.|training\.(algorithm|update_codec)_)(factory$|arguments\.)"
 )
+
+
+Result = TypeVar("Result")
 
 
 class _Mergers(NamedTuple):
@@ -72,25 +76,55 @@ class Audit:
         self.state = later.state
 
 
-def audit_versions(records: RunIndex, runs_code: bool) -> Audit:
-    """What other code or files than the job's would compute is no evidence against the job."""
+class Guess(NamedTuple):
+    """The audit of a segment without any finding, if the strategy had `state` before it."""
+
+    state: bytes
+    audit: Audit
+
+
+def audit_versions(
+    records: RunIndex, runs_code: bool, find_guess: Callable[[list[int]], Guess | None]
+) -> Audit:
+    """`find_guess` may return an earlier result of `guess_segment`."""
     if records.latest_version == 0:
         return Audit()
-    if not any(map(_MERGE_KEY.match, list_factories(records.scenario))):
-        return _audit_merges(records, records.scenario, has_plugins=False)
-    if not runs_code:
-        omission = f"{_UNMERGED_OMISSION} only `verify` executes the job's plug-ins"
-        return _audit_sums(records, omission)
+    audit = _call_with_mergers(records, runs_code, partial(_audit_merges, records, find_guess))
+    return _audit_sums(records, audit) if isinstance(audit, str) else audit
 
-    def audit_with_plugins() -> Audit:
+
+def guess_segment(records: RunIndex, numbers: list[int]) -> Guess | None:
+    guess = _call_with_mergers(records, True, partial(_guess_segment, records, numbers))
+    return None if isinstance(guess, str) else guess
+
+
+def _call_with_mergers(
+    records: RunIndex, runs_code: bool, function: Callable[[_Mergers], Result]
+) -> Result | str:
+    """Return the omission instead, if they cannot be built.
+
+    What other code or files than the job's would compute is no evidence against the job.
+    """
+
+    def call_function(scenario: Scenario) -> Result | str:
+        mergers = _load_mergers(records, scenario)
+        # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
+        with threadpool_limits(1):
+            return mergers if isinstance(mergers, str) else function(mergers)
+
+    def call_with_plugins() -> Result | str:
         with isolate_caller():
-            return _audit_merges(records, code.scenario, has_plugins=True)
+            return call_function(code.scenario)
 
+    if not any(map(_MERGE_KEY.match, list_factories(records.scenario))):
+        return call_function(records.scenario)
+    if not runs_code:
+        return f"{_UNMERGED_OMISSION} only `verify` executes the job's plug-ins"
     try:
         with open_stored_code(records.scenario, records.run.path, _MERGE_KEY.match) as code:
-            return code.call_function(audit_with_plugins)
+            return code.call_function(call_with_plugins)
     except InputError as error:
-        return _audit_sums(records, f"{UNLOADED_CODE_OMISSION} ({error})")
+        return f"{UNLOADED_CODE_OMISSION} ({error})"
 
 
 def check_checksums(
@@ -115,34 +149,42 @@ def _audit_sums(records: RunIndex, omission: str) -> Audit:
     return audit
 
 
-def _audit_merges(records: RunIndex, scenario: Scenario, has_plugins: bool) -> Audit:
-    """A plug-in runs only in this process, which observes what it reads."""
-    if isinstance(mergers := _load_mergers(records, scenario), str):
-        return _audit_sums(records, mergers)
+def _audit_merges(
+    records: RunIndex, find_guess: Callable[[list[int]], Guess | None], mergers: _Mergers
+) -> Audit:
+    """Only this process reports a finding, because it observes what a plug-in reads."""
     audit, segments = Audit(state=mergers.get_merger(0).initial_state), _list_segments(records)
-    initial_state = audit.state
+    is_parallel = min(records.process_limit, len(segments)) > 1
 
-    def guess_segment(numbers: list[int]) -> tuple[bytes | None, Audit | None]:
-        state = _read_state(records, numbers[0] - 1) if numbers[0] > 1 else initial_state
-        return state, None if state is None else _audit_segment(records, mergers, numbers, state)
-
-    is_parallel = records.process_limit > 1 and not has_plugins
-    # As in the job: the rounding of a matrix product depends on the number of BLAS threads.
-    with threadpool_limits(1):
-        guesses: Iterable[tuple[bytes | None, Audit | None]] = (
-            records.map_items(guess_segment, segments)
-            if is_parallel
-            else [(None, None)] * len(segments)
+    def obtain_guess(numbers: list[int]) -> Guess | None:
+        return find_guess(numbers) or (
+            _guess_segment(records, numbers, mergers) if is_parallel else None
         )
-        for numbers, (state, result) in zip(segments, guesses, strict=True):
-            if result is None or state != audit.state:
-                result = _audit_segment(records, mergers, numbers, audit.state)
-            audit.add_audit(result)
+
+    for numbers, guess in zip(segments, records.map_items(obtain_guess, segments), strict=True):
+        if guess and guess.state == audit.state:
+            audit.add_audit(guess.audit)
+        else:
+            audit.add_audit(_audit_segment(records, mergers, numbers, audit.state))
     if audit.recomputed_count < sum(map(len, segments)):
         audit.check.omissions.append(
             f"the bytes of versions after {audit.recomputed_count}, where the chain of sums breaks"
         )
     return audit
+
+
+def _guess_segment(records: RunIndex, numbers: list[int], mergers: _Mergers) -> Guess | None:
+    is_first = numbers[0] == 1
+    state = (
+        mergers.get_merger(0).initial_state if is_first else _read_state(records, numbers[0] - 1)
+    )
+    with contextlib.suppress(Exception):  # A damaged state can cause any error in a strategy.
+        if (
+            state is not None
+            and not (audit := _audit_segment(records, mergers, numbers, state)).check.has_findings()
+        ):
+            return Guess(state, audit)
+    return None
 
 
 def _list_segments(records: RunIndex) -> list[list[int]]:
@@ -159,7 +201,7 @@ def _audit_segment(
     check = audit.check
     for number in numbers:
         manifest = records.manifests[number].read_manifest()
-        merged_sum = _load_sum(records, check, _format_sum_name(number))
+        merged_sum = _load_sum(records, check, format_sum_name(number))
         is_first = number == records.format_history.first_current_version
         if merged_sum is None:
             state = None
@@ -187,13 +229,13 @@ def _audit_segment(
     return audit
 
 
-def _format_sum_name(version: int) -> str:
+def format_sum_name(version: int) -> str:
     return f"{AUDIT_DIRECTORY}/{format_version_stem(version)}.safetensors"
 
 
 def _read_state(records: RunIndex, version: int) -> bytes | None:
     with contextlib.suppress(OSError, ValueError):  # Its own segment reports that.
-        return decode_strategy_state((records.run.path / _format_sum_name(version)).read_bytes())
+        return decode_strategy_state((records.run.path / format_sum_name(version)).read_bytes())
     return None
 
 

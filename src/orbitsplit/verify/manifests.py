@@ -65,6 +65,14 @@ class ManifestHeader(NamedTuple):
     manifest_file_digest: str
     version_file_digest: str | None  # None if that file is absent
 
+    def has_files_of(self, other: "ManifestHeader | None") -> bool:
+        """Return whether `other` was read from files with the same content."""
+        digests = self.manifest_file_digest, self.version_file_digest
+        return other is not None and digests == (
+            other.manifest_file_digest,
+            other.version_file_digest,
+        )
+
     def read_manifest(self) -> Manifest:
         return _DECODER.decode(self.path.read_bytes())
 

@@ -20,7 +20,10 @@ def check_merges(records: RunRecords, check: Check, runs_code: bool) -> None:
             _check_entry_count(records, check, manifest)
     check.add_findings(records.work.checks["P2"])
     check_short_versions(records, check)
-    totals, audit = records.work.merges, audit_versions(records, runs_code)
+    totals, audit = (
+        records.work.merges,
+        audit_versions(records, runs_code, records.find_earlier_guess),
+    )
     audited_count = audit.migrated_count + sum(
         check_checksums(check, version, totals.checksums.get(version, sum_checksums([])), checksums)
         for version, checksums in audit.checksums.items()

@@ -6,6 +6,7 @@ import numpy as np
 
 from orbitsplit.records.events import SensorMoved
 from orbitsplit.records.row_tables import RowTable
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify.links import IntArray
 
 ABSENT = -1  # in place of a time or an index
@@ -34,3 +35,8 @@ class Moves:
         indices[rows] = np.where(self._keys.real[found] == sensors[rows], found, 0)
         times_us = self._keys.imag[indices].astype(np.int64)
         return [times_us, *(column[indices] for column in self._destinations)]
+
+    def count_moves(self, sensors: IntArray, times_us: IntArray) -> int:
+        """Return the number of moves that each of `sensors` had made by its time, in all."""
+        ends = np.searchsorted(self._keys, sensors + 1j * times_us, "right")
+        return int((ends - np.searchsorted(self._keys, sensors - 1j * NEVER_US)).sum())

@@ -9,7 +9,6 @@ import contextlib
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from fnmatch import fnmatch
 from functools import cached_property
 from operator import attrgetter, itemgetter
 from typing import Annotated, Any, TypeVar
@@ -102,7 +101,7 @@ class RunIndex:
         self.slot_us = self.scenario.links.get_slot_us()
         self.process_limit = process_limit
 
-        self.state = _read_state(run)
+        self.state = self._read_state()
         self.is_finished = self.state == "finished"
         watermark = None if self.is_finished else run.read_watermark()
         self.manifests: dict[int, ManifestHeader] = {}
@@ -159,18 +158,20 @@ class RunIndex:
         """Return the windows that have a row in a log whose name matches `pattern`."""
         return sorted(set().union(*(scan.ranges for scan in self._list_scans(pattern))))
 
+    def list_ranges(self, pattern: str, window: int) -> list[tuple[str, int, int]]:
+        """Return the name of each log that has rows of `window`, with their byte ranges."""
+        return [
+            (scan.name, *byte_range)
+            for scan in self._list_scans(pattern)
+            for byte_range in scan.ranges.get(window, ())
+        ]
+
     def read_near_rows(self, pattern: str, window: int) -> Iterator[list[events.Row]]:
         """Yield batches with the window's rows and some others, log by log in the order written."""
         root = find_record_root(self.run.path, pattern)
-        return batch_rows(
-            chain_rows(
-                itertools.chain.from_iterable(
-                    read_frame_range(root / scan.name, *byte_range)
-                    for scan in self._list_scans(pattern)
-                    for byte_range in scan.ranges.get(window, ())
-                )
-            )
-        )
+        ranges = self.list_ranges(pattern, window)
+        batches = (read_frame_range(root / name, start, end) for name, start, end in ranges)
+        return batch_rows(chain_rows(itertools.chain.from_iterable(batches)))
 
     def read_transmissions(self, window: int) -> Transmissions:
         """Return those that start in `window`, and the earlier ones that reach it."""
@@ -275,13 +276,21 @@ class RunIndex:
                 return self.run.get_version_path(version).read_bytes()
         return None
 
-    def _read_manifests(self) -> None:
+    def _read_state(self) -> RunState:
+        if (summary := self.run.summary) is None:
+            return "unfinished"
+        return "failed" if summary.get("status") == "failed" else "finished"
+
+    def _read_headers(self) -> Iterator[ManifestHeader | str]:
         paths = self.run.list_manifest_paths()
         starts = range(0, len(paths), _MANIFESTS_PER_TASK)
         batches = self.map_items(
             lambda start: list(map(read_header, paths[start : start + _MANIFESTS_PER_TASK])), starts
         )
-        for header in itertools.chain.from_iterable(batches):
+        return itertools.chain.from_iterable(batches)
+
+    def _read_manifests(self) -> None:
+        for header in self._read_headers():
             if isinstance(header, str):
                 self.manifest_errors.append(header)
             elif header.version != int(header.path.stem) or header.version in self.manifests:
@@ -302,16 +311,19 @@ class RunIndex:
         readers: dict[str, LogReader] = {}
 
         def scan_log(name: str) -> LogScan:
-            scan = LogScan(name)
-            for batch in readers[name]():
-                scan.add_batch(batch, context)
-            return scan
+            return self._scan_log(name, readers[name], context)
 
         for pattern in _SCAN_ORDER:
             readers = self.run.list_log_readers(pattern)
             names = sorted(readers.keys() - scans.keys())
             scans.update(zip(names, self.map_items(scan_log, names), strict=True))
         return dict(sorted(scans.items()))
+
+    def _scan_log(self, name: str, read_log: LogReader, context: ScanContext) -> LogScan:
+        scan = LogScan(name)
+        for batch in read_log():
+            scan.add_batch(batch, context)
+        return scan
 
     def _collect_rows(self) -> None:
         rows = [row for scan in self.scans.values() for row in scan.rows]
@@ -323,7 +335,9 @@ class RunIndex:
             self._rows[type(row)].append(row)
 
     def _list_scans(self, pattern: str) -> list[LogScan]:
-        return [scan for name, scan in self.scans.items() if fnmatch(name, pattern)]
+        """`pattern` matches all logs of one directory."""
+        directory = pattern.partition("/")[0] + "/"
+        return [scan for name, scan in self.scans.items() if name.startswith(directory)]
 
     def _iterate_client_rows(self) -> Iterator[events.Row]:
         """Yield the scanned history again, in no particular order."""
@@ -333,13 +347,6 @@ class RunIndex:
             for scan in self._list_scans(HISTORY_LOG_PATTERN)
         )
         return resolve_schedules(rows)
-
-
-def _read_state(run: Run) -> RunState:
-    summary = run.summary
-    if summary is None:
-        return "unfinished"
-    return "failed" if summary.get("status") == "failed" else "finished"
 
 
 def _convert_file(run: Run, name: str, content: object, target: type[Result]) -> Result:

@@ -10,6 +10,7 @@ from orbitsplit.records.availability_digest import (
 )
 from orbitsplit.records.layout import CONTACTS_FILE
 from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.verify.audit import Guess
 from orbitsplit.verify.availability import Availability
 from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.cycle import compute_round_trip_us
@@ -19,13 +20,21 @@ from orbitsplit.verify.links import count_hops
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.roles import Roles
 from orbitsplit.verify.run_index import RunIndex
+from orbitsplit.verify.window import Window
 from orbitsplit.verify.work import Work, judge_work
 
 
 class RunRecords(RunIndex):
     @cached_property
     def work(self) -> Work:
-        return judge_work(self)
+        return judge_work(self, self.judge_window)
+
+    def judge_window(self, index: int, manifest_numbers: list[int]) -> Work:
+        return Work(Window(self, index, manifest_numbers))
+
+    def find_earlier_guess(self, numbers: list[int]) -> Guess | None:
+        """Return the audit of the versions `numbers` that was made while the job ran, if any."""
+        return None
 
     @cached_property
     def exempt_periods(self) -> list[Interval]:

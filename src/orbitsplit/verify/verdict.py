@@ -54,6 +54,9 @@ class Check:
     def detail(self) -> str:
         return "; ".join([*self.notes, *(f"not checked: {text}" for text in self.omissions)])
 
+    def has_findings(self) -> bool:
+        return bool(self.violation_count or self.unconfirmed_count or self.omissions)
+
     def add_violation(self, message: str) -> None:
         self.violation_count += 1
         if len(self.violations) < MAX_LISTED_VIOLATION_COUNT:

@@ -1,5 +1,7 @@
 """Judges the contributions and steps window by window, and combines what each window leaves."""
 
+from collections.abc import Callable
+
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.carriers.waits import RelayTimes
@@ -52,12 +54,11 @@ class Work:
             self.battery_traffic.add_traffic(later.battery_traffic)
 
 
-def judge_work(records: RunIndex) -> Work:
+def judge_work(records: RunIndex, judge_window: Callable[[int, list[int]], Work]) -> Work:
+    """`judge_window` gets a window, and the versions that list its entries."""
     numbers = list_manifest_numbers(records) or {0: []}
     records.prepare_windows()
-    results = records.map_items(
-        lambda index: Work(Window(records, index, numbers[index])), list(numbers)
-    )
+    results = records.map_items(lambda index: judge_window(index, numbers[index]), list(numbers))
     work = next(results)
     for result in results:
         work.add_work(records, result)

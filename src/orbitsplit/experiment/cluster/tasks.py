@@ -229,8 +229,11 @@ def run_remote_job(
             result = msgspec.structs.replace(result, is_system_error=True)
         if result.outcome == "completed" and request.lost_machine_count is not None:
             _summarize_machine(directory, request.lost_machine_count)
-        if result.outcome == "completed" and request.verify:
-            verify_task = msgspec.structs.replace(task, kind="verify", hosts_key="")
+            result = msgspec.structs.replace(result, has_current_verdict=False)
+        if result.outcome == "completed" and request.verify and not result.has_current_verdict:
+            verify_task = msgspec.structs.replace(
+                task, kind="verify", hosts_key="", is_verified=False
+            )
             _run_task(session, verify_task, lambda: None)
         names = attempt_store.list_result_names(directory, record)
         first_part, part_names = _divide_result(
