@@ -59,12 +59,12 @@ def test_rows_are_complete_if_a_replay_moves_the_logs(directory, is_replaying):
 
 def test_history_is_complete_if_a_replay_moves_the_logs(directory, monkeypatch):
     expected = format_history(directory)
-    insert_action(monkeypatch, run_module, "read_rows", lambda: create_backup(directory))
+    insert_action(monkeypatch, run_module, "read_frames", lambda: create_backup(directory))
     assert format_history(directory) == expected
 
 
 def test_verify_passes_if_a_replay_moves_the_logs(directory, monkeypatch):
-    insert_action(monkeypatch, run_module, "read_rows", lambda: create_backup(directory))
+    insert_action(monkeypatch, run_module, "read_frames", lambda: create_backup(directory))
     assert verify_run(directory).passed
 
 

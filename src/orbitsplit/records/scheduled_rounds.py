@@ -36,16 +36,27 @@ def resolve_schedules(
     `inferred_rows`. Each `DriverRow` is appended to `driver_rows`, and is not yielded.
     """
     schedules: dict[tuple[int, int], GradientsScheduled] = {}  # by relay and time of invitation
-    first_steps: dict[tuple[int, int], list[int]] = {}  # the logged sensors, by relay and time
+    # By relay and time of a schedule's first step: its invitation's time, and the logged sensors.
+    invitations_us: dict[tuple[int, int], int] = {}
+    first_steps: dict[tuple[int, int], list[int]] = {}
     for row in rows:
         if type(row) not in RESOLVED_TYPES:
             yield row
         elif isinstance(row, GradientsSent):
-            if row.step == 0:
-                first_steps[row.relay, row.time_us] = row.sensors
+            if row.step == 0 and (key := (row.relay, row.time_us)) in invitations_us:
+                invitation = row.relay, invitations_us.pop(key)
+                if invitation in schedules and set(schedules[invitation].sensors) <= set(
+                    row.sensors
+                ):
+                    del schedules[invitation]  # Nothing is absent, as in nearly every round.
+                else:
+                    first_steps[key] = row.sensors
             yield row
         elif isinstance(row, GradientsScheduled):
             schedules[row.relay, row.time_us] = row
+            invitations_us.update(
+                {(row.relay, time_us): row.time_us for time_us in row.steps_us[:1]}
+            )
         elif isinstance(row, DriverRow) and driver_rows is not None:
             driver_rows.append(row)
         elif isinstance(row, ScheduleAccepted) and (
