@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+from orbitsplit import process_pool
+from orbitsplit.contacts import blocks
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.experiment.job import prefetcher
 
@@ -30,3 +32,23 @@ def test_next_block_is_cached_from_the_middle_of_a_large_one(
     assert any(tmp_path.glob("contacts-*/43.bin")) == is_prefetched
     expected = build_world()[2].blocks.get_block(43).contacts
     assert plan.blocks.get_block(43).contacts.tobytes() == expected.tobytes()
+
+
+def test_first_blocks_of_a_large_plan_are_equal_in_parallel(build_world, tmp_path, monkeypatch):
+    expected_plan, worker_counts = build_world()[2], []
+
+    def map_in_pool(function, items, worker_count):
+        worker_counts.append(worker_count)
+        return process_pool.map_in_pool(function, items, worker_count)
+
+    monkeypatch.setattr(blocks, "PARALLEL_PAIR_COUNTS", range(10**9))
+    monkeypatch.setattr(blocks, "count_workers", lambda: 2)
+    monkeypatch.setattr(blocks, "map_in_pool", map_in_pool)
+    monkeypatch.setattr(process_pool, "can_fork", lambda: True)
+    plan = build_world({}, tmp_path)[2]
+    assert (worker_counts, plan.pass_window_us) == ([2], expected_plan.pass_window_us)
+    for index in range(4):
+        contacts, expected = (
+            item.blocks.get_block(index).contacts for item in (plan, expected_plan)
+        )
+        assert contacts.tobytes() == expected.tobytes()

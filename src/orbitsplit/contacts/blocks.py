@@ -10,7 +10,9 @@ import itertools
 import mmap
 import pickle
 import struct
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import BrokenExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -32,12 +34,16 @@ from orbitsplit.contacts.rows import (
 )
 from orbitsplit.contacts.sources import ContactSource, compute_cache_key
 from orbitsplit.fleet.geodesy import IntArray
+from orbitsplit.process_pool import map_in_pool
 from orbitsplit.records.files import write_atomically
+from orbitsplit.system_limits import count_workers
 from orbitsplit.units import SECOND_US
 
 BLOCK_US = 3600 * SECOND_US
 RETAINED_BLOCK_COUNT = 6
 PERMANENT_BLOCK_COUNT = 8  # in the cache directory, because each job of a sweep begins with them
+# Pairs of a router and a node. With fewer a block takes under 0.1 s, and with more, gigabytes.
+PARALLEL_PAIR_COUNTS = range(200_000, 8_000_000)
 # Increase this when the file layout or the computation of contacts changes.
 CACHE_FORMAT_VERSION = 4
 _ROW_DTYPES = (CONTACT_DTYPE, CONTACT_DTYPE, REGION_PASS_DTYPE, np.dtype(np.uint8))
@@ -156,6 +162,21 @@ class BlockStore:
     def get_block(self, index: int) -> Block:
         block = self._blocks.pop(index, None) or self._map_block(index) or self._build_block(index)
         return retain_entry(self._blocks, index, block)
+
+    def prepare_blocks(self, indices: Sequence[int]) -> None:
+        """Fill the cache directory in parallel, if the fleet is large enough to gain from that."""
+        node_table = self.source.node_table
+        pair_count = len(node_table.routers) * node_table.disk_node_limit
+        if self.directory is None or pair_count not in PARALLEL_PAIR_COUNTS:
+            return
+        missing = [index for index in indices if not (self.directory / f"{index}.bin").exists()]
+        worker_count = min(len(missing), count_workers())
+        if worker_count > 1:
+            with contextlib.suppress(OSError, BrokenExecutor):  # `get_block` computes what is left.
+                deque(map_in_pool(self._store_block, missing, worker_count), maxlen=0)
+
+    def _store_block(self, index: int) -> None:
+        self.get_block(index)
 
     def get_contacts(self, index: int) -> Rows:
         """Return the `contacts` of block `index`. It adds no block to the cache."""

@@ -9,7 +9,7 @@ import hashlib
 import itertools
 import math
 import struct
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from operator import attrgetter
 from pathlib import Path
 
@@ -42,6 +42,7 @@ from orbitsplit.contacts.sources import (
 )
 from orbitsplit.contacts.writers import write_plan
 from orbitsplit.errors import InputError
+from orbitsplit.fleet.geodesy import IntArray
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.stations import load_stations
 from orbitsplit.records.node_table import NodeTable
@@ -77,14 +78,15 @@ class ContactPlan:
         seed: int = 0,
         failure_fraction: float = 0.0,
         early_end_fraction: float = 0.0,
-        pass_durations_us: Iterable[int] = (),
+        pass_durations_us: Sequence[int] | IntArray = (),
     ) -> None:
         self.blocks = blocks
         self.node_table = blocks.source.node_table
         self._router_count = len(self.node_table.routers)
         self.plane_index = blocks.source.plane_index
         self.pass_window_us = pass_window_us
-        self.pass_durations_us = pass_durations_us  # of the passes whose median W is
+        # Of the passes whose median W is. Hosts map a pickled array, but would copy a list.
+        self.pass_durations_us = np.asarray(pass_durations_us, np.int64)
         self._failure_key = hashlib.sha256(f"contact-failures:{seed}".encode()).digest()
         self._failure_fraction = failure_fraction
         self._early_end_fraction = early_end_fraction
@@ -465,17 +467,18 @@ def build_contact_plan(
         scenario.seed,
         links.contact_failure_fraction,
         links.contact_early_end_fraction,
-        durations_us or [window_us],
+        durations_us if len(durations_us) else [window_us],
     )
 
 
-def _list_pass_durations(blocks: BlockStore) -> list[int]:
+def _list_pass_durations(blocks: BlockStore) -> IntArray:
     """Return the durations of a table's passes, or of the uplinks in the first hours of orbits."""
     source = blocks.source
     if isinstance(source, TableSource):
         uplinks = select_uplinks(source.contacts, source.node_table)
         batches = [join_adjacent(uplinks)]
     else:
+        blocks.prepare_blocks(range(MIN_WINDOW_BLOCK_COUNT))
         batches, region_pass_count = [], 0
         for index in range(MAX_WINDOW_BLOCK_COUNT):
             block = blocks.get_block(index)
@@ -490,7 +493,7 @@ def _list_pass_durations(blocks: BlockStore) -> list[int]:
     is_whole = uplinks["start_us"] > 0
     if 2 * is_whole.sum() > len(uplinks):
         uplinks = select_rows(uplinks, is_whole)
-    durations_us: list[int] = (uplinks["end_us"] - uplinks["start_us"]).tolist()
+    durations_us: IntArray = uplinks["end_us"] - uplinks["start_us"]
     return durations_us
 
 

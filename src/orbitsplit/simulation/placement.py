@@ -14,6 +14,7 @@ MAX_HOST_COUNT = 900  # every host may connect to one process, which must fit 1,
 MIN_SENSOR_GROUP_COUNT = 32
 RELAYS_PER_SENSOR_GROUP = 16
 MIN_HOSTS_FOR_SEPARATE_TIERS = 8
+MAX_HOSTS_PER_ROUTER_HOST = 3
 
 
 def count_sensor_groups(relay_count: int) -> int:
@@ -87,7 +88,9 @@ def place_nodes(world: World, process_limit: int) -> Placement:
     else:
         # The clock waits for satellites, so they do not share a process with training.
         share = host_count * router_count // (router_count + relay_count + group_count)
-        router_host_count = first_ground_host = min(max(share, 3), host_count - 1)
+        # They carry every relay's traffic, so even a few need a part of the processes.
+        share = max(share, min(router_count, host_count // MAX_HOSTS_PER_ROUTER_HOST), 3)
+        router_host_count = first_ground_host = min(share, host_count - 1)
     ground_count = min(host_count - first_ground_host, relay_count + group_count)
     if ground_count <= group_count:  # a relay shares the process of its home sensors
         group_hosts = [group % ground_count for group in range(group_count)]

@@ -36,7 +36,7 @@ from orbitsplit.scenario.schema import convert_to_toml
 from orbitsplit.scenario.sections.ground import Station
 from orbitsplit.simulation.control import pack_nodes
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, round_up, to_seconds
+from orbitsplit.units import NEVER_US, to_seconds
 from orbitsplit.user_code.input_check import get_checked_digest
 from orbitsplit.user_code.workspace import get_workspace
 
@@ -61,7 +61,8 @@ def describe_provenance(world: World) -> dict[str, Any]:
 
 def _count_passes(world: World) -> Counter[int]:
     """Return the passes whose median W is, by their duration in whole slots."""
-    return Counter(round_up(item, world.timing.slot_us) for item in world.plan.pass_durations_us)
+    slot_us = world.timing.slot_us
+    return Counter((-(-world.plan.pass_durations_us // slot_us) * slot_us).tolist())
 
 
 def describe_run(world: World) -> dict[str, Any]:
