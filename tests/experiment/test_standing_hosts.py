@@ -25,7 +25,7 @@ from sgp4.io import fix_checksum
 
 import orbitsplit
 from orbitsplit.backends import process_backend
-from orbitsplit.backends.standing_hosts import JOBS_PER_COLLECTION
+from orbitsplit.backends.host_process import JOBS_PER_COLLECTION
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.local_executor import LocalExecutor

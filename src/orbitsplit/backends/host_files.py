@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import partial
 from pathlib import Path
 
 from orbitsplit.backends.node_disk import NodeDisk, erase_disk, read_snapshot
@@ -38,15 +37,10 @@ class LogFiles:
 
     def get_writer(self, name: str) -> LogWriter:
         if (writer := self._writers.pop(name, None)) is None:
-            record_length = (
-                partial(self._lengths.record_length, name)
-                if name.startswith(HISTORY_DIRECTORY)
-                else None
-            )
             writer = LogWriter(
                 self._run_directory / name,
                 name in self._intact_names,
-                record_length,
+                self._lengths.create_recorder(name),
                 is_compressed=True,
             )
             self._intact_names.add(name)
@@ -124,7 +118,7 @@ class RunFiles:
             self._syncing_nodes.add(node)
 
     def poll_syncs(self) -> bool:
-        for node in list(self._syncing_nodes):
+        for node in tuple(self._syncing_nodes):
             if self._request_wakeup and self._disks[node].is_syncing():
                 self._request_wakeup()
                 return False

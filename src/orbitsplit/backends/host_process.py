@@ -24,6 +24,7 @@ from orbitsplit.errors import HostsLostError, describe_failure, is_caused_by_ful
 from orbitsplit.simulation.storage import DiskLostError
 
 RESERVED_DESCRIPTOR_COUNT = 40
+JOBS_PER_COLLECTION = 4
 COLLECTION_THRESHOLD = 20_000  # new objects; a running job creates hardly any cycles
 # Reading the CPU time is a system call, so one job is charged for this many turns of all jobs.
 TURNS_PER_CPU_SAMPLE = 7
@@ -65,6 +66,7 @@ class HostProcess:
         self._active: dict[int, HostedJob] = {}  # those that may have a request or work
         # By the coordinator of each job whose node waits for a plug-in: the result, once it is here.
         self._plugin_results: dict[Connection, bytes | None] = {}
+        self._ended_job_count = 0  # since the last collection
         self._turns, self._charged_s = itertools.cycle(range(TURNS_PER_CPU_SAMPLE)), 0.0
 
     def add_coordinator(self, stream: socket.socket) -> None:
@@ -132,6 +134,9 @@ class HostProcess:
             del self._plugin_results[coordinator]
 
     def _start_job(self, connection: Connection, start: frames.StartJob) -> None:
+        if self._ended_job_count >= JOBS_PER_COLLECTION:
+            self._ended_job_count = 0
+            gc.collect()  # The objects of ended jobs form cycles, which hold memory and descriptors.
         if start.is_shared:
             self._job_directories[connection] = get_job_directory(self._pool_directory, start.job)
         inputs = self._create_job(start, partial(self._call_plugin, connection))
@@ -176,6 +181,7 @@ class HostProcess:
             self._active.pop(job.job_id, None)
             self._awaiting_jobs.discard(job.job_id)
             job.close()
+            self._ended_job_count += 1
         if directory := self._job_directories.pop(connection, None):
             clear_host_flag(directory, self._index)
         connection.close()

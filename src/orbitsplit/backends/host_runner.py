@@ -30,6 +30,8 @@ from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 SATELLITES_PER_TRIM_ROUND = 32
+SHARED_TRIM_INTERVAL_S = 3.0  # of wall time. A standing host's other jobs soon reuse the memory.
+_NO_SLOT = SlotResult([], [], [])
 
 
 class HostRunner:
@@ -60,7 +62,7 @@ class HostRunner:
         self._heap_limit = (
             HeapLimit(byte_count // 2 + MIN_LARGE_VERSION_BYTE_COUNT) if is_large else None
         )
-        self._slot = SlotResult([], [], [])
+        self._slot = _NO_SLOT
         self._unwritten: list[tuple[Driver, Effects]] = []  # of `_slot`
         self._syncing_drivers: list[Driver] = []  # the report waits for their syncs
         self._unsent: dict[int, list[AnyEnvelope]] = {}
@@ -126,6 +128,8 @@ class HostRunner:
         An aggregator counts its own copy in the slot in which it stores it, so its observations
         hold only after that sync. A relay's `PayloadCreated` must precede its store instead.
         """
+        if not self._slot.observations:
+            return True
         reported = [entry for entry in self._unwritten if is_store_reported(*entry)]
         if reported:
             self._unwritten = [entry for entry in self._unwritten if not is_store_reported(*entry)]
@@ -156,12 +160,12 @@ class HostRunner:
         for host, envelopes in self._unsent.items():
             token = create_token(self._index, self.host.now_us)
             self._peers.send_frame(host, EnvelopeBatch(token, envelopes))
-        self._slot, self._unsent = SlotResult([], [], []), {}
+        self._slot, self._unsent = _NO_SLOT, {}
         if self._heap_limit:
             self._heap_limit.release_growth()
         elif self.host.now_us >= self._trim_due_us:
             self._trim_due_us = self.host.now_us + self._trim_period_us
-            release_free_memory()
+            release_free_memory(SHARED_TRIM_INTERVAL_S if self._job_id else 0.0)
         return True
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:

@@ -6,8 +6,6 @@ A standing host is never replaced: if one dies, all are killed, and their jobs s
 """
 
 import contextlib
-import gc
-import itertools
 import os
 import select
 import shutil
@@ -55,7 +53,6 @@ from orbitsplit.simulation.control import CommandLog
 from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, count_cores
 from orbitsplit.user_code.factories import forbid_factories
 
-JOBS_PER_COLLECTION = 4
 _CREDENTIALS = struct.Struct("iII")  # of SO_PEERCRED: pid, uid and gid
 
 
@@ -92,11 +89,9 @@ def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> N
 
 def _serve_jobs(settings: StandingSettings, index: int, stream: socket.socket) -> None:
     descriptor_count = count_free_descriptors(settings.host_count) // 2
-    reader, job_numbers = AssignmentReader(), itertools.count(1)
+    reader = AssignmentReader()
 
     def create_job(start: StartJob, call_plugin: PluginCaller) -> JobInputs:
-        if next(job_numbers) % JOBS_PER_COLLECTION == 0:
-            gc.collect()  # The objects of ended jobs form cycles, which hold memory and descriptors.
         path = get_job_directory(settings.directory, start.job) / ASSIGNMENT_NAME
         assignment = reader.read_assignment(path, call_plugin)
         descriptor_limit = descriptor_count // MAX_SHARED_JOB_COUNT

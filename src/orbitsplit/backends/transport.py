@@ -15,7 +15,8 @@ import msgspec
 
 MAX_POLL_TIMEOUT_S = 2_000_000.0  # `poll` and sockets take milliseconds in an int32.
 ALIGNMENT = 16
-READ_BYTES = 1 << 18  # The rest of a longer payload is read straight into its own memory.
+READ_BYTES = 1 << 15  # The rest of a longer payload is read straight into its own memory.
+MAX_RETAINED_SEND_BYTES = 1 << 18
 MIN_UNCOPIED_BYTES = 1 << 16
 SEND_BUFFER_BYTES = 4 << 20  # a step's activations in one write, where the kernel allows it
 MAX_VECTOR_COUNT = 512
@@ -180,7 +181,7 @@ class Connection:
                 sent_count = self._stream.send(frame)
             except OSError:  # `_write_backlog` tells a full socket from a closed one
                 sent_count = 0
-        if sent_count < len(frame) or sent_count > READ_BYTES:
+        if sent_count < len(frame) or sent_count > MAX_RETAINED_SEND_BYTES:
             self._poller.send_buffer = bytearray()
         if sent_count < len(frame):
             self.send_vectors([memoryview(frame)[sent_count:]])
@@ -236,20 +237,18 @@ class Connection:
             self._write_backlog()
             if not self.backlog:
                 self._poller.epoll.modify(self._stream, select.EPOLLIN)
-        if mask & ~select.EPOLLOUT:
-            try:
+            if mask == select.EPOLLOUT:
+                return
+        try:
+            is_open = self._read_frames()
+            while self._count_pending and is_open and not self.is_closed and self._count_pending():
                 is_open = self._read_frames()
-                while is_open and self._has_pending_bytes():
-                    is_open = self._read_frames()
-            except InvalidFrameError:
-                is_open = False
-            if not is_open and not self.is_closed:
-                if self._handle_close:  # first, so that the other end sees the close afterwards
-                    self._handle_close()
-                self.close()
-
-    def _has_pending_bytes(self) -> bool:
-        return bool(self._count_pending and not self.is_closed and self._count_pending())
+        except InvalidFrameError:
+            is_open = False
+        if not is_open and not self.is_closed:
+            if self._handle_close:  # first, so that the other end sees the close afterwards
+                self._handle_close()
+            self.close()
 
     def _write_backlog(self) -> None:
         backlog = self.backlog
@@ -279,6 +278,8 @@ class Connection:
                 self._parse_frames(buffer[:count])
         finally:
             buffers.append(buffer)
+        if count == READ_BYTES and self._partial and not self.is_closed:
+            return self._read_partial(self._partial)
         return count != 0
 
     def _receive_bytes(self, buffer: memoryview) -> int | None:

@@ -10,6 +10,7 @@ import functools
 import mmap
 import os
 import resource
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -23,6 +24,7 @@ _M_MMAP_MAX = -4  # a parameter of mallopt(3)
 _FILLER_BYTE_COUNTS = (16 << 20, 1 << 20, 65536, 4096, 1024, 256, 64, 24)
 
 _libc = ctypes.CDLL(None)
+_released_s = 0.0
 _is_glibc = hasattr(_libc, "malloc_trim")
 _libc.malloc.restype = _libc.sbrk.restype = ctypes.c_size_t
 _libc.malloc.argtypes = _libc.sbrk.argtypes = _libc.free.argtypes = [ctypes.c_size_t]
@@ -39,8 +41,11 @@ def read_anonymous_memory() -> int:
     return (int(resident_count) - int(shared_count)) * mmap.PAGESIZE
 
 
-def release_free_memory() -> None:
-    if _is_glibc:
+def release_free_memory(min_interval_s: float = 0.0) -> None:
+    """Do nothing within `min_interval_s` of this process's last release."""
+    global _released_s
+    if _is_glibc and (now_s := time.monotonic()) - _released_s >= min_interval_s:
+        _released_s = now_s
         _libc.malloc_trim(ctypes.c_size_t(0))
 
 

@@ -6,11 +6,12 @@ after its log, so it is never too high. The record is never synced: a disk that 
 writes without a reboot drops it too, unless the kernel has written it back.
 """
 
-import contextlib
 import os
 import re
 import struct
 import uuid
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from orbitsplit.records.layout import HISTORY_DIRECTORY, WRITTEN_LENGTHS_FILE
@@ -28,14 +29,20 @@ class LengthWriter:
         self._path = run_directory / WRITTEN_LENGTHS_FILE
         self._descriptor: int | None = None
 
-    def record_length(self, name: str, byte_count: int) -> None:
-        if match := _LOG_NAME.fullmatch(name):
-            index = len(_LOG_PREFIXES) * int(match[2]) + _LOG_PREFIXES.index(match[1])
-            offset = _NONCE_BYTE_COUNT + index * _LENGTH.size
-            with contextlib.suppress(OSError):  # The previous length is still not too high.
-                if self._descriptor is None:
-                    self._descriptor = os.open(self._path, os.O_WRONLY)
-                os.pwrite(self._descriptor, _LENGTH.pack(byte_count), offset)
+    def create_recorder(self, name: str) -> Callable[[int], None] | None:
+        """Return a function that records the length of the log `name`, if that is a client's."""
+        if not (match := _LOG_NAME.fullmatch(name)):
+            return None
+        index = len(_LOG_PREFIXES) * int(match[2]) + _LOG_PREFIXES.index(match[1])
+        return partial(self._record_length, _NONCE_BYTE_COUNT + index * _LENGTH.size)
+
+    def _record_length(self, offset: int, byte_count: int) -> None:
+        try:
+            if self._descriptor is None:
+                self._descriptor = os.open(self._path, os.O_WRONLY)
+            os.pwrite(self._descriptor, _LENGTH.pack(byte_count), offset)
+        except OSError:  # The previous length is still not too high.
+            pass
 
     def close(self) -> None:
         if self._descriptor is not None:
