@@ -19,6 +19,7 @@ from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 MAX_TRANSFER_BUNDLE_COUNT = 16  # They share one message, one sync and one receipt.
 BUNDLE_HEADER_BYTE_COUNT = 96  # at most, without `visited`
 MAX_BOOKED_CONTACT_COUNT = 16
+DETOUR_TIMEOUT_COUNT = 3  # Fewer are common on a lossy link.
 
 
 class Forwarder:
@@ -117,7 +118,7 @@ class Forwarder:
         bundles, now_us = self._buffer.bundles, self._context.now_us
         keys = [key for key, bundle in bundles.items() if bundle.visited]
         if not keys or not self._detour_end_us:
-            self._detour_end_us = now_us + self._context.timing.pass_window_us if keys else 0
+            self._detour_end_us = now_us + self._get_retry_period_us() if keys else 0
         elif now_us >= self._detour_end_us:
             self._detour_end_us = 0
             for key in keys:
@@ -136,8 +137,10 @@ class Forwarder:
             neighbor = link.destination
             is_station = environment.node_table.is_station(neighbor)
             cost = 0 if is_station else routes.get_hop_cost(link, step)
-            # One lost message is no reason for a detour.
-            is_down = backoff.is_delayed(neighbor) and backoff.count_timeouts(neighbor) > 1
+            is_down = (
+                backoff.is_delayed(neighbor)
+                and backoff.count_timeouts(neighbor) >= DETOUR_TIMEOUT_COUNT
+            )
             if not (is_down or neighbor in visited):
                 ranked.append((cost, neighbor, link))
             elif cost <= planned_cost:
