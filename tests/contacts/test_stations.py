@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from orbitsplit import InputError, load_scenario
+from orbitsplit.contacts import carrier_routes
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.carrier_routes import CarrierRoutes
 from orbitsplit.contacts.plan import build_contact_plan
@@ -182,3 +183,13 @@ def test_tables_equal_a_search_from_each_satellite(settings, tmp_path):
                 time_us,
             )
             assert remaining.get_arrival_us(satellite, time_us) == arrival_us
+
+
+def test_past_tables_leave_the_cache(tmp_path, monkeypatch):
+    monkeypatch.setattr(carrier_routes, "PERMANENT_TABLE_COUNT", 1)
+    plan = build_plan({}, cache_directory=tmp_path)
+    routes = CarrierRoutes(plan, STEP_US, HOP_US, {"up": 0, "down": 0})
+    for index in range(5):
+        routes.prepare_until(index * routes.span_us, index * routes.span_us)
+    indices = sorted(int(path.stem.split("-")[-1]) for path in tmp_path.glob("*/routes-*-up-*"))
+    assert indices[:3] == [0, 3, 4]

@@ -9,6 +9,7 @@ satellite can hold. See journal/carrier-routes.md.
 import contextlib
 import mmap
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Literal
 
 import numpy as np
@@ -36,6 +37,7 @@ MIN_HORIZON_US = 24 * 3600 * SECOND_US  # A route that takes longer may not be f
 COST_PER_STEP = 64
 UNREACHABLE = 2**31 - 2
 VARIANT_COUNT = 3
+PERMANENT_TABLE_COUNT = 64  # in the cache directory, because each job reads the first days
 MAPPED_TABLE_COUNT = 4  # in each direction; a mapping holds a file descriptor
 
 Direction = Literal["up", "down"]
@@ -67,7 +69,7 @@ class CarrierRoutes:
         self._key = compute_cache_key(*settings)[:16]
         self._tables: dict[Direction, dict[int, memoryview]] = {"up": {}, "down": {}}
         self._links: dict[int, Rows] = {}  # by block
-        self._prepared_index = 0
+        self._prepared_indices = range(0)
 
     def __reduce__(self) -> tuple[type["CarrierRoutes"], tuple[object, ...]]:
         return CarrierRoutes, (self._plan, self.step_us, self._hop_us, self.byte_counts)
@@ -151,25 +153,36 @@ class CarrierRoutes:
                 if row.start_us <= time_us or row.start_us == joined.start_us:
                     yield joined
 
-    def prepare_until(self, until_us: int) -> None:
+    def prepare_until(self, until_us: int, now_us: int) -> None:
         """Compute the tables that nodes read until `until_us`, so that other processes find them.
 
-        A relay compares the passes up to the arrival of its first one's route.
+        A relay compares the passes up to the arrival of its first one's route. The tables well
+        before `now_us` are skipped, or leave the cache.
         """
+        first_index, prepared = max(now_us // self.span_us - 1, 0), self._prepared_indices
+        for index in range(prepared.start, min(first_index, prepared.stop)):
+            for direction in self._tables if index >= PERMANENT_TABLE_COUNT else ():
+                if path := self._get_path(direction, index):
+                    with contextlib.suppress(OSError):
+                        path.unlink()
         index = until_us // self.span_us
         costs = np.asarray(self._get_table("up", index))
         last_step = int(costs[costs != UNREACHABLE].max()) // COST_PER_STEP
-        while self._prepared_index <= index + last_step // SPAN_STEP_COUNT:
-            self._get_table("up", self._prepared_index)
-            self._get_table("down", self._prepared_index)
-            self._prepared_index += 1
+        stop_index = max(index + last_step // SPAN_STEP_COUNT + 1, prepared.stop)
+        for index in range(max(prepared.stop, first_index), stop_index):
+            self._get_table("up", index)
+            self._get_table("down", index)
+        self._prepared_indices = range(first_index, stop_index)
+
+    def _get_path(self, direction: Direction, index: int) -> Path | None:
+        directory = self._plan.blocks.directory
+        return directory and directory / f"routes-{self._key}-{direction}-{index}.bin"
 
     def _get_table(self, direction: Direction, index: int) -> memoryview:
         tables = self._tables[direction]
         if (table := tables.get(index)) is not None:
             return table
-        directory = self._plan.blocks.directory
-        path = directory and directory / f"routes-{self._key}-{direction}-{index}.bin"
+        path = self._get_path(direction, index)
         byte_count = 4 * SPAN_STEP_COUNT * len(self._plan.node_table.carriers)
         if path:
             with contextlib.suppress(OSError, ValueError), open(path, "rb", buffering=0) as stream:

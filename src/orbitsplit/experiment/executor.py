@@ -27,7 +27,7 @@ TaskOutcome = Literal["completed", "invalid_input", "failed", "lost"]
 class JobSize(msgspec.Struct, frozen=True):
     """What a job's resource estimate depends on."""
 
-    satellite_count: int
+    satellite_count: int  # with the stations and servers
     relay_count: int
     version_byte_count: int
     default_process_count: int

@@ -43,7 +43,7 @@ class World(Environment):
         """Compute the contacts and moves that nodes will look up until some time after `time_us`."""
         self.plan.prepare_until(self.get_plan_horizon_us(time_us), time_us)
         if self.carrier_routes:
-            self.carrier_routes.prepare_until(self.get_plan_horizon_us(time_us))
+            self.carrier_routes.prepare_until(self.get_plan_horizon_us(time_us), time_us)
         self.mobility.prepare_until(time_us + self.timing.round_us + self.timing.max_training_us)
 
 

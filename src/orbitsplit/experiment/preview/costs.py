@@ -85,7 +85,7 @@ def estimate_traffic(world: World) -> dict[str, int]:
 def measure_job_size(world: World) -> JobSize:
     node_table, model = world.node_table, world.learner.describe_model()
     return JobSize(
-        satellite_count=node_table.satellite_count,
+        satellite_count=len(node_table.routers),
         relay_count=node_table.relay_count,
         version_byte_count=world.learner.version_byte_count,
         default_process_count=count_default_processes(node_table),
