@@ -46,6 +46,24 @@ def create_ring_scenario(
     return apply_overrides(load_scenario(None, settings), dict(overrides))
 
 
+def create_ground_scenario(directory, crosslinks="none", overrides=(), end_s=9000):
+    """Of six satellites, i is over the relays in window i, and over station n in window i + 1 + 2n."""
+    rows = contact_plans.format_ring(6, end_s, 2000) if crosslinks == "ring" else []
+    for index, start_s in enumerate(range(0, end_s, WINDOW_S)):
+        # Each pair is a satellite's offset, and its peer.
+        pairs = [(0, "relay-0"), (0, "relay-1"), (0, "relay-2"), (1, "station-0"), (3, "station-1")]
+        if crosslinks == "intermittent" and index % 2:
+            pairs.append((0, f"satellite-{(index - 1) % 6}"))
+        for offset, peer in pairs:
+            names = (f"satellite-{(index - offset) % 6}", peer)
+            kbit_s = 64 if peer.startswith("relay") else 2000
+            rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S, kbit_s)
+    settings = {"round.aggregator_site": "ground", "round.max_staleness_versions": "auto"}
+    scenario = create_ring_scenario(directory, overrides=settings | dict(overrides))
+    contact_plans.write_contact_plan(directory / "plan.csv", rows)
+    return scenario
+
+
 def create_trial(scenario, duration_s, profile="scheduled"):
     specification = TrialSpecification(
         profile, scenario, duration_s, 0, 0, 0, math.inf, True, killable_relay_count=0

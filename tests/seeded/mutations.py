@@ -16,9 +16,11 @@ import tempfile
 from pathlib import Path
 
 from tests.seeded.__main__ import run_seed
+from tests.seeded.scenarios import FIRST_GROUND_SEED
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 DIRECTED_TESTS = ("tests/seeded/test_rules.py", "tests/protocol")
+GROUND_TESTS = ("tests/protocol/test_carriers.py", "tests/verify/test_carriers.py")
 
 # Name: file in src/orbitsplit, text, replacement.
 MUTATIONS = {
@@ -151,10 +153,68 @@ MUTATIONS = {
     ),
 }
 
+# The rules of carriers, which only the seeds from FIRST_GROUND_SEED on reach.
+GROUND_MUTATIONS = {
+    "pending_upload_is_never_repeated": (
+        "protocol/custody/handover.py",
+        "if confirmed_us >= self.get_overdue_us():",
+        "if False:",
+    ),
+    "receipt_needs_no_sync": (
+        "protocol/custody/buffer.py",
+        "visited=()))\n        )\n",
+        "visited=()))\n        )\n        self._context.effects.needs_sync = False\n",
+    ),
+    "receipt_needs_no_space": (
+        "protocol/custody/gateway.py",
+        "if bundles and all(map(buffer.add_bundle, bundles)):",
+        "if list(map(buffer.add_bundle, bundles)):",
+    ),
+    "returned_bundle_is_deleted": (
+        "protocol/custody/forwarder.py",
+        "for key in receipt.keys:",
+        "for key in receipt.keys + receipt.returned_keys:",
+    ),
+    "buffer_has_no_limit": ("protocol/custody/buffer.py", " <= self._limit", " <= NEVER_US"),
+    "grant_books_no_space": (
+        "protocol/custody/gateway.py",
+        "buffer.book_space(header.relay, booking.byte_count, expiry_us)",
+        "pass",
+    ),
+    "carrier_refuses_stale_work": (
+        "protocol/custody/status.py",
+        "                return outcome\n",
+        "                return outcome\n        if self.status.latest.number > header.base_version + 2:\n            return Outcome(*key, None, 'stale')\n",
+    ),
+    "older_status_replaces_newer": (
+        "protocol/custody/distributor.py",
+        "status.confirmed_us > self.reader",
+        "status.confirmed_us != self.reader",
+    ),
+    "boot_accepts_any_status": (
+        "protocol/custody/relay.py",
+        "if reply.confirmed_us >= self._oldest_nonce_us:",
+        "if self._oldest_nonce_us != NEVER_US:",
+    ),
+    "status_has_time_of_confirmation": (
+        "protocol/aggregation/round_coordinator.py",
+        "publish_record(record, started_us, close_us",
+        "publish_record(record, self._context.now_us, close_us",
+    ),
+    "status_needs_no_quorum": (
+        "protocol/aggregation/round_coordinator.py",
+        "        self.responder.prepare_replies()\n",
+        "        self.responder.prepare_replies()\n        if self.status:\n            now_us = self._context.now_us\n            self.status.publish_record(replace(previous, sequence=previous.sequence + 1, round=ledger.export_state()), now_us, now_us, False)\n",
+    ),
+    "antennas_are_unlimited": ("contacts/stations.py", ") < antenna_count", ") < 10**9"),
+}
+MUTATIONS |= GROUND_MUTATIONS
 
-def find_new_violation(environment, seed_count):
+
+def find_new_violation(environment, first_seed, seed_count):
     """Return the mutated campaign's first violation of a promise that the source itself keeps."""
     command = [sys.executable, "-m", "tests.seeded", f"--seeds={seed_count}"]
+    command.append(f"--first-seed={first_seed}")
     with subprocess.Popen(
         command, cwd=REPOSITORY, env=environment, stdout=subprocess.PIPE, text=True, process_group=0
     ) as process:
@@ -169,8 +229,8 @@ def find_new_violation(environment, seed_count):
     return []
 
 
-def list_failing_tests(environment):
-    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *DIRECTED_TESTS]
+def list_failing_tests(environment, paths):
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *paths]
     process = subprocess.run(
         command, cwd=REPOSITORY, env=environment, capture_output=True, text=True, check=False
     )
@@ -188,7 +248,10 @@ def run_mutation(name, seed_count):
         (package / file).write_text((package / file).read_text().replace(text, replacement))
         search_path = os.pathsep.join([directory, os.environ.get("PYTHONPATH", "")])
         environment = os.environ | {"PYTHONPATH": search_path}
-        return list_failing_tests(environment) + find_new_violation(environment, seed_count)
+        is_ground = name in GROUND_MUTATIONS
+        failures = list_failing_tests(environment, GROUND_TESTS if is_ground else DIRECTED_TESTS)
+        first_seed = FIRST_GROUND_SEED if is_ground else 0
+        return failures + find_new_violation(environment, first_seed, seed_count)
 
 
 def main():

@@ -3,11 +3,16 @@ import re
 from collections import Counter
 
 import pytest
-from tests.seeded.__main__ import REQUIRED_BRANCHES, run_seed
+from tests.seeded.__main__ import GROUND_BRANCHES, REQUIRED_BRANCHES, run_seed
 from tests.seeded.explain import explain_seed
 from tests.seeded.mutations import MUTATIONS, REPOSITORY
 from tests.seeded.promises import ViolationError
-from tests.seeded.scenarios import FIRST_COMMIT_RULE_SEED, FIRST_CONTENTION_SEED, get_profile
+from tests.seeded.scenarios import (
+    FIRST_COMMIT_RULE_SEED,
+    FIRST_CONTENTION_SEED,
+    FIRST_GROUND_SEED,
+    get_profile,
+)
 from tests.seeded.test_rare_branches import DIRECTED_TRIALS
 from tests.seeded.trial import Trial
 
@@ -56,6 +61,22 @@ def test_seeds_keep_the_promises_under_buffer_and_all(profile):
 def test_seeds_with_full_budgets_keep_the_promises(profile):
     for seed in list_seeds(profile, 0, 4, FIRST_CONTENTION_SEED):
         assert run_seed(seed)[1] == {}, f"seed {seed}"
+
+
+@pytest.mark.parametrize("profile", BATCH_SIZES)
+def test_seeds_with_carriers_keep_the_promises(profile):
+    for seed in list_seeds(profile, 0, min(BATCH_SIZES[profile][1], 6), FIRST_GROUND_SEED):
+        assert run_seed(seed)[1] == {}, f"seed {seed}"
+
+
+@pytest.mark.parametrize("profile", GROUND_BRANCHES)
+def test_seeds_with_carriers_reach_every_rare_branch(profile):
+    unreached = Counter(GROUND_BRANCHES[profile])
+    for seed in list_seeds(profile, 0, MAX_SEARCH_SEED_COUNT, FIRST_GROUND_SEED):
+        unreached -= run_seed(seed)[2]
+        if not unreached:
+            break
+    assert not unreached
 
 
 @pytest.mark.parametrize("profile", REQUIRED_BRANCHES)

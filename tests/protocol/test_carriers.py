@@ -1,0 +1,237 @@
+"""The safety rules of store and forward, for single nodes and for whole jobs."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+from tests.protocol.harness import (
+    WINDOW_S,
+    advance_time,
+    create_context,
+    create_ground_scenario,
+    create_header,
+    create_trial,
+    run_job,
+)
+from tests.seeded import contact_plans
+from tests.seeded.promises import ViolationError, select_rows
+
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.consensus.record import Outcome
+from orbitsplit.protocol.context import Effects
+from orbitsplit.protocol.custody.carrier import SatelliteCarrier
+from orbitsplit.protocol.custody.relay import CarriedRelay
+from orbitsplit.protocol.custody.status import StatusPublisher
+from orbitsplit.protocol.stored import read_record
+from orbitsplit.records import events
+from orbitsplit.simulation.cold_start import create_first_write
+from orbitsplit.simulation.world import build_world
+from orbitsplit.units import NEVER_US, SECOND_US
+
+PAYLOAD = bytes(1000)
+
+
+@pytest.fixture(scope="module")
+def world(tmp_path_factory):
+    settings = {"constellation.buffer_bytes": 2500, "round.max_staleness_versions": 2}
+    return build_world(create_ground_scenario(tmp_path_factory.mktemp("plan"), overrides=settings))
+
+
+class Node:
+    """A program whose disk keeps only the transactions that are synced."""
+
+    def __init__(self, world, node, create_program, boot_s=0, disk=None):
+        self.disk, self.history = {} if disk is None else disk, []
+        self.context = create_context(world, node, boot_s * SECOND_US, self.disk)
+        self.program = create_program(self.context)
+
+    def deliver_message(self, sender, message, reply_type=object):
+        self.program.handle_message(sender, message)
+        return self.run_for(0, reply_type)
+
+    def run_for(self, seconds, message_type=object):
+        advance_time(self.context, seconds)
+        effects, self.context.effects = self.context.effects, Effects()
+        for key, value in effects.stores.items():
+            if value is None:
+                self.disk.pop(key, None)
+            elif effects.needs_sync:
+                self.disk[key] = value
+        self.history += effects.history
+        return [message for _, message, _ in effects.sends if isinstance(message, message_type)]
+
+
+def upload_payload(carrier, relay):
+    part = m.UploadPart(create_header(relay, PAYLOAD), 0, PAYLOAD)
+    node = carrier.context.environment.node_table.get_relay_node(relay)
+    return carrier.deliver_message(node, part, m.PendingReceipt)
+
+
+def offer_status(carrier, confirmed_us, version):
+    state = create_first_write(carrier.context.environment).record.round
+    latest = replace(state.versions[0], number=version)
+    status = m.RoundStatus(confirmed_us, latest, 0, state.outcomes, (), ())
+    carrier.deliver_message(1, m.StatusOffer(status, -1))
+    carrier.run_for(WINDOW_S / 4)
+
+
+def list_forwarded_bundles(world, disk):
+    """Restart satellite 0 from `disk` as its pass over station 0 begins."""
+    carrier = Node(world, 0, SatelliteCarrier, WINDOW_S, disk)
+    transfers = carrier.run_for(0, m.CustodyTransfer)
+    return carrier, [bundle for transfer in transfers for bundle in transfer.bundles]
+
+
+def test_carrier_keeps_a_payload_from_its_own_receipt_to_the_next(world):
+    carrier = Node(world, 0, SatelliteCarrier)
+    (receipt,) = upload_payload(carrier, 0)
+    assert WINDOW_S <= receipt.arrival_us / SECOND_US < 1.1 * WINDOW_S
+    for _ in range(2):
+        carrier, (bundle,) = list_forwarded_bundles(world, carrier.disk)
+        assert bundle.data == PAYLOAD
+    station, keys = world.node_table.stations[0], (bundle.get_key(),)
+    carrier.deliver_message(station, m.CustodyReceipt((), keys, 1))
+    assert carrier.disk
+    carrier.deliver_message(station, m.CustodyReceipt(keys, (), 0))
+    assert not carrier.disk
+
+
+def test_full_buffer_gives_no_receipt_and_evicts_nothing(world):
+    carrier = Node(world, 0, SatelliteCarrier)
+    assert [len(upload_payload(carrier, relay)) for relay in (0, 0, 1, 2)] == [1, 1, 1, 0]
+    bundle = m.Bundle(create_header(2, PAYLOAD), 0, PAYLOAD)
+    (receipt,) = carrier.deliver_message(1, m.CustodyTransfer((bundle,)), m.CustodyReceipt)
+    assert (receipt.keys, receipt.returned_keys) == ((), (bundle.get_key(),))
+    assert [item.header.relay for item in list_forwarded_bundles(world, carrier.disk)[1]] == [0, 1]
+
+
+def test_grants_book_the_buffer(world):
+    carrier, replies = Node(world, 0, SatelliteCarrier), []
+    for relay, node in enumerate(world.node_table.relays):
+        request = m.CustodyRequest(0, create_header(relay, PAYLOAD), 0, 0, NEVER_US)
+        replies += carrier.deliver_message(node, request)
+    assert list(map(type, replies)) == [m.UploadGrant, m.UploadGrant, m.UploadDeferred]
+
+
+def test_carrier_forwards_the_header_of_a_stale_payload_and_refuses_nothing(world):
+    carrier = Node(world, 0, SatelliteCarrier)
+    upload_payload(carrier, 0)
+    offer_status(carrier, 0, version=3)
+    query = m.StatusQuery(create_header(0, PAYLOAD), 0, 0)
+    (reply,) = carrier.deliver_message(world.node_table.relays[0], query, m.StatusReply)
+    assert reply.outcome is None
+    assert list_forwarded_bundles(world, carrier.disk)[1] == [m.Bundle(query.header, 0, b"")]
+
+
+def test_carrier_ignores_an_older_status(world):
+    carrier = Node(world, 0, SatelliteCarrier)
+    offer_status(carrier, 2, version=2)
+    offer_status(carrier, 1, version=1)
+    query = m.StatusQuery(None, 0, 0)
+    (reply,) = carrier.deliver_message(world.node_table.relays[0], query, m.StatusReply)
+    assert (reply.confirmed_us, reply.latest_version) == (2, 2)
+
+
+@pytest.mark.parametrize(("confirmed_s", "is_adopted"), [(9, False), (10, True)])
+def test_restarted_relay_needs_a_status_from_after_its_boot(world, confirmed_s, is_adopted):
+    relay = Node(world, world.node_table.relays[0], lambda item: CarriedRelay(item, False), 10)
+    first = create_first_write(world)
+    (info,) = first.record.round.versions
+    file = first.blobs[info.digest]
+    relay.run_for(1)
+    relay.deliver_message(0, m.StatusReply(confirmed_s * SECOND_US, 0, -1, None, 0, ()))
+    relay.deliver_message(0, m.VersionPart(0, info, len(file), 0, file, 0))
+    assert bool(select_rows(relay.history, events.RelayAdopted)) == is_adopted
+
+
+def test_relay_keeps_its_payload_until_the_outcome_of_that_payload(tmp_path):
+    trial = create_trial(create_ground_scenario(tmp_path), 0)
+    trial._start_simulation(0)
+    while not any(row.relay == 0 for row in select_rows(trial.read_history(), events.UploadSent)):
+        trial._simulation.run_slot()
+    node = trial.world.node_table.relays[0]
+    disk = dict(trial._files.disks[node])
+    relay = Node(trial.world, node, lambda item: CarriedRelay(item, False), 6 * WINDOW_S, disk)
+    header, now_us = relay.program.upload.header, relay.context.now_us
+    relay.run_for(0)
+    relay.deliver_message(0, m.StatusReply(now_us, 0, -1, None, -1, ()))
+    prefix = header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]
+    relay.deliver_message(0, m.PendingReceipt(prefix, 0, header.byte_count, now_us))
+    outcome = Outcome(0, header.base_version, bytes(32), 1, None)
+    relay.deliver_message(0, m.StatusReply(now_us, 1, header.base_version, outcome, -1, ()))
+    assert relay.program.upload and not select_rows(relay.history, events.ContributionAcknowledged)
+    outcome = replace(outcome, payload_digest=header.payload_digest)
+    relay.deliver_message(0, m.StatusReply(now_us, 1, header.base_version, outcome, -1, ()))
+    assert select_rows(relay.history, events.ContributionAcknowledged)
+
+
+def test_status_is_stored_by_a_quorum_and_has_the_start_of_its_write(tmp_path, monkeypatch):
+    scenario = create_ground_scenario(tmp_path, overrides={"links.terrestrial_latency_s": 1})
+    trial, publish_record, ages_us = create_trial(scenario, 600), StatusPublisher.publish_record, []
+
+    def check_record(publisher, record, started_us, *arguments):
+        stored = filter(None, map(read_record, trial.list_disks()))
+        assert sum(item.get_position() >= record.get_position() for item in stored) >= 3
+        ages_us.append(publisher._context.now_us - started_us)
+        publish_record(publisher, record, started_us, *arguments)
+
+    monkeypatch.setattr(StatusPublisher, "publish_record", check_record)
+    trial.run()
+    assert min(ages_us) >= 2 * SECOND_US
+
+
+@pytest.mark.parametrize(
+    ("crosslinks", "min_count"), [("none", 6), ("intermittent", 6), ("ring", 24)]
+)
+def test_crosslinks_only_add_routes(tmp_path, crosslinks, min_count):
+    trial = run_job(create_ground_scenario(tmp_path, crosslinks), 24 * WINDOW_S, "fault_free")
+    rows = select_rows(trial.read_history(), events.ContributionAcknowledged)
+    assert all(sum(row.relay == relay for row in rows) >= min_count for relay in range(3))
+    assert not trial.world.branch_counts["upload_retransmitted"]
+
+
+@pytest.mark.parametrize("crosslinks", ["none", "ring"])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"targets": ["satellites"], "disk": "empty", "duration_s": 5, "every_s": 470},
+        {"targets": ["satellites", "stations"], "disk": "old", "duration_s": 5, "every_s": 470},
+        {"targets": ["relays"], "disk": "old", "duration_s": 5, "every_s": 610},
+        {"targets": ["station-0"], "kind": "link_outage", "duration_s": 2000},
+        {"targets": ["stations"], "kind": "pause", "duration_s": 400},
+        {"targets": ["aggregator", "replica"], "every_s": 1000},
+    ],
+)
+def test_jobs_with_full_buffers_survive_faults(tmp_path, crosslinks, fault):
+    settings = {"faults": [fault | {"at_s": 470}], "constellation.buffer_bytes": 2500}
+    trial = run_job(create_ground_scenario(tmp_path, crosslinks, settings), 3000)
+    assert not select_rows(trial.events, events.ColdStarted)
+    assert trial.world.branch_counts["grant_waits_for_space"]
+
+
+def test_payloads_of_a_lost_carrier_are_uploaded_again_and_merged_once(tmp_path):
+    fault = {"targets": ["satellite-3"], "at_s": 4 * WINDOW_S - 5}
+    trial = run_job(create_ground_scenario(tmp_path, overrides={"faults": [fault]}), 1500)
+    assert trial.world.branch_counts["upload_retransmitted"] == 3
+    assert not select_rows(trial.read_history(), events.ContributionRefused)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="A relay has one contribution outstanding."
+)
+def test_relays_that_wait_for_stale_refusals_do_not_delay_a_commit(tmp_path):
+    scenario = create_ground_scenario(tmp_path, overrides={"round.max_staleness_versions": 0})
+    # Only relay 0 contributes to version 1. The others can fetch it at 420 s, and deliver at 540 s.
+    passes = [(0, "station-0", 0, 120), (0, "relay-0", 0, 100), (1, "station-0", 300, 420)]
+    passes += [(1, "station-0", 540, 660), (2, "station-0", 1000, 9000)]
+    for relay in ("relay-1", "relay-2"):
+        passes += [(0, relay, 0, 15), (1, relay, 420, 540)]
+    for start_s, relay in itertools.product(range(1000, 9000, 125), range(3)):
+        passes.append((2, f"relay-{relay}", start_s, start_s + WINDOW_S))
+    rows = [
+        row
+        for satellite, peer, *period_s in passes
+        for row in contact_plans.format_contact(f"satellite-{satellite}", peer, *period_s, 2000)
+    ]
+    contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
+    run_job(scenario, 1500)
