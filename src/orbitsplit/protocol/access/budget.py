@@ -1,8 +1,7 @@
 """A gateway's shared rate in one direction, and the relays that wait for it."""
 
-import heapq
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
@@ -17,13 +16,13 @@ MIN_KBIT_S = 1e-6
 Request = TypeVar("Request", m.DownloadRequest, m.UploadRequest)
 
 
-@dataclass(order=True, slots=True)
+@dataclass(eq=False, slots=True)
 class WaitingRelay(Generic[Request]):
-    node: int = field(compare=False)
-    request: Request = field(compare=False)
-    arrived_us: int = field(compare=False)
-    kbit_s: float = field(compare=False)
-    pass_end_us: int = field(compare=False)
+    node: int
+    request: Request
+    arrived_us: int
+    kbit_s: float
+    pass_end_us: int
     rank: tuple[float, int] = (0.0, 0)
 
 
@@ -106,10 +105,12 @@ class Budget(Generic[Request]):
 
     def iterate_waiting(self) -> Iterator[WaitingRelay[Request]]:
         """Yield the relays by rank until the budget is full. Drop those whose pass has ended."""
-        queue = [] if self.is_full() else list(self.waiting.values())
-        heapq.heapify(queue)
-        while queue and not self.is_full():
-            if (relay := heapq.heappop(queue)).node not in self.waiting:
+        if not self.waiting or self.is_full():
+            return
+        for relay in sorted(self.waiting.values(), key=attrgetter("rank")):
+            if self.is_full():
+                return
+            if relay.node not in self.waiting:
                 continue  # Its transfer was urgent.
             if relay.pass_end_us > self._context.now_us:
                 yield relay

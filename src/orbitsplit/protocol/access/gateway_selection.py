@@ -1,6 +1,7 @@
 """Which of the satellites in view a relay sends its request to.
 
 On an uncontended link admission has nothing to decide, so it asks them all and needs no grant.
+In a large fleet only a sample of the relays asks them all, which suffices for P4's first transfers.
 A gateway that has reported itself as slow is the last choice, and only until another one rises.
 So is one whose planned link is far slower than another's, or that has no downlink for its replies.
 """
@@ -16,6 +17,9 @@ from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import DownloadRequest, UploadRequest
 from orbitsplit.units import NEVER_US, compute_transmission_us
+
+SMALL_FLEET_RELAY_COUNT = 64
+BROADCASTING_RELAY_COUNT = 16  # of a larger fleet
 
 
 class Selection(NamedTuple):
@@ -33,6 +37,9 @@ class GatewaySelector:
         self._downlink: Budget[DownloadRequest] = Budget(context, is_upload=False)
         self.backoff: Backoff[int] = Backoff(context, context.timing.slot_us)
         self.slow_until_us: dict[int, int] = {}  # by satellite
+        count = context.environment.relays.count
+        stride = -(-count // BROADCASTING_RELAY_COUNT)
+        self._may_broadcast = count <= SMALL_FLEET_RELAY_COUNT or relay % stride == 0
 
     def choose_gateways(self, is_download: bool) -> Selection:
         context, backoff = self._context, self.backoff
@@ -48,7 +55,8 @@ class GatewaySelector:
         candidates = contacts or list(in_view)
         inferior = self._list_inferior(candidates, is_download)
         is_uncontended = all(self._is_uncontended(item, is_download) for item in candidates)
-        if is_uncontended:
+        is_broadcast = is_uncontended and self._may_broadcast
+        if is_broadcast:
             # Without another gateway, a repeat delays no one and finds a return at once.
             contacts = candidates
             contacts.sort(
@@ -60,7 +68,7 @@ class GatewaySelector:
                 )
             )
             retries_us = [now_us + timing.tick_us] if contacts else []
-        if is_uncontended or not contacts:
+        if is_broadcast or not contacts:
             retries_us.append(self._plan.find_next_rise_us(self._relay, now_us))
         else:
             if contacts[1:]:
