@@ -5,6 +5,7 @@ of the scenario and the arguments, whatever was asked before and whatever is cac
 """
 
 import bisect
+import functools
 import hashlib
 import itertools
 import math
@@ -300,18 +301,16 @@ class ContactPlan:
         """Return when the contact really closes: its start if it never opens."""
         if not self._failure_fraction and not self._early_end_fraction:
             return contact.end_us
-        if any(map(self.node_table.is_server, (contact.source, contact.destination))):
-            return contact.end_us  # A terrestrial link is not a scheduled contact.
-        identity = struct.pack(
-            "<3q", *sorted((contact.source, contact.destination)), contact.start_us
+        source, destination, start_us = contact.source, contact.destination, contact.start_us
+        failure_draw, early_draw, time_draw = _draw_contact_faults(
+            self._failure_key, source, destination, start_us
         )
-        digest = hashlib.blake2b(identity, digest_size=12, key=self._failure_key).digest()
-        failure_draw, early_draw, time_draw = (n / 2**32 for n in struct.unpack("<3I", digest))
-        if failure_draw < self._failure_fraction:
-            return contact.start_us
-        if early_draw < self._early_end_fraction:
-            return contact.start_us + int(time_draw * (contact.end_us - contact.start_us))
-        return contact.end_us
+        has_failed = failure_draw < self._failure_fraction
+        if not has_failed and early_draw >= self._early_end_fraction:
+            return contact.end_us
+        if self.node_table.is_server(source) or self.node_table.is_server(destination):
+            return contact.end_us  # A terrestrial link is not a scheduled contact.
+        return start_us if has_failed else start_us + int(time_draw * (contact.end_us - start_us))
 
     def iterate_contacts(self, until_us: int, *, real: bool = False) -> Iterator[Rows]:
         """Yield, in batches of `CONTACT_DTYPE` rows, each contact that starts by `until_us`.
@@ -430,6 +429,14 @@ class ContactPlan:
         """`time_us` may be far ahead, so its block does not become the current one."""
         crosslinks = self.blocks.get_block(time_us // BLOCK_US).crosslinks
         return select_overlapping(crosslinks, time_us, time_us + 1)
+
+
+@functools.lru_cache(maxsize=4096)
+def _draw_contact_faults(key: bytes, source: int, destination: int, start_us: int) -> list[float]:
+    """Return three uniform values, which both directions of a contact share."""
+    identity = struct.pack("<3q", *sorted((source, destination)), start_us)
+    digest = hashlib.blake2b(identity, digest_size=12, key=key).digest()
+    return [word / 2**32 for word in struct.unpack("<3I", digest)]
 
 
 def _index_joined_passes(contacts: Rows, node_table: NodeTable) -> PassesByLink:

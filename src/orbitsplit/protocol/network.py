@@ -13,6 +13,7 @@ records the links that failed it and tries the others, and each hop learns them 
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import partial
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -341,9 +342,10 @@ class Network:
         )
         avoided = set(packet.avoided).difference(destinations)
         if packet.failed_links or known_links:
-            avoided, failed_links = self._choose_exclusions(find_routes, packet, avoided)
+            avoided, failed_links, routes = self._choose_exclusions(find_routes, packet, avoided)
             find_routes = partial(find_routes, failed_links=failed_links)
-        routes = find_routes(avoided=avoided)
+        else:
+            routes = find_routes(avoided=avoided)
         if any(hop in slow for route in routes.values() for hop in route.hops[:-1]):
             detours = find_routes(avoided=avoided.union(slow))
             if _are_detours_short(detours, routes, now_us):
@@ -364,8 +366,8 @@ class Network:
 
     def _choose_exclusions(
         self, find_routes: Callable[..., dict[int, Route]], packet: Packet, avoided: set[int]
-    ) -> tuple[set[int], frozenset[Link]]:
-        """Return the satellites and links that the routes of `packet` leave out.
+    ) -> tuple[set[int], frozenset[Link], dict[int, Route]]:
+        """Return the satellites and links that the routes of `packet` leave out, and those routes.
 
         Its own failed links are always left out. Those of earlier packets may work again, and a
         satellite behind a failed link may be up, so they are used if the detour is far longer.
@@ -374,11 +376,20 @@ class Network:
         required = set() if packet.failed_links else avoided
         routes = find_routes(avoided=required)
         links = self._failed_links.list_links().union(packet.failed_links)
+        if not any(self._has_hop_in(route, avoided, links) for route in routes.values()):
+            return avoided, links, routes  # A search without them would find the same.
         for satellites in (avoided, required):
             detours = find_routes(avoided=satellites, failed_links=links)
             if _are_detours_short(detours, routes, now_us, margin_us):
-                return satellites, links
-        return required, frozenset(packet.failed_links)
+                return satellites, links, detours
+        return required, frozenset(packet.failed_links), routes
+
+    def _has_hop_in(self, route: Route, satellites: set[int], links: frozenset[Link]) -> bool:
+        """Return whether one of `satellites` forwards on `route`, or it crosses one of `links`."""
+        return not satellites.isdisjoint(route.hops[:-1]) or any(
+            hop in links or hop[::-1] in links
+            for hop in pairwise((self._context.node, *route.hops))
+        )
 
 
 def _are_detours_short(

@@ -1,6 +1,6 @@
 """A gateway's shared rate in one direction, and the relays that wait for it."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
@@ -117,13 +117,9 @@ class Budget(Generic[Request]):
             else:
                 del self.waiting[relay.node]
 
-    def iterate_contending(
-        self, relays: Iterable[WaitingRelay[Request]]
-    ) -> Iterator[WaitingRelay[Request]]:
-        """Yield those of `relays` whose link is open and contended."""
-        for relay in relays:
-            if relay.pass_end_us > self._context.now_us and self.is_contended(relay.kbit_s):
-                yield relay
+    def is_contending(self, relay: WaitingRelay[Request]) -> bool:
+        """Return whether the link of `relay` is open and contended."""
+        return relay.pass_end_us > self._context.now_us and self.is_contended(relay.kbit_s)
 
     def plan_transfer(
         self, relay: WaitingRelay[Request], version: int, byte_count: int, is_urgent: bool

@@ -263,6 +263,8 @@ class Gateway:
 
     def _serve_urgent_upload(self) -> None:
         context, cache, uplink = self._context, self._cache, self._uplink
+        if not uplink.waiting:
+            return
         closed_us = cache.get_closed_us()
         bookings = [
             item
@@ -270,35 +272,41 @@ class Gateway:
             if item.end_us > (context.now_us if item.rest_us else closed_us)
             and not cache.is_stale(item.version)
         ]
-        relays = (
-            relay
-            for relay in uplink.iterate_contending(uplink.waiting.values())
-            if self._is_staleness_known(relay)
-            and not cache.is_stale(relay.request.header.base_version)
-        )
+
+        def can_serve(relay: WaitingRelay[m.UploadRequest]) -> bool:
+            return (
+                uplink.is_contending(relay)
+                and self._is_staleness_known(relay)
+                and not cache.is_stale(relay.request.header.base_version)
+            )
+
         is_on_time = partial(is_upload_on_time, context, closed_us)
         if relay := choose_urgent_relay(
-            bookings, relays, self._plan_upload, is_on_time, context.timing
+            bookings, uplink.waiting.values(), can_serve, self._plan_upload, is_on_time, context
         ):
             self._grant_upload(relay, is_urgent=True)
 
     def _serve_urgent_download(self) -> None:
         context, cache, server = self._context, self._cache, self._server
+        if not (self._downlink.waiting or self._prefetches) or context.now_us >= cache.current_until_us:
+            return
         bookings = [
             item for item in self._downlink.bookings.values() if item.version == cache.latest
         ]
         waiting = chain(self._downlink.waiting.values(), self._prefetches.values())
-        # A download that outlasts the pass must not delay an earlier version that fits it.
-        relays = (
-            relay
-            for relay in self._downlink.iterate_contending(waiting)
-            if cache.can_serve(relay.request)
-            and server.find_start_us(relay) <= context.now_us
-            and not server.plan_download(relay, is_urgent=True).rest_us
-        )
+
+        def can_serve(relay: WaitingRelay[m.DownloadRequest]) -> bool:
+            """A download that outlasts the pass must not delay an earlier version that fits it."""
+            return (
+                self._downlink.is_contending(relay)
+                and cache.can_serve(relay.request)
+                and server.find_start_us(relay) <= context.now_us
+                and not server.plan_download(relay, is_urgent=True).rest_us
+            )
+
         is_on_time = partial(is_download_on_time, context, cache.get_closed_us())
         if relay := choose_urgent_relay(
-            bookings, relays, server.plan_download, is_on_time, context.timing
+            bookings, waiting, can_serve, server.plan_download, is_on_time, context
         ):
             self._start_download(relay, is_urgent=True)
 

@@ -5,13 +5,13 @@ is urgent: it leaves the admission order, and preempts the others. That is the f
 order which is then on time, or else the one that ends first.
 """
 
+import math
 from collections.abc import Callable, Iterable
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.budget import Booking, Request, WaitingRelay
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.round_deadline import RoundDeadline
-from orbitsplit.protocol.timing import Timing
 from orbitsplit.units import compute_transmission_us
 
 MARGIN_TICK_COUNT = 2  # for the round trips and the write that follow a transfer
@@ -38,13 +38,23 @@ def is_upload_on_time(context: NodeContext, closed_us: int, booking: Booking) ->
 def choose_urgent_relay(
     bookings: list[Booking],
     relays: Iterable[WaitingRelay[Request]],
+    can_serve: Callable[[WaitingRelay[Request]], bool],
     plan_transfer: Callable[[WaitingRelay[Request], bool], Booking],
     is_on_time: Callable[[Booking], bool],
-    timing: Timing,
+    context: NodeContext,
 ) -> WaitingRelay[Request] | None:
     """Return the one of `relays` whose transfer is urgent, given the `bookings` for the same purpose."""
     if any(map(is_on_time, bookings)):
         return None
+    now_us, timing, margin_us = context.now_us, context.timing, context.timing.tick_us // 2
+
+    def can_be_on_time(pass_end_us: int) -> bool:
+        return is_on_time(Booking(0, 0, math.inf, now_us, 0, pass_end_us, True))
+
+    if any(_rank_booking(item, margin_us) <= (False, now_us) for item in bookings):
+        # No transfer can end before that one, so only one that is on time is urgent.
+        relays = (relay for relay in relays if can_be_on_time(relay.pass_end_us))
+    relays = filter(can_serve, relays)
     plans = [(relay, plan_transfer(relay, True)) for relay in sorted(relays, key=_get_order)]
     for relay, urgent in plans:
         if is_on_time(urgent):
@@ -54,7 +64,6 @@ def choose_urgent_relay(
             return None if is_on_time(queued) else relay
     if not plans:
         return None
-    margin_us = timing.tick_us // 2
     relay, urgent = min(plans, key=lambda entry: _rank_booking(entry[1], margin_us))
     rank = _rank_booking(urgent, margin_us, timing.link_timeout_us)
     return relay if all(rank < _rank_booking(item, margin_us) for item in bookings) else None
