@@ -7,6 +7,9 @@ from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
 from tests.seeded import contact_plans
 from tests.seeded.promises import select_rows
 
+from orbitsplit.protocol.access.gateway_selection import SMALL_FLEET_RELAY_COUNT
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.messages import DownloadRequest
 from orbitsplit.records import events
 
 RELAY_COUNT, END_S, ROUND_COUNT = 8, 6000, 20
@@ -93,3 +96,35 @@ def test_failed_fast_gateway_does_not_limit_uploads_to_a_narrow_one(tmp_path, ki
             rows += contact_plans.format_contact(*contact, 64)[1:]
     contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
     run_job(scenario, 900)
+
+
+def run_large_fleet(directory, monkeypatch, overrides):
+    """Return by relay the count of its download requests, and that of its acknowledgements."""
+    relay_count, request_counts, send = SMALL_FLEET_RELAY_COUNT + 6, Counter(), NodeContext.send
+
+    def count_request(context, destination, message, *arguments):
+        if isinstance(message, DownloadRequest):
+            request_counts[context.environment.node_table.get_relay_index(context.node)] += 1
+        send(context, destination, message, *arguments)
+
+    monkeypatch.setattr(NodeContext, "send", count_request)
+    scenario = create_ring_scenario(directory, 9, relay_count, overrides=overrides)
+    rows = format_plan(64, 64, WINDOW_S, relay_count)
+    contact_plans.write_contact_plan(directory / "plan.csv", rows)
+    history = run_job(scenario, 4 * WINDOW_S).read_history()
+    acknowledged = select_rows(history, events.ContributionAcknowledged)
+    return request_counts, Counter(row.relay for row in acknowledged)
+
+
+def test_few_relays_of_a_large_fleet_ask_every_uncontended_gateway(tmp_path, monkeypatch):
+    rates = {"links.satellite_uplink_kbit_s": 1e5, "links.satellite_downlink_kbit_s": 1e5}
+    request_counts, counts = run_large_fleet(tmp_path, monkeypatch, rates)
+    assert request_counts[0] > 1.8 * request_counts[1]
+    assert len(counts) > SMALL_FLEET_RELAY_COUNT and min(counts.values()) >= 4
+
+
+def test_few_relays_of_a_large_fleet_retry_a_silent_gateway_at_once(tmp_path, monkeypatch):
+    outage = {"kind": "link_outage", "targets": ["relays"], "at_s": 100, "duration_s": 300}
+    request_counts, counts = run_large_fleet(tmp_path, monkeypatch, {"faults": [outage]})
+    assert request_counts[0] > 1.5 * request_counts[1] > 30
+    assert len(counts) > SMALL_FLEET_RELAY_COUNT

@@ -12,9 +12,12 @@ Peer = TypeVar("Peer", bound=Hashable)
 class Backoff(Generic[Peer]):
     """Consecutive timeouts by peer. A reply ends them, and so do three windows without one more."""
 
-    def __init__(self, context: NodeContext, initial_delay_us: int) -> None:
+    def __init__(
+        self, context: NodeContext, initial_delay_us: int, max_factor: int = MAX_BACKOFF_FACTOR
+    ) -> None:
         self._context = context
         self._initial_delay_us = initial_delay_us
+        self._max_factor = max_factor
         self._timeouts: dict[Peer, tuple[int, int]] = {}  # the count, and the time of the retry
 
     def record_timeout(self, peer: Peer) -> None:
@@ -32,7 +35,7 @@ class Backoff(Generic[Peer]):
 
     def get_factor(self, peer: Peer) -> int:
         """Return the factor of the next delay, and of a timeout that may have been too short."""
-        return min(1 << self.count_timeouts(peer), MAX_BACKOFF_FACTOR)
+        return min(1 << self.count_timeouts(peer), self._max_factor)
 
     def get_retry_us(self, peer: Peer) -> int:
         return self._timeouts.get(peer, (0, 0))[1]

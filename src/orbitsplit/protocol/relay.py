@@ -24,7 +24,7 @@ from orbitsplit.protocol.access.contribution import (
     store_contribution,
 )
 from orbitsplit.protocol.access.download import Download
-from orbitsplit.protocol.access.gateway_selection import GatewaySelector
+from orbitsplit.protocol.access.gateway_selection import PROMPT_RELAY_COUNT, GatewaySelector
 from orbitsplit.protocol.access.turns import Turns
 from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.aggregation.ledger import STALE, SUPERSEDED
@@ -36,10 +36,6 @@ from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
-
-# This many relays, spread over the fleet, prefetch as soon as a version is due. The others wait
-# for half a pass window, by when most have finished their work.
-PROMPT_RELAY_COUNT = 16
 
 
 class Relay:
@@ -373,6 +369,7 @@ class Relay:
         )
 
     def _schedule_prefetch(self, earliest_us: int = 0) -> None:
+        """A few relays prefetch when a version is due. The others wait for W/2, by when most are idle."""
         context, self._prefetch_contacts = self._context, []
         stride = -(-context.environment.relays.count // PROMPT_RELAY_COUNT)
         delay_us = context.timing.pass_window_us // 2 if self._relay % stride else 0

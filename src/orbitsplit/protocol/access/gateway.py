@@ -288,7 +288,10 @@ class Gateway:
 
     def _serve_urgent_download(self) -> None:
         context, cache, server = self._context, self._cache, self._server
-        if not (self._downlink.waiting or self._prefetches) or context.now_us >= cache.current_until_us:
+        if (
+            not (self._downlink.waiting or self._prefetches)
+            or context.now_us >= cache.current_until_us
+        ):
             return
         bookings = [
             item for item in self._downlink.bookings.values() if item.version == cache.latest

@@ -1,9 +1,11 @@
 """Which of the satellites in view a relay sends its request to.
 
 On an uncontended link admission has nothing to decide, so it asks them all and needs no grant.
-In a large fleet only a sample of the relays asks them all, which suffices for P4's first transfers.
 A gateway that has reported itself as slow is the last choice, and only until another one rises.
 So is one whose planned link is far slower than another's, or that has no downlink for its replies.
+
+P4 needs only one relay's transfer in time. So in a large fleet only some *prompt* relays of each region
+ask every gateway, and retry a silent one within eight slots. See journal/control-traffic.md.
 """
 
 import zlib
@@ -12,14 +14,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from orbitsplit.contacts.plan import Contact
+from orbitsplit.fleet.relays import Relays
 from orbitsplit.protocol.access.budget import Budget, Request
-from orbitsplit.protocol.backoff import Backoff
+from orbitsplit.protocol.backoff import MAX_BACKOFF_FACTOR, Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import DownloadRequest, UploadRequest
-from orbitsplit.units import NEVER_US, compute_transmission_us
+from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
 SMALL_FLEET_RELAY_COUNT = 64
-BROADCASTING_RELAY_COUNT = 16  # of a larger fleet
+PROMPT_RELAY_COUNT = 16  # of a larger fleet, but at least one in each region
 
 
 class Selection(NamedTuple):
@@ -35,11 +38,12 @@ class GatewaySelector:
         self._relay = relay
         self._uplink: Budget[UploadRequest] = Budget(context, is_upload=True)
         self._downlink: Budget[DownloadRequest] = Budget(context, is_upload=False)
-        self.backoff: Backoff[int] = Backoff(context, context.timing.slot_us)
+        self._is_prompt = is_prompt_relay(context.environment.relays, relay)
+        timing, max_factor = context.timing, MAX_BACKOFF_FACTOR
+        if not self._is_prompt:
+            max_factor = max(timing.tick_us // timing.slot_us, max_factor)
+        self.backoff: Backoff[int] = Backoff(context, timing.slot_us, max_factor)
         self.slow_until_us: dict[int, int] = {}  # by satellite
-        count = context.environment.relays.count
-        stride = -(-count // BROADCASTING_RELAY_COUNT)
-        self._may_broadcast = count <= SMALL_FLEET_RELAY_COUNT or relay % stride == 0
 
     def choose_gateways(self, is_download: bool) -> Selection:
         context, backoff = self._context, self.backoff
@@ -49,13 +53,15 @@ class GatewaySelector:
         for contact in in_view:
             satellite = contact.destination
             if backoff.is_delayed(satellite) and backoff.count_timeouts(satellite) > 1:
-                retries_us.append(backoff.get_retry_us(satellite))
+                retry_us = backoff.get_retry_us(satellite)
+                is_distant = not self._is_prompt and retry_us > now_us + timing.poll_us
+                retries_us.append(round_up(retry_us, timing.poll_us) if is_distant else retry_us)
             else:
                 contacts.append(contact)
         candidates = contacts or list(in_view)
         inferior = self._list_inferior(candidates, is_download)
         is_uncontended = all(self._is_uncontended(item, is_download) for item in candidates)
-        is_broadcast = is_uncontended and self._may_broadcast
+        is_broadcast = is_uncontended and self._is_prompt
         if is_broadcast:
             # Without another gateway, a repeat delays no one and finds a return at once.
             contacts = candidates
@@ -160,6 +166,13 @@ class GatewaySelector:
             contact not in inferior,
             rank_by_hash(self._relay, satellite),
         )
+
+
+def is_prompt_relay(relays: Relays, relay: int) -> bool:
+    if relays.count <= SMALL_FLEET_RELAY_COUNT:
+        return True
+    regions, stride = relays.region_index, -(-relays.count // PROMPT_RELAY_COUNT)
+    return int((regions[:relay] == regions[relay]).sum()) % stride == 0
 
 
 def rank_by_hash(relay: int, satellite: int) -> int:

@@ -7,12 +7,12 @@ shows that an upload was lost. It then downloads from one of the carriers that o
 
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.gateway_selection import rank_by_hash
+from orbitsplit.protocol.access.gateway_selection import PROMPT_RELAY_COUNT, rank_by_hash
 from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
 from orbitsplit.protocol.custody.handover import Handover
-from orbitsplit.protocol.relay import PROMPT_RELAY_COUNT, Relay
+from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
