@@ -5,14 +5,20 @@ import os
 import socket
 import subprocess
 import sys
+import time
 
 import psutil
 import pytest
+from benchmarks.campaigns.harness import is_alive
 
 from orbitsplit import load_run, read_status, run_job
 from orbitsplit.backends.peers import connect_when_listening
 from orbitsplit.backends.transport import READ_BYTES, Connection, Poller
+from orbitsplit.backends.workers.clients import PoolClient
+from orbitsplit.backends.workers.frames import RoundRequest
 from orbitsplit.backends.workers.pool import SOCKET_NAME
+from orbitsplit.learning.training.plan import RoundPlan
+from orbitsplit.records.shared_blobs import compute_digest
 
 VERSION_COUNT = 30
 LIMIT = f"stop.max_versions={VERSION_COUNT}"
@@ -99,9 +105,9 @@ def test_round_that_always_fails_ends_the_job(
 def test_lazy_pool_forks_its_workers_for_the_first_client(tmp_path):
     code = (
         "import sys, pathlib\n"
-        "from orbitsplit.backends.workers import pool\n"
+        "from orbitsplit.backends.workers import pool, processes\n"
         "size, directory = pool.PoolSize(2, False), pathlib.Path(sys.argv[1])\n"
-        "pool.fork_children = lambda indices, _: print(len(indices), flush=True) or []\n"
+        "processes.fork_children = lambda indices, _: print(len(indices), flush=True) or []\n"
         "workers = pool.WorkerPool(pool.PoolSettings(directory, size, None, is_lazy=True), pool.Poller())\n"
         "sys.stdin.read()\n"
         "workers.close()"
@@ -130,6 +136,79 @@ def test_frames_of_any_size_arrive_in_order():
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="no scheduler statistics")
+def start_pool(directory, statements):
+    """Return a process with a pool, whose rounds sleep until `directory` has a file `done`."""
+    program = f"""
+import os, pathlib, sys, time
+from orbitsplit.backends.workers import halves, pool, processes
+from orbitsplit.backends.workers.frames import RoundResult
+
+def compute_request(self, request, file):
+    while not (directory / "done").exists():
+        time.sleep(0.01)
+    return RoundResult(request.key), b""
+
+halves.JoinedHalves.compute_request = compute_request
+directory = pathlib.Path(sys.argv[1])
+settings = pool.PoolSettings(directory, pool.PoolSize(4, False), None)
+{statements}
+workers = pool.WorkerPool(settings, pool.Poller())
+sys.stdin.read()
+workers.close()
+"""
+    return subprocess.Popen([sys.executable, "-c", program, directory], stdin=subprocess.PIPE)
+
+
+def wait_for_policies(process, expected_policies):
+    """Return the pool's workers, once they have those scheduling policies."""
+    while True:
+        with contextlib.suppress(ProcessLookupError, psutil.Error):
+            children = psutil.Process(process.pid).children(recursive=True)[1:]
+            workers = list(filter(is_alive, children))
+            if [os.sched_getscheduler(worker.pid) for worker in workers] == expected_policies:
+                return workers
+        assert process.poll() is None
+        time.sleep(0.01)
+
+
+def test_pool_returns_to_idle_priority_after_a_death(tmp_path):
+    statements = (
+        "processes.MIN_RETRY_DELAY_S = 2.0\n"
+        "processes.list_idle_cores = lambda count: [min(os.sched_getaffinity(0))] * count"
+    )
+    with start_pool(tmp_path, statements) as process:
+        first_workers = wait_for_policies(process, [os.SCHED_IDLE] * 4)
+        first_workers[0].kill()
+        while set(first_workers) & set(wait_for_policies(process, [os.SCHED_IDLE] * 4)):
+            pass
+
+
+def test_own_pool_forks_workers_for_waiting_rounds_and_retires_the_excess(tmp_path):
+    (limit_path := tmp_path / "limit").symlink_to("3")
+    statements = (
+        "count_workers = lambda: int(os.readlink(directory / 'limit'))\n"
+        "settings = settings._replace(count_allowed_workers=count_workers)"
+    )
+    with start_pool(tmp_path, statements) as process, contextlib.closing(Poller()) as poller:
+        results = []
+        client = PoolClient(tmp_path, poller, lambda result, _: results.append(result))
+        for relay in range(8):
+            plan = RoundPlan(relay, 0, 0, 0, {}, [], {}, False)
+            client.submit_round(RoundRequest(0, compute_digest(b"version"), plan, True), b"version")
+        poller.dispatch_events(None)  # The dispatcher asks for the version.
+        wait_for_policies(process, [os.SCHED_BATCH] * 3)
+        (tmp_path / "lower").symlink_to("1")
+        (tmp_path / "lower").replace(limit_path)
+        (tmp_path / "done").touch()
+        while len(results) < 8:
+            poller.dispatch_events(None)
+        wait_for_policies(process, [os.SCHED_BATCH])
+        client.close()
+    assert sorted((result.key[1], result.failure) for result in results) == [
+        (relay, "") for relay in range(8)
+    ]
+
+
 def test_worker_exits_when_another_program_starves_it():
     core = min(os.sched_getaffinity(0))
     competitor = subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
