@@ -15,7 +15,8 @@ from orbitsplit.simulation.availability import AvailabilityRecorder
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
-from orbitsplit.verify.availability import Availability
+from orbitsplit.verify.availability import DELAY_DTYPE, Availability
+from orbitsplit.verify.period_table import PeriodTable
 
 SLOT_US, SLOT_COUNT = 500_000, 4000
 SETTINGS = {
@@ -92,7 +93,7 @@ def test_log_gives_the_earliest_result_of_any_usable_sensor(tmp_path, step_count
         for until_us in (7 * SLOT_US, end_us)
         for row in recorder.advance_time(until_us, 0, commands)
     ]
-    availability = Availability(rows, (), (), 0, end_us)
+    availability = Availability(rows, (), PeriodTable(DELAY_DTYPE), 0, end_us)
     assert availability.is_complete()
     times_us = range(0, end_us, SLOT_US)
     for relay, expected_us in enumerate(
@@ -113,7 +114,14 @@ def test_later_rows_alone_answer_for_their_time(tmp_path):
     later_rows = rows[len(rows) // 2 :]
     times_us = range(later_rows[0].time_us, rows[-1].end_us, SECOND_US)
     results_us = [
-        list(map(Availability(part, (), (), 0, 0).select_relay(0, False).find_result_us, times_us))
+        list(
+            map(
+                Availability(part, (), PeriodTable(DELAY_DTYPE), 0, 0)
+                .select_relay(0, False)
+                .find_result_us,
+                times_us,
+            )
+        )
         for part in (rows, later_rows)
     ]
     assert results_us[0] == results_us[1]

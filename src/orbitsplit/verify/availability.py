@@ -8,9 +8,8 @@ import bisect
 import functools
 import itertools
 from array import array
-from collections import defaultdict
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -20,13 +19,13 @@ from orbitsplit.verify.intervals import (
     Interval,
     add_running_time,
     invert_intervals,
-    measure_overlap_us,
     merge_intervals,
 )
 from orbitsplit.verify.links import FloatArray, IntArray
 from orbitsplit.verify.period_table import PeriodTable, Rows
 
 _DTYPE = np.dtype([(name, np.int64) for name in ("relay", "start_us", "end_us", "training_us")])
+DELAY_DTYPE = np.dtype([(name, np.int64) for name in ("relay", "start_us", "end_us")])
 _BLOCK_VALUE_COUNT = 2**16
 
 
@@ -42,7 +41,7 @@ class RelayAvailability:
     def __init__(self, opportunities: Iterable[Opportunity], delays: list[Interval]) -> None:
         """No training advances during the merged `delays` of the sensors' links."""
         self._opportunities = sorted(opportunities)
-        self._delays = delays
+        self.delays = delays
         ends_us = (item.end_us for item in self._opportunities)
         self._max_ends_us = list(itertools.accumulate(ends_us, max))
 
@@ -55,7 +54,7 @@ class RelayAvailability:
                 break
             if time_us < end_us:
                 duration_us = max(training_us, min_duration_us)
-                end_us = add_running_time(self._delays, max(start_us, time_us), duration_us)
+                end_us = add_running_time(self.delays, max(start_us, time_us), duration_us)
                 result_us = min(result_us, end_us)
         return result_us
 
@@ -76,12 +75,25 @@ class RelayAvailability:
         return limited_s
 
 
+class _RelayRows:
+    """Rows whose first fields are a relay and a start, in that order."""
+
+    def __init__(self, rows: Rows) -> None:
+        self._rows = rows.take(np.lexsort((rows["start_us"], rows["relay"])))
+        self._relays = self._rows["relay"].copy()
+
+    def list_rows(self, relay: int) -> list[Any]:
+        """Return the further fields of the relay's rows."""
+        first, end = np.searchsorted(self._relays, [relay, relay + 1])
+        return [row[1:] for row in self._rows[first:end].tolist()]
+
+
 class Availability:
     def __init__(
         self,
         rows: Iterable[SensorAvailability],
         trainings: Iterable[tuple[IntArray, IntArray, IntArray]],
-        delays: Iterable[tuple[int, Interval]],
+        delays: PeriodTable,
         planned_training_us: int,
         stop_us: int,
     ) -> None:
@@ -89,7 +101,7 @@ class Availability:
 
         They show what their relays could do without a log.
         """
-        self._table = PeriodTable(_DTYPE)
+        self._table, self._delays = PeriodTable(_DTYPE), delays
         self._relays: set[int] = set()  # that have an opportunity
         self._select_period = functools.lru_cache(1)(self._sort_period)
         logged: list[Interval] = []
@@ -106,14 +118,12 @@ class Availability:
             for start_us, end_us in invert_intervals(logged)
             if start_us < stop_us
         ]
-        self.delays: defaultdict[int, list[Interval]] = defaultdict(list)  # by relay
-        for relay, delay in sorted(delays):
-            self.delays[relay].append(delay)
         for relays, starts_us, ends_us in trainings:
-            durations_us = ends_us - starts_us
-            for index in np.flatnonzero(np.isin(relays, list(self.delays))).tolist():
-                period = int(starts_us[index]), int(ends_us[index])
-                durations_us[index] -= measure_overlap_us(self.delays[relays[index]], *period)
+            near = delays.select_rows(starts_us.min(initial=NEVER_US), ends_us.max(initial=0))
+            delayed_us = _sum_delays_us(near, relays, ends_us) - _sum_delays_us(
+                near, relays, starts_us
+            )
+            durations_us = ends_us - starts_us - delayed_us
             columns = np.stack((relays, starts_us, starts_us + 1, durations_us), axis=1)
             self._add_block(columns.ravel().view(_DTYPE))
 
@@ -131,24 +141,35 @@ class Availability:
 
         With `assumes_sensors`, the relay can train as planned wherever the log has no row.
         """
-        rows, relays = self._select_period(*period)
-        first, end = np.searchsorted(relays, [relay, relay + 1])
+        rows, delays = (table.list_rows(relay) for table in self._select_period(*period))
         opportunities: list[Opportunity] = []
-        for _, start_us, end_us, training_us in rows[first:end].tolist():
+        for start_us, end_us, training_us in rows:
             if opportunities and opportunities[-1][1:] == (start_us, training_us):
                 start_us = opportunities.pop().start_us
             opportunities.append(Opportunity(start_us, end_us, training_us))
         opportunities += self._assumed if assumes_sensors else []
-        return RelayAvailability(opportunities, self.delays[relay])
+        return RelayAvailability(opportunities, delays)
 
     def _add_block(self, rows: Rows) -> None:
         self._table.append_block(rows)
         self._relays.update(np.unique(rows["relay"]).tolist())
 
-    def _sort_period(self, start_us: int, end_us: int) -> tuple[Rows, IntArray]:
-        rows = self._table.select_rows(start_us, end_us)
-        rows = rows.take(np.argsort(rows["relay"], kind="stable"))
-        return rows, rows["relay"].copy()
+    def _sort_period(self, start_us: int, end_us: int) -> list[_RelayRows]:
+        tables = self._table, self._delays
+        return [_RelayRows(table.select_rows(start_us, end_us)) for table in tables]
+
+
+def _sum_delays_us(delays: Rows, relays: IntArray, times_us: IntArray) -> IntArray:
+    """Return for how long each of `relays` had been delayed by its time, plus a constant of its own."""
+
+    def sum_time_since_us(edges_us: IntArray) -> IntArray:
+        # NumPy orders complex numbers by real part, then imaginary part: by relay, then time.
+        order = np.argsort(keys := delays["relay"] + 1j * edges_us)
+        counts = np.searchsorted(keys[order], relays + 1j * times_us)
+        totals_us: IntArray = counts * times_us - np.append(0, edges_us[order].cumsum())[counts]
+        return totals_us
+
+    return sum_time_since_us(delays["start_us"]) - sum_time_since_us(delays["end_us"])
 
 
 def describe_unlogged_findings(findings: list[str]) -> list[str]:

@@ -169,7 +169,13 @@ class _WaitChecker:
                 for fault in faults
                 if fault.kind in ("crash", "pause")
             ]
-            late_steps = self._list_late_first_steps(trainings[relay])
+            sensors = records.availability.select_relay(relay, assumes_sensors, period)
+            late_steps = [  # the trainings without a result in which the links delayed every sensor
+                (item.start_us, item.end_us)
+                for item in trainings[relay]
+                if not item.clip_count
+                and measure_overlap_us(sensors.delays, item.end_us - 1, item.end_us)
+            ]
             lost_turns = late_steps + [
                 (item.time_us, item.end_us) for item in faults if item.kind == "crash"
             ]
@@ -180,7 +186,6 @@ class _WaitChecker:
                 )
                 for wait in relay_waits
             ]
-            sensors = records.availability.select_relay(relay, assumes_sensors, period)
             deadlines_s = bound.compute_deadlines_s(
                 relay,
                 np.array([wait.start_us for wait in relay_waits]) / SECOND_US,
@@ -225,16 +230,6 @@ class _WaitChecker:
             period,
         )
         return bound, excluded
-
-    def _list_late_first_steps(self, trainings: list[Training]) -> list[Interval]:
-        """Return each of `trainings` without a result in which the links delayed every sensor."""
-        delays = self._records.availability.delays
-        return [
-            (item.start_us, item.end_us)
-            for item in trainings
-            if not item.clip_count
-            and measure_overlap_us(delays[item.relay], item.end_us - 1, item.end_us)
-        ]
 
     def _add_commits(self, times_s: FloatArray, count: int) -> FloatArray:
         indices = np.searchsorted(self._commits_s, times_s, side="right") + count - 1

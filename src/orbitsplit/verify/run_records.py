@@ -94,7 +94,7 @@ class RunRecords(RunIndex):
         return Availability(
             () if self.has_foreign_availability else self.run.read_availability(),
             self.work.trainings.iterate_results(round_trip_us),
-            self.work.trainings.delays,
+            self.work.trainings.delay_table,
             to_microseconds(self.facts.training_duration_s),
             self.stop_us,
         )

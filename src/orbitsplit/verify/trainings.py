@@ -10,6 +10,7 @@ import numpy as np
 
 from orbitsplit.records.events import StepDelayed
 from orbitsplit.units import NEVER_US
+from orbitsplit.verify.availability import DELAY_DTYPE
 from orbitsplit.verify.links import IntArray
 from orbitsplit.verify.period_table import PeriodTable
 from orbitsplit.verify.window import Window
@@ -40,15 +41,14 @@ class Trainings:
             if row.clip_count:
                 self._record_duration(row.relay, row.time_us - start_us)
         self._rows = np.array(rows, _DTYPE)  # of the first window
-        self.delays = [  # each with its relay
-            (row.relay, (row.time_us, row.end_us))
-            for row in window.driver_rows
-            if isinstance(row, StepDelayed)
-        ]
+        delays = (row for row in window.driver_rows if isinstance(row, StepDelayed))
+        self._delays = np.array(
+            [(row.relay, row.time_us, row.end_us) for row in delays], DELAY_DTYPE
+        )
 
     def add_trainings(self, later: "Trainings") -> None:
         self._table.append_block(later._rows)
-        self.delays += later.delays
+        self.delay_table.append_block(later._delays)
         for relay, duration_us in later.longest_durations_us.items():
             self._record_duration(relay, duration_us)
 
@@ -67,6 +67,13 @@ class Trainings:
     def _table(self) -> PeriodTable:
         table = PeriodTable(_DTYPE)
         table.append_block(self._rows)
+        return table
+
+    @cached_property
+    def delay_table(self) -> PeriodTable:
+        """The rows of `StepDelayed`."""
+        table = PeriodTable(DELAY_DTYPE)
+        table.append_block(self._delays)
         return table
 
     def _record_duration(self, relay: int, duration_us: int) -> None:
