@@ -36,7 +36,10 @@ def export_entries(builder, **arguments):
 
 def test_every_row_type_has_an_event_name():
     resolved_types = {events.GradientsScheduled, events.ScheduleAccepted, events.TrainingExtended}
-    assert set(EVENT_NAMES) == set(ROW_TYPES) - {events.Transmission} - resolved_types
+    assert (
+        set(EVENT_NAMES)
+        == set(ROW_TYPES) - {events.Transmission, events.PackedSteps} - resolved_types
+    )
 
 
 def test_public_events_have_their_fields(builder):

@@ -17,6 +17,7 @@ from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records import events, export, readers, time_partition
 from orbitsplit.records.log import LogWriter, encode_frame, read_frames, read_rows
+from orbitsplit.records.packed_steps import unpack_frames
 from orbitsplit.records.round_sums import decode_round_sum, encode_round_sum
 from orbitsplit.records.run import load_run
 from orbitsplit.verify import audit, run_records, verify_run, window_plan
@@ -75,7 +76,9 @@ def follow_run(directory):
 
 def change_log(path, change_rows=list, added_rows=()):
     """Rewrite the log as if the job had done so."""
-    frames = [change_rows(rows) for batch in read_frames(path) for rows in batch.frames]
+    frames = [
+        change_rows(rows) for batch in read_frames(path) for rows in unpack_frames(batch.frames)
+    ]
     if change_rows is not list:
         path.unlink()
     with LogWriter(path, is_compressed=True) as writer:

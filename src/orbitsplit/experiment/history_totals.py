@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from orbitsplit.records import events
 from orbitsplit.records.layout import HISTORY_LOG_PATTERN, LINK_LOG_PATTERN
+from orbitsplit.records.log import FrameBatch, merge_batches
 from orbitsplit.records.readers import count_readers, map_in_readers
-from orbitsplit.records.row_tables import RowStore, RowTable, batch_rows, group_rows
+from orbitsplit.records.row_tables import RowGroups, RowStore, RowTable
 from orbitsplit.records.run import Run
 from orbitsplit.verify.energy import TRAFFIC_ROW_TYPES, SensorTraffic, list_sensor_traffic
 
@@ -44,14 +45,18 @@ class HistoryTotals:
         self.training_times_us: Counter[int] = Counter()  # by relay
 
     def add_logs(
-        self, logs: Iterable[Iterable[events.Row]], crashes_us: dict[int, list[int]]
+        self, logs: Iterable[Iterable[FrameBatch]], crashes_us: dict[int, list[int]]
     ) -> None:
         """`crashes_us` has each relay's crashes and cold starts."""
         store, held_count = RowStore(), 0
-        for rows in logs:
+        for batches in logs:
             relay_rows: defaultdict[type, list[Any]] = defaultdict(list)
-            for batch in batch_rows(rows):
-                for row_type, (_, group) in group_rows(batch).items():
+            for groups in map(RowGroups, merge_batches(batches)):
+                for row_type, (_, matrix) in groups.matrices.items():
+                    self.row_counts[row_type] += len(matrix)
+                    store.get_table(row_type).append_matrix(matrix)
+                    held_count += len(matrix)
+                for row_type, (_, group) in groups.lists.items():
                     self.row_counts[row_type] += len(group)
                     if row_type in _RELAY_TYPES:
                         relay_rows[row_type] += group

@@ -212,6 +212,21 @@ class GradientRefused(StepRow, tag=26):
     reason: str
 
 
+class PackedSteps(Row, tag=39):
+    """The last row of a frame, in place of its steps. `packed_steps.py` restores them for readers.
+
+    `codes` has the type of each row of the frame, or 0 for one that is stored as it is. The first
+    column has by how many `unit_us` each step precedes the next, or else `time_us`, which is the latest.
+    The others have each type's further fields. A value is its column's minimum plus a little-endian excess of the column's width.
+    """
+
+    unit_us: int
+    codes: bytes
+    minima: list[int]
+    widths: bytes
+    excesses: bytes  # column by column
+
+
 class ReaderAdopted(Row, tag=30):
     """The reader that writes `versions/` received a version."""
 

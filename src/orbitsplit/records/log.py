@@ -32,10 +32,11 @@ from orbitsplit.records.log_compression import (
     FrameDecompressor,
     find_segment_start,
 )
+from orbitsplit.records.packed_steps import pack_steps, unpack_frames
 
 
 class FrameBatch(NamedTuple):
-    """Consecutive frames."""
+    """Consecutive frames. Their rows are as stored, and so can include `PackedSteps`."""
 
     frames: list[list[Row]]
     ends: list[int]  # of each frame, as an offset
@@ -53,18 +54,19 @@ ROW_TYPES: tuple[type[Row], ...] = tuple(
 )
 
 _BATCH_BYTE_COUNT = 2**14  # as stored; the objects of a batch stay in the L2 cache.
+_MERGED_ROW_COUNT = 2**11
 _HEADER = struct.Struct("<II")
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(list[Union[ROW_TYPES]])  # type: ignore[valid-type]  # noqa: UP007
 
 
 def encode_rows(rows: Sequence[Row]) -> bytes:
-    return _ENCODER.encode(rows)
+    return _ENCODER.encode(pack_steps(rows))
 
 
 def encode_frame(rows: Sequence[Row]) -> bytes:
     """Return a frame that is not compressed, and so is valid at any offset."""
-    return _add_header(encode_rows(rows))
+    return _add_header(_ENCODER.encode(rows))
 
 
 def _add_header(payload: bytes) -> bytes:
@@ -213,8 +215,20 @@ def decode_rows(path: Path, data: bytes) -> Iterator[Row]:
     return chain_rows(_decode_frames(path, data))
 
 
+def merge_batches(batches: Iterable[FrameBatch]) -> Iterator[list[Row]]:
+    """Yield the stored rows in lists that are long enough for NumPy to pay."""
+    rows: list[Row] = []
+    for batch in batches:
+        rows += batch.list_rows()
+        if len(rows) >= _MERGED_ROW_COUNT:
+            yield rows
+            rows = []
+    if rows:
+        yield rows
+
+
 def chain_rows(batches: Iterable[FrameBatch]) -> Iterator[Row]:
-    frames = itertools.chain.from_iterable(batch.frames for batch in batches)
+    frames = itertools.chain.from_iterable(unpack_frames(batch.frames) for batch in batches)
     return itertools.chain.from_iterable(frames)
 
 
@@ -289,7 +303,7 @@ class LogWriter:
     def write(self, rows: Sequence[Row]) -> None:
         """Append `rows` as one frame: after a kill, the log holds all of them or none."""
         if rows:
-            self.write_payload(_ENCODER.encode(rows))
+            self.write_payload(encode_rows(rows))
 
     def write_payload(self, payload: bytes) -> None:
         """Append a result of `encode_rows` as one frame."""

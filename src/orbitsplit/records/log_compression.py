@@ -15,7 +15,7 @@ MAX_SEGMENT_BYTE_COUNT = 4096
 _PREFIX = struct.Struct("<BH")
 _FLUSH_SUFFIX = b"\0\0\xff\xff"  # It ends every flush, so it is not stored.
 # A compressor takes 30 KB with these, and a process can have thousands.
-_LEVEL, _WINDOW_BITS, _MEMORY_LEVEL = 3, 12, 4
+_LEVEL, _WINDOW_BITS, _MEMORY_LEVEL = 6, 12, 4
 
 
 class FrameCompressor:

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.log import ROW_TYPES
+from orbitsplit.records.packed_steps import tabulate_steps
 
 RowType = TypeVar("RowType", bound=Row)
 
@@ -63,6 +64,30 @@ def group_rows(rows: list[Row]) -> dict[type[Row], tuple[NDArray[np.int64], list
         indices = np.flatnonzero(codes == code)
         groups[ROW_TYPES[code]] = indices, objects[indices].tolist()
     return groups
+
+
+class RowGroups:
+    """Stored rows by type, each with its index: those of `INTEGER_TYPES` as matrices."""
+
+    def __init__(self, rows: list[Row]) -> None:
+        self.lists = group_rows(rows)
+        self.matrices: dict[type[Row], tuple[NDArray[np.int64], NDArray[np.int64]]] = {}
+        for row_type in filter(INTEGER_TYPES.__contains__, list(self.lists)):
+            indices, group = self.lists.pop(row_type)
+            self.matrices[row_type] = indices, tabulate_integers(row_type, group)
+        if events.PackedSteps in self.lists:
+            pack_indices, packs = self.lists.pop(events.PackedSteps)
+            for row_type, (owners, matrix) in tabulate_steps(packs).items():
+                self._add_matrix(row_type, pack_indices[owners], matrix)
+
+    def _add_matrix(
+        self, row_type: type[Row], indices: NDArray[np.int64], matrix: NDArray[np.int64]
+    ) -> None:
+        if row_type in self.matrices:
+            other_indices, other = self.matrices[row_type]
+            order = np.argsort(indices := np.append(indices, other_indices), kind="stable")
+            indices, matrix = indices[order], np.vstack((matrix, other)).take(order, axis=0)
+        self.matrices[row_type] = indices, matrix
 
 
 class _Column:

@@ -311,9 +311,10 @@ class Run:
         return load_preprocessing(self)
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
-        return itertools.chain.from_iterable(read_log() for read_log in self.list_logs(pattern))
+        logs = (read_log() for read_log in self.list_logs(pattern))
+        return chain_rows(itertools.chain.from_iterable(logs))
 
-    def list_logs(self, pattern: str) -> list[Callable[[], Iterator[Row]]]:
+    def list_logs(self, pattern: str) -> list[LogReader]:
         """Return a function that reads each log, in the order of their names.
 
         A replay may move the logs in the meantime, so each is found when it is read.
@@ -323,12 +324,9 @@ class Run:
         def list_readers(generation: Generation) -> dict[str, LogReader]:
             return self.list_log_readers(pattern)
 
-        def read_log(name: str) -> Iterator[Row]:
-            return chain_rows(
-                read_consistently(
-                    self.path,
-                    lambda generation: list_readers(generation).get(name, lambda: iter(()))(),
-                )
+        def read_log(name: str) -> Iterator[FrameBatch]:
+            return read_consistently(
+                self.path, lambda generation: list_readers(generation).get(name, lambda: iter(()))()
             )
 
         return [

@@ -9,7 +9,7 @@ import numpy as np
 
 from orbitsplit.records import events
 from orbitsplit.records.log import FrameBatch
-from orbitsplit.records.row_tables import RowTable, group_rows
+from orbitsplit.records.row_tables import RowGroups, RowTable
 from orbitsplit.verify.adoptions import ADOPTION_TYPES, AdoptionLog
 from orbitsplit.verify.links import HANDOFF_KINDS, IntArray
 from orbitsplit.verify.manifests import ManifestHeader
@@ -20,7 +20,6 @@ _MAX_SKIPPED_BYTE_COUNT = 2048  # of other windows' frames within one range
 _WINDOWED_TYPES = (
     events.RelayAdopted,
     events.SensorAdopted,
-    events.FramesRepeated,
     events.ScheduleAccepted,
     events.Transmission,
 )
@@ -50,7 +49,10 @@ class LogScan:
         frame_indices = np.repeat(np.arange(len(batch.frames)), list(map(len, batch.frames)))
         located: list[IntArray] = []  # windows, and the frames that have a row of them
         kept_indices: list[int] = []
-        for row_type, (indices, group) in group_rows(rows).items():
+        groups = RowGroups(rows)
+        for row_type, (indices, matrix) in groups.matrices.items():
+            located.append(np.stack((plan.locate_matrix(row_type, matrix), frame_indices[indices])))
+        for row_type, (indices, group) in groups.lists.items():
             if row_type in ADOPTION_TYPES:
                 self.adoptions.add_rows(group, context.manifests)
             if row_type in _WINDOWED_TYPES or "base_version" in row_type.__struct_fields__:

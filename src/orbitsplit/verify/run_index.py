@@ -29,9 +29,9 @@ from orbitsplit.records.layout import (
     VERSION_DIRECTORY,
     find_record_root,
 )
-from orbitsplit.records.log import chain_rows, read_frame_range
+from orbitsplit.records.log import chain_rows, merge_batches, read_frame_range
 from orbitsplit.records.readers import map_in_readers
-from orbitsplit.records.row_tables import RowTable, batch_rows
+from orbitsplit.records.row_tables import RowTable
 from orbitsplit.records.run import LogReader, Run
 from orbitsplit.records.scheduled_rounds import resolve_schedules
 from orbitsplit.scenario import Scenario
@@ -167,11 +167,11 @@ class RunIndex:
         ]
 
     def read_near_rows(self, pattern: str, window: int) -> Iterator[list[events.Row]]:
-        """Yield batches with the window's rows and some others, log by log in the order written."""
+        """Yield batches with the window's stored rows and some others, log by log in the order written."""
         root = find_record_root(self.run.path, pattern)
         ranges = self.list_ranges(pattern, window)
         batches = (read_frame_range(root / name, start, end) for name, start, end in ranges)
-        return batch_rows(chain_rows(itertools.chain.from_iterable(batches)))
+        return merge_batches(itertools.chain.from_iterable(batches))
 
     def read_transmissions(self, window: int) -> Transmissions:
         """Return those that start in `window`, and the earlier ones that reach it."""

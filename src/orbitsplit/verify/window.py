@@ -12,12 +12,10 @@ from orbitsplit.records import events
 from orbitsplit.records.layout import HISTORY_LOG_PATTERN
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.row_tables import (
-    INTEGER_TYPES,
+    RowGroups,
     RowStore,
     RowTable,
     RowType,
-    group_rows,
-    tabulate_integers,
 )
 from orbitsplit.records.scheduled_rounds import RESOLVED_TYPES, DriverRow, resolve_schedules
 from orbitsplit.verify.manifests import ManifestEntry
@@ -58,12 +56,14 @@ class Window:
     def _add_batch(self, rows: list[events.Row]) -> Iterator[events.Row]:
         """Store those of `rows` that belong to this window, but return those about schedules."""
         plan, is_unresolved = self.records.plan, np.zeros(len(rows), np.bool_)
-        for row_type, (indices, group) in group_rows(rows).items():
-            if row_type in INTEGER_TYPES:
-                matrix = tabulate_integers(row_type, group)
-                is_own = plan.locate_matrix(row_type, matrix) == self._index
-                self._store.get_table(row_type).append_matrix(matrix[is_own])
-            elif row_type is events.ScheduleAccepted:  # It counts only with its schedule.
+        groups = RowGroups(rows)
+        for row_type, (_, matrix) in groups.matrices.items():
+            is_own = plan.locate_matrix(row_type, matrix) == self._index
+            self._store.get_table(row_type).append_matrix(
+                matrix if is_own.all() else matrix[is_own]
+            )
+        for row_type, (indices, group) in groups.lists.items():
+            if row_type is events.ScheduleAccepted:  # It counts only with its schedule.
                 is_unresolved[indices] = True
             elif row_type in RESOLVED_TYPES:
                 is_unresolved[indices] = plan.locate_rows(row_type, group) == self._index
