@@ -14,8 +14,8 @@ from orbitsplit.learning.executor.calls import LANE_COUNT, Instruction
 from orbitsplit.learning.executor.views import Buffer
 
 # These are constants because the tiles decide the order of sums, and so a run's digests.
-TILE_VALUE_COUNT = 32768  # of a loop's largest buffer
-MEMORY_CYCLE_COUNT = 12 / LANE_COUNT  # of writing or reading one value outside the cache
+TILE_VALUE_COUNT = 16384  # of a loop's largest buffer
+MEMORY_CYCLE_COUNT = 8 / LANE_COUNT  # of writing or reading one value outside the cache
 
 
 @dataclass
