@@ -4,6 +4,7 @@ The split model is taken without the check that `run` makes, whose fallback woul
 """
 
 import copy
+import math
 import random
 
 import numpy as np
@@ -227,10 +228,10 @@ def are_close(results, expected, tolerance):
 @settings(max_examples=120, derandomize=True)
 @given(
     st.integers(0, 2**32),
-    st.sampled_from([1, 2000, scheduling.TILE_VALUE_COUNT]),
+    st.sampled_from([0, 1, 6]),
     st.sampled_from([0.1, 10]),
 )
-def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed, tile_size, memory_cost):
+def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed, divisor, memory_cost):
     generator = random.Random(seed)
     torch.manual_seed(seed)
     shape = (generator.choice([1, 3, 18]), *draw_pair(generator, 6, 20))
@@ -245,7 +246,7 @@ def test_a_step_equals_autograd_and_ignores_the_division_into_buffers(seed, tile
     rounded = take_autograd_step(copy.deepcopy(model), images, logit_gradient)
     assume(are_close(rounded, expected, 2e-5))
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(scheduling, "TILE_VALUE_COUNT", tile_size)
+        patch.setattr(scheduling, "choose_tile_count", lambda _, count: math.gcd(count, divisor))
         patch.setattr(scheduling, "MEMORY_CYCLE_COUNT", memory_cost)
         split = split_model(model, cut, shape)
         results = take_step(split, images, logit_gradient, 1)
@@ -356,12 +357,15 @@ def test_a_large_convolution_equals_autograd(size, geometry, group_count, output
 
 @pytest.mark.parametrize("channel_counts", [(12, 16), (16, 40), (35, 20), (64, 64), (16, 80)])
 @pytest.mark.parametrize(
-    ("size", "padding"), [((8, 8), 1), ((15, 22), 1), ((10, 14), 0), ((6, 10), 2)]
+    ("size", "padding"), [((8, 8), 1), ((15, 21), 3), ((10, 14), 0), ((6, 10), 2)]
 )
-def test_a_winograd_convolution_equals_autograd(monkeypatch, channel_counts, size, padding):
+@pytest.mark.parametrize("tap_count", [3, 5])
+def test_a_winograd_convolution_equals_autograd(
+    monkeypatch, channel_counts, size, padding, tap_count
+):
     torch.manual_seed(0)
-    monkeypatch.delattr(convolution._Convolution, "_emit_input_gradient")
-    layer = nn.Conv2d(*channel_counts, 3, padding=padding, bias=padding == 1)
+    monkeypatch.setattr(convolution, "_is_winograd_faster", lambda weight, *_: weight.shape[2] > 1)
+    layer = nn.Conv2d(*channel_counts, tap_count, padding=padding, bias=padding == 1)
     head = nn.Linear(layer(torch.zeros(1, channel_counts[0], *size)).numel(), 3)
     model = nn.Sequential(nn.Conv2d(1, channel_counts[0], 1), layer, nn.Tanh(), nn.Flatten(), head)
     images, gradient = torch.randn(5, 1, *size).numpy(), torch.randn(5, 3).numpy()

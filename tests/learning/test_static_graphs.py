@@ -4,12 +4,15 @@ The split model is taken without the check that `run` makes, whose fallback woul
 """
 
 import copy
+import cProfile
+import pickle
 
 import pytest
 import torch
 from tests.learning.test_generated_models import (
     are_close,
     list_reasons,
+    list_torch_operators,
     split_model,
     take_autograd_step,
     take_step,
@@ -18,11 +21,17 @@ from torch import nn
 
 from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
+from orbitsplit.learning.executor.dropout import equals_pytorch
+from orbitsplit.learning.executor.stage import TiledStage
+from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
 from orbitsplit.user_code.factories import load_factory
 
-pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
+pytestmark = [
+    pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled"),
+    pytest.mark.filterwarnings("ignore:`torch.jit.script` is deprecated"),
+]
 
 SHAPE = (4, 6, 5)
 SOURCE = """
@@ -143,6 +152,10 @@ STATIC_BODIES = [
     "return self.gru(x.mean(2).permute(2, 0, 1))[0].transpose(0, 1)",
     "return self.lstm(x.mean(2).transpose(1, 2))[1][0][0]",
     "return self.encoder(x.flatten(2).mT)",
+    "y = self.conv(x); return F.scaled_dot_product_attention(y, x, y, is_causal=True)",
+    "y = self.conv(x); mask = torch.arange(36).view(6, 6) % 7 > torch.arange(6)[:, None] + 1\n"
+    "return F.scaled_dot_product_attention(y, x, y, mask) * F.scaled_dot_product_attention(y[:, 0], x[:, 0], y[:, 1], mask)[:, None]",
+    "return self.conv(x).as_strided((len(x), 7, 3), (120, 2, 1))",
     "return self.temporal(x.flatten(2)) ** 2",
     "return F.layer_norm(self.conv(x), (6, 5)) + F.instance_norm(x, weight=self.conv.bias)",
     "return torch.stack(self.conv(x).unbind(3), 1) * F.interpolate(x, (1, 1))[:, None, :, :, 0]",
@@ -183,6 +196,8 @@ OTHER_BODIES = [
     "y = torch.zeros(x.shape); y[:, :2] = x[:, 2:]; return y",
     "y = self.conv(x)\nwith torch.no_grad():\n    y.mul_(2)\nreturn y",
     "y = self.conv(x)\nif y.requires_grad:\n    y.register_hook(torch.neg)\nreturn y",
+    "return self.conv(x)[:, 1:].as_strided((len(x), 7), (120, 2))",
+    "return F.rrelu(self.conv(x), training=True)",
     "return Reversal.apply(self.conv(x))",
     "return checkpoint(self.norm, x, use_reentrant=False)",
     "return scripted(self.conv(x))",
@@ -243,6 +258,25 @@ def test_a_graph_draws_the_random_numbers_of_pytorch(create_model, body):
     images, gradient = torch.randn(5, *SHAPE).numpy(), torch.randn(5, 3).numpy()
     assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
     assert not list_reasons(native)
+
+
+def test_a_mask_is_drawn_natively_and_a_profiler_changes_no_plan(create_model):
+    with cProfile.Profile():
+        split = split_model(create_model("return self.dropout(self.conv(x))"), 1, SHAPE)
+    assert not list_reasons(split)
+    assert list_torch_operators(split) == ([] if equals_pytorch() else ["bernoulli_"])
+
+
+def test_a_copy_of_a_model_keeps_its_plans(monkeypatch):
+    layers = nn.Conv2d(4, 2, 1), nn.Dropout(), nn.Softplus(), nn.Flatten(), nn.Linear(60, 3)
+    split = split_model(nn.Sequential(*layers), 1, SHAPE)
+    images, gradient = torch.randn(5, *SHAPE).numpy(), torch.randn(5, 3).numpy()
+    expected = take_step(split, images, gradient, 1)
+    assert "softplus" in list_torch_operators(split)
+    monkeypatch.delattr(TiledStage, "_create_plan")
+    copied = pickle.loads(pickle_model(split).data)
+    assert are_close(take_step(copied, images, gradient, 1), expected, 0)
+    assert not list_reasons(copied)
 
 
 def test_layers_that_code_without_a_graph_can_reach_run_in_pytorch(create_model):

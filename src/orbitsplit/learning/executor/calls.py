@@ -21,7 +21,8 @@ _BLOCK_ROW_COUNT = 32
 Kernel = enum.IntEnum(
     "Kernel",
     "COPY_CLIPS COPY_STRIDED MAP_VALUES SUM_PRODUCTS APPLY_SOFTMAX MULTIPLY_TABLES SELECT_MAXIMA "
-    "SUM_MOMENTS FINISH_MOMENTS FINISH_MOMENT_GRADIENTS TRANSFORM_WEIGHT CONVOLVE_PATCHES",
+    "SUM_MOMENTS FINISH_MOMENTS FINISH_MOMENT_GRADIENTS TRANSFORM_WEIGHT CONVOLVE_PATCHES "
+    "DRAW_BERNOULLI",
     start=0,
 )
 Formula = enum.IntEnum("Formula", "ACTIVATE DIFFERENTIATE COMBINE", start=0)
@@ -66,6 +67,7 @@ class Instruction:
     divided: Collection[Buffer]
     list_calls: Callable[[int], list[Call]]
     cycle_count: float = math.inf  # an estimate, to choose between storing and recomputing
+    value_count: int | None = None  # the most that it uses of a divided buffer, if not all
     is_required: bool = False  # even if nothing reads its outputs
 
 
@@ -142,7 +144,9 @@ def _create_strided_instruction(
     if kernel == Kernel.COPY_STRIDED or activation.function.name not in _LINEAR_FUNCTIONS:
         cycle_count *= 5
     inputs = list_buffers(*views[1:])
-    return Instruction([views[0].buffer], inputs, divided, list_calls, cycle_count)
+    return Instruction(
+        [views[0].buffer], inputs, divided, list_calls, cycle_count, math.prod(shape)
+    )
 
 
 def _move_view(view: View, offset: int) -> View:

@@ -32,16 +32,16 @@ from orbitsplit.learning.executor.views import (
     create_similar_view,
     create_view,
     list_default_axes,
+    view_buffer,
 )
 from orbitsplit.learning.layout import Array
 from orbitsplit.units import round_up
 
 PANEL_WIDTH = 64  # A wider weight is packed in panels, each of which stays in the cache.
 MIN_UNPADDED_CHANNEL_COUNT = 8  # With fewer inputs, one tap is too few rows for a product.
-MIN_WINOGRAD_CHANNEL_COUNT = 12
-# Of the multiplications of the direct method, and of a clip's patches for each filter's value.
-MAX_WINOGRAD_FRACTION = 0.45
-MIN_PATCH_RATIO = 1 / 4096
+# The costs of Winograd's method, in vector multiplications: of transforming one vector of a patch's
+# inputs, of its outputs, and a clip's share of transforming one vector of the filters
+TRANSFORM_COSTS = (300, 200, 1)
 _PATCH_GROUP_SIZE = 16  # as in kernels/native/winograd_passes.h
 _IMAGE_ORDER = list_default_axes(4)
 
@@ -92,10 +92,37 @@ def convolve_images(
     if weight.shape[1] < MIN_UNPADDED_CHANNEL_COUNT and not is_depthwise:
         inputs, trimmed = _pad_images(graph, inputs, trimmed)
     inputs = graph.arrange_view(inputs, _IMAGE_ORDER)
+    count = math.gcd(LANE_COUNT // weight.shape[0] or 1, trimmed[1].output_size)
+    if count > 1 and group_count == trimmed[1].dilation == 1:
+        return _convolve_column_groups(graph, inputs, weight, bias, trimmed, count)
     kind = (
         _WinogradConvolution if _is_winograd_faster(weight, trimmed, group_count) else _Convolution
     )
     return kind(graph, inputs, weight, bias, trimmed, group_count).compute_output()
+
+
+def _convolve_column_groups(
+    graph: Graph, inputs: View, weight: View, bias: View | None, axes: list[Geometry], count: int
+) -> View:
+    """Fill the vectors of few output channels: `count` adjacent outputs count as one pixel."""
+    rows, columns = axes
+    channel_count, tap_count = weight.shape[0], columns.tap_count + (count - 1) * columns.stride
+    parts = [
+        (weight, (index * channel_count, 0, 0, index * columns.stride)) for index in range(count)
+    ]
+    weight = place_views(graph, parts, (count * channel_count, *weight.shape[1:3], tap_count), 0)
+    if bias:
+        bias = graph.arrange_view(
+            graph.reshape_view(bias.broadcast_to((count, channel_count)), weight.shape[:1]), [0]
+        )
+    groups = columns._replace(
+        output_size=columns.output_size // count, tap_count=tap_count, stride=columns.stride * count
+    )
+    output = _Convolution(graph, inputs, weight, bias, [rows, groups], 1).compute_output()
+    shape = (inputs.shape[0], channel_count, rows.output_size, columns.output_size)
+    return output._replace(
+        shape=shape, strides=view_buffer(output.buffer, shape, _IMAGE_ORDER).strides
+    )
 
 
 def _pad_images(graph: Graph, inputs: View, axes: list[Geometry]) -> tuple[View, list[Geometry]]:
@@ -113,14 +140,19 @@ def _pad_images(graph: Graph, inputs: View, axes: list[Geometry]) -> tuple[View,
 
 def _is_winograd_faster(weight: View, axes: Sequence[Geometry], group_count: int) -> bool:
     """It must not depend on the clip count, so that a clip's output does not."""
-    if group_count > 1 or any(axis[2:5] != (3, 1, 1) for axis in axes):
+    tap_count = axes[0].tap_count
+    if (
+        group_count > 1
+        or tap_count not in (3, 5)
+        or any(axis[2:5] != (tap_count, 1, 1) for axis in axes)
+    ):
         return False
-    patch_count = math.prod(-(-axis.output_size // 4) for axis in axes)
-    return (
-        min(weight.shape[:2]) >= MIN_WINOGRAD_CHANNEL_COUNT
-        and 36 * patch_count <= MAX_WINOGRAD_FRACTION * _count_products(axes)
-        and patch_count >= MIN_PATCH_RATIO * math.prod(weight.shape[:2])
-    )
+    patch_count = math.prod(-(-axis.output_size // (7 - tap_count)) for axis in axes)
+    output_count, input_count = (-(-count // LANE_COUNT) for count in weight.shape[:2])
+    filter_count = 36 * input_count * LANE_COUNT * output_count
+    counts = (patch_count * input_count, patch_count * output_count, filter_count)
+    cost = patch_count * filter_count + np.dot(counts, TRANSFORM_COSTS)
+    return bool(cost < _count_products(axes) * weight.shape[1] * output_count)
 
 
 def _count_products(axes: Sequence[Geometry]) -> int:
@@ -331,7 +363,7 @@ class _WinogradConvolution(_Convolution):
 
     def _emit_output(self) -> None:
         filters = _create_elements(round_up(self._input_count, LANE_COUNT), self._output_count)
-        strides = (self._output_count, 9 * self._output_count)
+        strides = (self._output_count, self._tap_count * self._output_count)
         self._emit_transform(filters, self._packed, self._inputs, self._output, strides)
         padding = [axis.padding for axis in self._axes]
         self._emit_patches(self._output, self._inputs, filters, self._bias, padding)
@@ -341,15 +373,15 @@ class _WinogradConvolution(_Convolution):
         self._graph.emit_fill(filters)
         padding = [axis.padding for axis in self._axes]
         self._emit_patches(gradient, self._inputs, filters, None, padding, is_gradient=True)
-        strides = (self._output_count, 9 * self._output_count)
+        strides = (self._output_count, self._tap_count * self._output_count)
         self._emit_transform(filters, target, self._inputs, gradient, strides, is_gradient=True)
 
     def _emit_input_gradient(self, gradient: View, result: View) -> None:
         filters = _create_elements(round_up(self._output_count, LANE_COUNT), self._input_count)
         tap_stride = self._input_count * self._output_count
-        last_tap = self._transpose_weight()._replace(offset=8 * tap_stride)
+        last_tap = self._transpose_weight()._replace(offset=(self._tap_count - 1) * tap_stride)
         self._emit_transform(filters, last_tap, gradient, result, (-tap_stride, self._input_count))
-        padding = [2 - axis.padding for axis in self._axes]
+        padding = [axis.tap_count - 1 - axis.padding for axis in self._axes]
         self._emit_patches(result, gradient, filters, None, padding)
 
     def _emit_transform(
@@ -361,7 +393,13 @@ class _WinogradConvolution(_Convolution):
         strides: Shape,
         is_gradient: bool = False,
     ) -> None:
-        parameters = (inputs.shape[1], output.shape[1], *strides, is_gradient)
+        parameters = (
+            self._axes[0].tap_count,
+            inputs.shape[1],
+            output.shape[1],
+            *strides,
+            is_gradient,
+        )
         call = Call(Kernel.TRANSFORM_WEIGHT, [filters, weight], parameters)
         target, source = (weight, filters) if is_gradient else (filters, weight)
         instruction = Instruction([target.buffer], list_buffers(source), (), lambda _: [call])
@@ -383,7 +421,8 @@ class _WinogradConvolution(_Convolution):
 
         def list_calls(count: int) -> list[Call]:
             operands = [output, inputs, filters, *scratch, bias]
-            return [Call(Kernel.CONVOLVE_PATCHES, operands, (count, *sizes, *padding, is_gradient))]
+            parameters = (self._axes[0].tap_count, count, *sizes, *padding, is_gradient)
+            return [Call(Kernel.CONVOLVE_PATCHES, operands, parameters)]
 
         ordered = [filters, inputs, output] if is_gradient else [output, inputs, filters, bias]
         self._emit_calls(ordered, list_calls, scratch)

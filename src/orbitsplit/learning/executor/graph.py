@@ -104,7 +104,9 @@ class Graph:
     def get_accumulator(self, view: View) -> View:
         """Return the memory to which instructions add terms of the gradient of `view`."""
         if view.buffer not in self._accumulators:
-            self.emit_fill(_view_values(self._create_accumulator(view.buffer)))
+            accumulator = self._create_accumulator(view.buffer)
+            if not accumulator.region:  # The caller supplies zeros.
+                self.emit_fill(_view_values(accumulator))
         return view._replace(buffer=self._accumulators[view.buffer], needs_gradient=False)
 
     def add_gradient(self, view: Term | None, term: View, factor: Term = 1.0) -> None:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import torch
 
 from orbitsplit.learning.executor.calls import create_clip_copy
+from orbitsplit.learning.executor.dropout import create_bernoulli, equals_pytorch
 from orbitsplit.learning.executor.encoding import encode_program
 from orbitsplit.learning.executor.graph import Graph
 from orbitsplit.learning.executor.operators import TRANSLATORS
@@ -21,7 +22,11 @@ from orbitsplit.learning.executor.program import (
 )
 from orbitsplit.learning.executor.recording import Node, Recording, Value, aten, map_leaves
 from orbitsplit.learning.executor.scheduling import Loop, schedule_loops
-from orbitsplit.learning.executor.torch_operation import TorchOperation, is_native
+from orbitsplit.learning.executor.torch_operation import (
+    TorchOperation,
+    create_recorded_view,
+    is_native,
+)
 from orbitsplit.learning.executor.views import (
     Buffer,
     Region,
@@ -43,7 +48,6 @@ class Plan(NamedTuple):
     tensor_regions: list[Region]
     gradient_regions: list[Region]  # of the parameters on which the output depends
     tied_names: list[tuple[str, str]]  # of such a parameter, and another name that it has
-    counter_names: list[str]  # Each forward pass adds 1 to these tensors.
     is_random: bool
     may_overwrite_input: bool  # with its gradient
     torch_operators: list[str]  # those without a kernel
@@ -90,7 +94,6 @@ def plan_pass(
             for alias in trained_names[name]
             if alias != name
         ],
-        lowering.counter_names,
         any(node.is_random() for node in recording.nodes),
         _find_last_loop(backward, INPUT) <= _find_last_loop(backward, INPUT_GRADIENT),
         lowering.torch_operators,
@@ -123,7 +126,7 @@ class _Lowering:
     def __init__(self, recording: Recording, trained_names: Container[str]) -> None:
         self.graph = Graph(recording.input.shape[0])
         self.views: dict[Value, View] = {}
-        self.counter_names: list[str] = []
+        self._counters: dict[Value, View] = {}
         self.torch_operators: list[str] = []
         self._trained_names, self._order = trained_names, Buffer(0)
         inputs = [value for node in recording.nodes for value in node.list_inputs()]
@@ -149,6 +152,15 @@ class _Lowering:
             raise NotImplementedError("a tensor is too large")
         if (names := node.list_updated_names()) and node.operator != aten.native_batch_norm.default:
             return self._lower_counter(node, names)
+        if (
+            node.operator == aten.bernoulli_.float
+            and is_native(mask := node.outputs[0])
+            and equals_pytorch()
+        ):
+            view = self.views[mask] = create_recorded_view(mask, True)
+            return self.graph.instructions.append(
+                create_bernoulli(view.buffer, node.arguments["p"], self._order)
+            )
         views = {}
         for value in node.list_inputs():
             if is_native(value) or value.name:
@@ -167,7 +179,10 @@ class _Lowering:
         is_counter = node.operator.overloadpacket == aten.add_ and operands == [1, 1]
         if not is_counter or value.dtype != torch.int64 or node.outputs[0] in self._used_values:
             raise NotImplementedError(f"{node.operator} updates {names[0]}")
-        self.counter_names += names
+        if value not in self._counters:  # A session holds it as float32.
+            buffer = Buffer(math.prod(value.shape), region=Region("tensor", value.name))
+            self._counters[value] = view_buffer(buffer, value.shape)
+        self.graph.emit_map(self._counters[value], self._counters[value], 1.0, 1.0)
 
     def _translate_node(self, node: Node, views: dict[Value, View]) -> None:
         if not all(value in views for value in node.list_inputs()):

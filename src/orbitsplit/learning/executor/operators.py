@@ -11,6 +11,8 @@ import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import numpy as np
+
 from orbitsplit.learning.executor.calls import Activation, Function, Term
 from orbitsplit.learning.executor.convolution import Geometry, convolve_images
 from orbitsplit.learning.executor.graph import Graph
@@ -25,7 +27,7 @@ from orbitsplit.learning.executor.pointwise import (
 )
 from orbitsplit.learning.executor.pooling import average_windows, select_maxima
 from orbitsplit.learning.executor.products import multiply_matrices
-from orbitsplit.learning.executor.views import Shape, View
+from orbitsplit.learning.executor.views import Shape, View, view_constant
 
 Shapes = Sequence[Shape]
 Outputs = View | Sequence[View | None]
@@ -211,10 +213,15 @@ def _reduce_axes(
 TRANSLATORS |= {name: functools.partial(_reduce_axes, name == "mean") for name in ("sum", "mean")}
 
 
-@_translate("_softmax")
-def _apply_softmax(graph: Graph, shapes: Shapes, inputs: View, axis: int, _: bool) -> Outputs:
+def _apply_softmax(
+    is_safe: bool, graph: Graph, shapes: Shapes, inputs: View, axis: int, _: Any
+) -> Outputs:
     _require(inputs.shape)
-    return apply_softmax(graph, inputs, axis % len(inputs.shape))
+    return apply_softmax(graph, inputs, axis % len(inputs.shape), is_safe)
+
+
+TRANSLATORS["_softmax"] = functools.partial(_apply_softmax, False)
+TRANSLATORS["_safe_softmax"] = functools.partial(_apply_softmax, True)
 
 
 @_translate("mm", "bmm")
@@ -242,13 +249,18 @@ def _apply_attention(
     graph: Graph, shapes: Shapes, query: View, key: View, value: View, *options: Any
 ) -> Outputs:
     dropout, is_causal, mask, scale = options
-    _require(not dropout and not is_causal and mask is None and query.shape[:2] == key.shape[:2])
-    query = apply_affine(graph, query, query.shape[-1] ** -0.5 if scale is None else scale, 0.0)
+    _require(not dropout and query.shape[:2] == key.shape[:2])
+    shape = (*query.shape[:3], key.shape[2])
+    if is_causal:
+        mask = view_constant(np.where(np.tri(*shape[2:]), 0, -np.inf))
+    scale = query.shape[-1] ** -0.5 if scale is None else scale
     query, key, value = (
-        graph.reshape_view(view, (math.prod(view.shape[:2]), *view.shape[2:]))
+        graph.reshape_view(view, (math.prod(shape[:2]), *view.shape[2:]))
         for view in (query, key, value)
     )
-    weights = apply_softmax(graph, multiply_matrices(graph, query, key.swap_axes(1, 2)), 2)
+    logits = graph.reshape_view(multiply_matrices(graph, query, key.swap_axes(1, 2)), shape)
+    weights = apply_softmax(graph, apply_affine(graph, logits, scale, mask or 0.0), 3, True)
+    weights = graph.reshape_view(weights, (query.shape[0], *shape[2:]))
     return [graph.reshape_view(multiply_matrices(graph, weights, value), shapes[0]), None]
 
 

@@ -16,6 +16,7 @@ from orbitsplit.learning.executor.calls import (
     Kernel,
     Term,
     find_divided_buffers,
+    list_buffers,
 )
 from orbitsplit.learning.executor.graph import Graph
 from orbitsplit.learning.executor.views import (
@@ -106,17 +107,22 @@ def apply_layer_norm(graph: Graph, inputs: View, axis_count: int, epsilon: float
     return apply_affine(graph, centered, inverse, 0.0)
 
 
-def apply_softmax(graph: Graph, inputs: View, axis: int) -> View:
+def apply_softmax(graph: Graph, inputs: View, axis: int, is_safe: bool) -> View:
+    """If `is_safe`, the result is zero where all inputs are -infinity."""
     order = [*(other for other in inputs.list_axes() if other != axis), axis]
     inputs, length = graph.arrange_view(inputs, order), inputs.shape[axis]
-    output = graph.emit_copy(create_view(inputs.shape, inputs.buffer.is_batched, order), inputs)
+    output = create_view(inputs.shape, inputs.buffer.is_batched, order)
     row_count, zeros = output.value_count // length, create_constant(np.zeros(length, np.float32))
 
     def list_calls(tile_count: int) -> list[Call]:
-        return [Call(Kernel.APPLY_SOFTMAX, [output, zeros], (row_count // tile_count, length))]
+        parameters = (row_count // tile_count, length, is_safe)
+        return [Call(Kernel.APPLY_SOFTMAX, [output, inputs, zeros], parameters)]
 
-    divided = find_divided_buffers([output], [(row_count, (length,))], graph.clip_count)
-    graph.instructions.append(Instruction([output.buffer], [output.buffer], divided, list_calls))
+    rows = [(row_count, (length, length))]
+    divided = find_divided_buffers([output, inputs], rows, graph.clip_count)
+    graph.instructions.append(
+        Instruction([output.buffer], list_buffers(inputs), divided, list_calls)
+    )
 
     def differentiate(gradient: View) -> None:
         sums = sum_axes(graph, apply_affine(graph, gradient, output, 0.0), [axis], -1)

@@ -27,7 +27,10 @@ def multiply_matrices(graph: Graph, left: View, right: View, bias: View | None =
             factor = _arrange_rows(graph, transposed._replace(needs_gradient=False))
             _emit_product(graph, result, gradient, factor, None)
             graph.add_gradient(left, result)
-        if right.needs_gradient:
+        if right.needs_gradient and _has_rows(transposed) and not right.buffer.is_batched:
+            target = graph.get_accumulator(transposed)  # as a linear layer stores its weight
+            _emit_product(graph, target, gradient.swap_axes(1, 2), left, target)
+        elif right.needs_gradient:
             target = graph.get_accumulator(right)
             _emit_product(graph, target, left.swap_axes(1, 2), gradient, target)
         graph.add_gradient(bias and bias.broadcast_to(output.shape), gradient)
@@ -35,10 +38,13 @@ def multiply_matrices(graph: Graph, left: View, right: View, bias: View | None =
     return graph.record_operation(output, [left, right, bias], differentiate)
 
 
+def _has_rows(view: View) -> bool:
+    """Return whether the rows are distinct, and their values adjacent."""
+    return (view.strides[2] == 1 or view.shape[2] == 1) and not view.is_broadcast()
+
+
 def _arrange_rows(graph: Graph, view: View) -> View:
-    """Return `view`, or a copy, with distinct rows of adjacent values."""
-    has_rows = (view.strides[2] == 1 or view.shape[2] == 1) and not view.is_broadcast()
-    return view if has_rows else graph.arrange_view(view, range(3))
+    return view if _has_rows(view) else graph.arrange_view(view, range(3))
 
 
 def _emit_product(
@@ -69,6 +75,7 @@ def _emit_product(
 
     inputs = list_buffers(left, right, None if initial is output else initial)
     cycle_count = estimate_product_cycles(output.value_count, left.shape[2])
+    value_count = max((view.value_count for view in views if view.buffer in divided), default=0)
     graph.instructions.append(
-        Instruction([output.buffer], inputs, divided, list_calls, cycle_count)
+        Instruction([output.buffer], inputs, divided, list_calls, cycle_count, value_count)
     )

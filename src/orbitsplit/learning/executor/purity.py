@@ -1,6 +1,7 @@
 """Decides whether Python code has consulted anything but its arguments and its objects."""
 
 import contextlib
+import cProfile
 import sys
 from collections.abc import Iterator
 from types import FrameType, ModuleType
@@ -35,7 +36,10 @@ class CallWatcher:
         try:
             yield
         finally:
-            sys.setprofile(previous_function)
+            if isinstance(previous_function, cProfile.Profile):  # It is no function.
+                previous_function.enable()
+            else:
+                sys.setprofile(previous_function)
 
     def _inspect_event(self, frame: FrameType, event: str, function: Any) -> None:
         if event == "c_call" and not _is_pure(function) and not _is_own_call(frame):

@@ -35,6 +35,7 @@ _SHAPE_READERS = (
     *(aten.empty_like, aten.zeros_like, aten.ones_like, aten.full_like, aten.new_empty_strided),
     *(aten.new_empty, aten.new_zeros, aten.new_ones, aten.new_full),
 )
+_STORAGE_READER_PREFIXES = ("as_strided", "set_", "resize")
 _DYNAMIC_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
 
 
@@ -254,6 +255,8 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         values = list(map(_describe_tensor, outputs))
         self.nodes.append(Node(operator, arguments, values, torch.is_grad_enabled()))
         if len(modified) == 1 and not self._get_name(modified[0]):
+            if list(map(_get_storage_key, outputs)) != list(map(_get_storage_key, modified)):
+                raise NotStaticError("it modifies another tensor than its result")
             outputs = modified
             if torch.Tag.inplace_view not in operator.tags:
                 self._writes[_get_storage_key(modified[0])].append(modified[0])
@@ -277,6 +280,10 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             is_dynamic = any(each.dtype in (torch.bool, torch.uint8) for each in masks)
         if is_dynamic or not self.is_call_visible or torch.is_autocast_enabled("cpu"):
             raise NotStaticError("it depends on values, or runs in TorchScript or in autocast")
+        if operator.overloadpacket.__name__.startswith(_STORAGE_READER_PREFIXES):
+            tensor = arguments["self"]
+            if tensor.nbytes != tensor.untyped_storage().nbytes() or 0 in tensor.stride():
+                raise NotStaticError("it addresses the memory outside a view")
         if operator is aten.native_batch_norm.default:
             if not all(map(self._get_name, modified)):
                 raise NotStaticError("its running statistics are not in the state_dict")

@@ -10,12 +10,18 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from orbitsplit.learning.executor.calls import LANE_COUNT, Instruction
 from orbitsplit.learning.executor.views import Buffer
 
 # These are constants because the tiles decide the order of sums, and so a run's digests.
-TILE_VALUE_COUNT = 16384  # of a loop's largest buffer
 MEMORY_CYCLE_COUNT = 8 / LANE_COUNT  # of writing or reading one value outside the cache
+CALL_CYCLE_COUNT = 150
+# The cycles for each vector of a working set: in a core's share of the L2 cache, in L3, and beyond.
+WORKING_VALUE_COUNTS = (48_000, 300_000, 10_000_000)
+VECTOR_CYCLE_COUNTS = (1.5, 5, 30)
+_LIVE_BUFFER_COUNT = 4  # of a tile's largest size
 
 
 @dataclass
@@ -45,7 +51,7 @@ def schedule_loops(
         _remove_unused_instructions(loop, stored)
         if any(instruction.divided for instruction in loop.instructions):
             _recompute_inputs(loop, producers, stored)
-            loop.tile_count = _choose_tile_count(loop, clip_count)
+            loop.tile_count = choose_tile_count(loop, clip_count)
         for instruction in loop.instructions:
             stored.update(set(instruction.inputs) - loop.recomputed)
     return forward, loops[len(forward) :]
@@ -138,15 +144,28 @@ def _recompute_inputs(
         append_instruction(instruction)
 
 
-def _choose_tile_count(loop: Loop, clip_count: int) -> int:
-    """Each tile reads all of the loop's weights, so large ones need large tiles."""
-    largest_count, shared = 0, set()
+def choose_tile_count(loop: Loop, clip_count: int) -> int:
+    """Each tile reads all of the loop's weights, but a large tile does not stay in the cache."""
+    divided_counts, shared_counts = [], []
     for instruction in loop.instructions:
         for buffer in (*instruction.inputs, *instruction.outputs):
             if buffer in instruction.divided:
-                largest_count = max(largest_count, buffer.value_count)
-            else:
-                shared.add(buffer)
-    limit = max(TILE_VALUE_COUNT, max((buffer.value_count for buffer in shared), default=0) // 4)
-    counts = [count for count in range(1, clip_count) if clip_count % count == 0]
-    return next((count for count in counts if largest_count <= count * limit), clip_count)
+                divided_counts.append(min(buffer.value_count, instruction.value_count or math.inf))
+            else:  # A sum is read and written.
+                shared_counts += [buffer.value_count] * (1 + (buffer in instruction.outputs))
+
+    def estimate_transfer(working_count: float) -> float:
+        return (
+            float(np.interp(working_count, WORKING_VALUE_COUNTS, VECTOR_CYCLE_COUNTS)) / LANE_COUNT
+        )
+
+    def estimate_loop(tile_count: int) -> float:
+        tile_cycles = CALL_CYCLE_COUNT * len(loop.instructions) + shared_count * shared_cycles
+        working_count = _LIVE_BUFFER_COUNT * max(divided_counts) / tile_count
+        return tile_count * tile_cycles + sum(divided_counts) * estimate_transfer(working_count)
+
+    shared_count = sum(shared_counts)
+    shared_cycles = estimate_transfer(shared_count)
+    return min(
+        (count for count in range(1, clip_count + 1) if clip_count % count == 0), key=estimate_loop
+    )

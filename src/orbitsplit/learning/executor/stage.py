@@ -8,7 +8,6 @@ from typing import Any, NamedTuple
 import torch
 from torch import nn
 
-from orbitsplit.errors import JobError
 from orbitsplit.learning.executor.lowering import Plan, plan_pass
 from orbitsplit.learning.executor.program import (
     ARENA,
@@ -62,13 +61,15 @@ class TiledStage:
         self._torch_pass_count = TorchStage.pass_count  # when the modules' state was last initial
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"plans": {}, "_torch_pass_count": 0}
+        return vars(self) | {"_torch_pass_count": 0}
 
     def get_plan(self, clip_count: int, is_training: bool) -> Plan | str:
         if (key := (clip_count, is_training)) not in self.plans:
             try:
                 self.plans[key] = self._create_plan(clip_count, is_training)
-            except (NotStaticError, NotImplementedError, JobError) as error:
+            except MemoryError:
+                raise
+            except (Exception, NotStaticError) as error:  # The fallback reports the user's errors.
                 self.plans[key] = str(error)
         return self.plans[key]
 
@@ -90,8 +91,6 @@ class TiledStage:
             return result.copy(), context  # Its backward pass may read the original.
         self._check_state(lambda copies: self.fallback.forward(inputs, copies, seed), tensors)
         context = self._run_forward(plan, inputs, tensors, seed, output)
-        for name in plan.counter_names:
-            tensors[name][...] += 1
         if not plan.program.backward_steps:
             block_pool.release_block(context.arena)
         return context.memory[OUTPUT], context

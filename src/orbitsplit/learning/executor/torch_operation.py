@@ -1,5 +1,6 @@
 """Runs one operator that has no kernel in PyTorch, between the loops of a program."""
 
+import functools
 from collections.abc import Mapping
 from typing import Any
 
@@ -9,7 +10,7 @@ from torch import Tensor
 from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning.executor.calls import Call, Instruction, list_buffers
 from orbitsplit.learning.executor.graph import Graph
-from orbitsplit.learning.executor.recording import Node, Value, iterate_leaves, map_leaves
+from orbitsplit.learning.executor.recording import Node, Value, aten, iterate_leaves, map_leaves
 from orbitsplit.learning.executor.views import Buffer, View, create_view
 from orbitsplit.learning.layout import FloatArray
 from orbitsplit.learning.models.torch_stage import create_root, get_gradient, propagate_gradient
@@ -29,7 +30,9 @@ class TorchOperation:
         )
         self._needs_gradient = any(view.needs_gradient for view in self._inputs.values())
         self._outputs = {
-            value: _create_view(value, is_batched)._replace(needs_gradient=self._needs_gradient)
+            value: create_recorded_view(value, is_batched)._replace(
+                needs_gradient=self._needs_gradient
+            )
             for value in node.outputs
             if is_native(value)
         }
@@ -39,6 +42,16 @@ class TorchOperation:
             if all(value.shape)
         ):
             raise NotImplementedError(f"{node.operator} needs a gradient that is not float32")
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A finished plan needs no graph, and pickle cannot name an operator."""
+        operator = self._node.operator
+        names = operator.overloadpacket.__name__, operator._overloadname
+        return vars(self) | {"_graph": None, "_node": self._node._replace(operator=names)}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        operator = functools.reduce(getattr, state["_node"].operator, aten)
+        vars(self).update(state, _node=state["_node"]._replace(operator=operator))
 
     def compute_outputs(self) -> dict[Value, View]:
         self._emit_call(
@@ -129,7 +142,8 @@ def _list_axes(value: Value) -> list[int]:
     return [next(sorted_axes) if axis in axes else axis for axis in range(len(value.shape))]
 
 
-def _create_view(value: Value, is_batched: bool) -> View:
+def create_recorded_view(value: Value, is_batched: bool) -> View:
+    """Return a new buffer with the layout that `value` has in PyTorch."""
     return create_view(value.shape, is_batched, _list_axes(value))
 
 

@@ -34,7 +34,7 @@ class Stage(Protocol):
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
     ) -> Batch | None:
-        """Overwrite entries of `gradients`, and return the input's gradient if it has one.
+        """Write entries of `gradients`, which hold zeros, and return the input's gradient if it has one.
 
         A stage must not fetch the entry of a parameter without a gradient.
         """

@@ -9,6 +9,7 @@
 #include "activations.h"
 #include "maps.h"
 
+#include "bernoulli.h"
 #include "normalization.h"
 #include "products.h"
 #include "windows.h"
@@ -18,7 +19,7 @@ const KernelTable KERNEL_TABLE = {
     INSTRUCTION_SET_NAME,
     {copy_clips, copy_strided, map_values, sum_products, apply_softmax, multiply_tables,
      select_maxima, sum_moments, finish_moments, finish_moment_gradients, transform_weight,
-     convolve_patches},
+     convolve_patches, draw_bernoulli},
     forward_conv,
     backward_conv,
     forward_linear,

@@ -2,7 +2,8 @@
 
 enum { RANK = 5, ROW_AXIS = RANK - 2, COLUMN_AXIS = RANK - 1 };
 
-/* An operand's stride along the columns is 1, 0, or this for a constant in each lane of a vector. */
+/* An operand's stride along the columns is 1, 0, or this for a constant in each lane of a vector.
+ */
 enum { REPLICATED = -1 };
 
 /* With operands y, a, b, c, d and e:
@@ -46,7 +47,7 @@ typedef struct {
 } VectorGrid;
 
 INLINE Vector load_operand(const Value *source, bool is_broadcast, Index lane_count) {
-    return is_broadcast ? broadcast(*source) : load_partial(source, lane_count);
+    return is_broadcast ? broadcast(*source) : load_lanes(source, lane_count);
 }
 
 INLINE void map_grid(const VectorGrid *shared_grid, Value *const *matrices, const int formula,
@@ -61,9 +62,8 @@ INLINE void map_grid(const VectorGrid *shared_grid, Value *const *matrices, cons
         for (Index inner = grid.counts[1]; inner > 0; inner--) {
             Vector values[6];
             FOR_UNROLLED(index, operand_count)
-                values[index] = is_general ? load_operand(next[index], grid.is_broadcast[index],
-                                                          grid.lane_count)
-                                           : load_lanes(next[index], LANE_COUNT);
+                values[index] = load_operand(next[index], is_general && grid.is_broadcast[index],
+                                             is_general ? grid.lane_count : LANE_COUNT);
             if (formula == COMBINE)
                 values[3] = multiply_add(values[4], values[5], values[3]);
             const Vector x = multiply_add(values[1], values[2], values[3]);
@@ -135,38 +135,52 @@ FUNCTION void map_values(Value *const *operands, const void *parameters, Prefetc
 
 enum { SUM_BLOCK_ROW_COUNT = 64 }; /* It keeps a float32 sum short, and the rows in the cache. */
 
-INLINE void sum_matrix(const StridedParameters *call, Value *const *matrices) {
+/* If is_dense, no factor is broadcast along the columns, and they are whole vectors. */
+INLINE void sum_matrix(const StridedParameters *call, Value *const *matrices, const bool is_dense) {
     const Index row_count = call->sizes[ROW_AXIS], column_count = call->sizes[COLUMN_AXIS];
-    const Index *target = call->strides[0] + ROW_AXIS, *left = call->strides[1] + ROW_AXIS,
-                *right = call->strides[2] + ROW_AXIS;
-    const Index block_size = target[0] ? 1 : SUM_BLOCK_ROW_COUNT;
-    for (Index first_row = 0; first_row < row_count; first_row += block_size) {
-        const Index stop_row = get_minimum(first_row + block_size, row_count);
-        Value *totals = matrices[0] + first_row * target[0];
-        Vector row_sums = ZERO;
-        for (Index column = 0; column < column_count; column += LANE_COUNT) {
-            const Index lane_count = get_minimum(LANE_COUNT, column_count - column);
-            const Value *a = matrices[1] + (left[1] == 1) * column;
-            const Value *b = matrices[2] + (right[1] == 1) * column;
-            Vector sums = ZERO;
-            for (Index row = first_row; row < stop_row; row++)
-                sums = multiply_add(load_operand(a + row * left[0], !left[1], lane_count),
-                                    load_operand(b + row * right[0], !right[1], lane_count), sums);
-            if (target[1])
-                store_lanes(totals + column, load_lanes(totals + column, lane_count) + sums,
-                            lane_count);
-            else
-                row_sums += lane_count == LANE_COUNT ? sums : load_partial((Value *)&sums, lane_count);
-        }
-        if (!target[1])
-            *totals += sum_lanes(row_sums);
+    Index row_strides[3], column_strides[3];
+    FOR_UNROLLED(index, 3) {
+        row_strides[index] = call->strides[index][ROW_AXIS];
+        column_strides[index] = call->strides[index][COLUMN_AXIS];
     }
+#define LOAD_FACTOR(index)                                                                         \
+    load_operand(matrices[index] + row * row_strides[index] +                                      \
+                     (column_strides[index] == 1) * column,                                        \
+                 !is_dense && !column_strides[index], lane_count)
+#define FOR_EACH_VECTOR                                                                            \
+    for (Index column = 0, lane_count;                                                             \
+         lane_count = is_dense ? LANE_COUNT : get_minimum(LANE_COUNT, column_count - column),      \
+               column < column_count;                                                              \
+         column += LANE_COUNT)
+    for (Index row = 0; !column_strides[0] && row < row_count; row++) {
+        Vector sums = ZERO;
+        FOR_EACH_VECTOR {
+            const Vector product = LOAD_FACTOR(1) * LOAD_FACTOR(2);
+            sums += is_dense ? product : load_lanes((const Value *)&product, lane_count);
+        }
+        matrices[0][row * row_strides[0]] += sum_lanes(sums);
+    }
+    const Index block_size = row_strides[0] ? 1 : SUM_BLOCK_ROW_COUNT;
+    for (Index first_row = 0; column_strides[0] && first_row < row_count; first_row += block_size)
+        FOR_EACH_VECTOR {
+            Value *totals = matrices[0] + first_row * row_strides[0] + column;
+            Vector sums = ZERO;
+            for (Index row = first_row; row < get_minimum(first_row + block_size, row_count); row++)
+                sums = multiply_add(LOAD_FACTOR(1), LOAD_FACTOR(2), sums);
+            store_lanes(totals, load_lanes(totals, lane_count) + sums, lane_count);
+        }
+#undef LOAD_FACTOR
+#undef FOR_EACH_VECTOR
 }
 
 /* y += a * b, where y has stride 0 along the axes of the sum. */
 FUNCTION void sum_products(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
     const StridedParameters *call = parameters;
-    FOR_EACH_MATRIX(call, operands, matrices, sum_matrix(call, matrices));
+    const bool is_dense = call->sizes[COLUMN_AXIS] % LANE_COUNT == 0 &&
+                          call->strides[1][COLUMN_AXIS] && call->strides[2][COLUMN_AXIS];
+    FOR_EACH_MATRIX(call, operands, matrices,
+                    is_dense ? sum_matrix(call, matrices, true)
+                             : sum_matrix(call, matrices, false));
 }
 
 /* y = a, with any strides. */
@@ -176,7 +190,8 @@ FUNCTION void copy_strided(Value *const *operands, const void *parameters, Prefe
     const Index *target = call->strides[0] + ROW_AXIS, *source = call->strides[1] + ROW_AXIS;
     FOR_EACH_MATRIX(call, operands, matrices, {
         if (target[1] == 1 && source[0] == 1)
-            transpose_matrix(matrices[1], source[1], column_count, row_count, matrices[0], target[0]);
+            transpose_matrix(matrices[1], source[1], column_count, row_count, matrices[0],
+                             target[0]);
         else
             for (Index row = 0; row < row_count; row++)
                 for (Index column = 0; column < column_count; column++)
@@ -193,13 +208,28 @@ typedef struct {
 FUNCTION void copy_clips(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
     const ClipParameters *call = parameters;
     for (Index clip = 0; clip < call->clip_count; clip++) {
-        Value *inner = operands[0] + clip * call->value_count, *outer = ((Value **)operands[1])[clip];
-        memcpy(call->is_store ? outer : inner, call->is_store ? inner : outer, 4 * call->value_count);
+        Value *inner = operands[0] + clip * call->value_count,
+              *outer = ((Value **)operands[1])[clip];
+        memcpy(call->is_store ? outer : inner, call->is_store ? inner : outer,
+               4 * call->value_count);
     }
 }
 
-/* Operands: the rows, which it replaces, and a row of zeros. Parameters: their count and length. */
+typedef struct {
+    Index row_count, length, is_safe; /* A safe softmax of only -infinity is zero. */
+} SoftmaxParameters;
+
+/* Operands: the output, the input, and a row of zeros. */
 FUNCTION void apply_softmax(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
-    const Index *sizes = parameters;
-    compute_softmax((float *)operands[0], (const float *)operands[1], sizes[0], sizes[1], 1);
+    const SoftmaxParameters call = *(const SoftmaxParameters *)parameters;
+    float *output = memcpy(operands[0], operands[1], 4 * call.row_count * call.length);
+    compute_softmax(output, (const float *)operands[2], call.row_count, call.length, 1);
+    for (Index start = 0; call.is_safe && start < call.row_count * call.length;
+         start += call.length) {
+        Index count = 0;
+        while (count < call.length && operands[1][start + count] == -__builtin_inff())
+            count++;
+        if (count == call.length)
+            memset(output + start, 0, 4 * call.length);
+    }
 }

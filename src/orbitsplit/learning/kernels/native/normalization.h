@@ -1,11 +1,12 @@
 /* The statistics of batch and group normalization. map_values applies their coefficients.
  *
- * A segment is the rows that share their statistics: those of one clip, or of the whole batch. A row
- * has width values, which are one or more pixels of channel_count channels. Each segment has
+ * A segment is the rows that share their statistics: those of one clip, or of the whole batch. A
+ * row has width values, which are one or more pixels of channel_count channels. Each segment has
  *
  *     sums         2 x width float64 values
  *     statistics   the rows SCALE, SHIFT, MEAN and INVERSE_DEVIATION
- *     corrections  the slope and the offset, in the input, of the statistics' part of its gradient */
+ *     corrections  the slope and the offset, in the input, of the statistics' part of its gradient
+ */
 
 enum { SCALE, SHIFT, MEAN, INVERSE_DEVIATION, STATISTIC_COUNT };
 
@@ -29,7 +30,8 @@ INLINE void add_to_sums(Sum *sums, const WideVector *values, Index lane_count) {
 /* Add the sums of x and x * x or, with gradients g, of g and g * (x - mean). */
 INLINE void sum_block(Sum *sums, const Value *inputs, const Value *gradients, const Value *means,
                       Index row_count, Index width, Index lane_count, const bool is_backward) {
-    /* The float32 sums are of the differences from a pivot, since the mean may dwarf the deviation. */
+    /* The float32 sums are of the differences from a pivot, since the mean may dwarf the deviation.
+     */
     const Vector pivot = load_lanes(is_backward ? means : inputs, lane_count);
     Vector first[2] = {ZERO, ZERO}, second[2] = {ZERO, ZERO};
     for (Index row = 0; row < row_count; row += 2)
@@ -38,7 +40,8 @@ INLINE void sum_block(Sum *sums, const Value *inputs, const Value *gradients, co
                 break;
             const Index offset = (row + half) * width;
             const Vector difference = load_lanes(inputs + offset, lane_count) - pivot;
-            const Vector factor = is_backward ? load_lanes(gradients + offset, lane_count) : difference;
+            const Vector factor =
+                is_backward ? load_lanes(gradients + offset, lane_count) : difference;
             first[half] += factor;
             second[half] = multiply_add(factor, difference, second[half]);
         }
@@ -65,7 +68,8 @@ FUNCTION void sum_moments(Value *const *operands, const void *parameters, Prefet
                 advance_prefetch(queue, 3 * row_count);
                 if (operands[2])
                     sum_block(sums, operands[1] + offset, operands[2] + offset,
-                              operands[3] + (STATISTIC_COUNT * segment + MEAN) * call.width + column,
+                              operands[3] + (STATISTIC_COUNT * segment + MEAN) * call.width +
+                                  column,
                               row_count, call.width, lane_count, true);
                 else
                     sum_block(sums, operands[1] + offset, NULL, NULL, row_count, call.width,
@@ -144,7 +148,8 @@ FUNCTION void finish_moment_gradients(Value *const *operands, const void *parame
             double offset = 0, slope = 0;
             for (Index channel = start; channel < start + call->group_size; channel++) {
                 const double total = fold_channel(call, sums, channel);
-                const double product = fold_channel(call, sums + width, channel) * inverse_deviation;
+                const double product =
+                    fold_channel(call, sums + width, channel) * inverse_deviation;
                 if (bias_gradient)
                     bias_gradient[channel] += total;
                 if (weight_gradient)

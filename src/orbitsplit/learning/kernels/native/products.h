@@ -27,7 +27,8 @@ typedef struct {
 enum { MAX_TERM_COUNT = 160, MAX_BLOCK_ROW_COUNT = 9, MAX_BLOCK_VECTOR_COUNT = REGISTER_COUNT / 8 };
 
 INLINE void multiply_blocks(const Product *shared_product, const int row_count,
-                            const int vector_count, const bool is_depthwise, const bool is_partial) {
+                            const int vector_count, const bool is_depthwise,
+                            const bool is_partial) {
     const Product product = *shared_product;
     const Index last_lane_count = is_partial ? product.last_lane_count : LANE_COUNT;
 #define LOAD_COLUMNS(source, vector)                                                               \
@@ -45,7 +46,8 @@ INLINE void multiply_blocks(const Product *shared_product, const int row_count,
             FOR_UNROLLED(vector, vector_count)
                 sums[row][vector] = ZERO;
         }
-        for (const OffsetPair *term = product.terms; term < product.terms + product.term_count; term++) {
+        for (const OffsetPair *term = product.terms; term < product.terms + product.term_count;
+             term++) {
             Vector factors[MAX_BLOCK_VECTOR_COUNT];
             FOR_UNROLLED(vector, vector_count)
                 factors[vector] = LOAD_COLUMNS(product.right + term->other, vector);
@@ -98,12 +100,12 @@ INLINE Index count_block_rows(Index vector_count) {
     macro(1, vectors) macro(2, vectors) macro(3, vectors) macro(4, vectors) macro(5, vectors)      \
         macro(6, vectors) macro(7, vectors) macro(8, vectors) macro(9, vectors)
 #define FOR_EACH_BLOCK_SHAPE(macro)                                                                \
-    FOR_EACH_ROW_COUNT(macro, 1) FOR_EACH_ROW_COUNT(macro, 2) FOR_EACH_ROW_COUNT(macro, 3)         \
-    FOR_EACH_ROW_COUNT(macro, 4)
+    FOR_EACH_ROW_COUNT(macro, 1)                                                                   \
+    FOR_EACH_ROW_COUNT(macro, 2) FOR_EACH_ROW_COUNT(macro, 3) FOR_EACH_ROW_COUNT(macro, 4)
 
 FOR_EACH_BLOCK_SHAPE(DEFINE_BLOCK_FUNCTION)
-static void (*const block_functions[])(const Product *, bool) = {
-    FOR_EACH_BLOCK_SHAPE(NAME_BLOCK_FUNCTION)};
+static void (*const block_functions[])(const Product *,
+                                       bool) = {FOR_EACH_BLOCK_SHAPE(NAME_BLOCK_FUNCTION)};
 
 /* Compute vector_count vectors of each row: in full blocks, and then one block of the rest. */
 INLINE void multiply_columns(Product product, Index vector_count, bool is_depthwise) {
@@ -120,7 +122,8 @@ INLINE void multiply_columns(Product product, Index vector_count, bool is_depthw
 }
 
 /* The terms are taken in blocks, whose part of the right operand stays in the cache. */
-FUNCTION void multiply_tables(Value *const *operands, const void *parameters, PrefetchQueue *queue) {
+FUNCTION void multiply_tables(Value *const *operands, const void *parameters,
+                              PrefetchQueue *queue) {
     const ProductParameters *call = parameters;
     const Index *strides = call->batch_strides, term_count = call->term_count;
     const Index block_size = term_count <= MAX_TERM_COUNT
@@ -131,10 +134,11 @@ FUNCTION void multiply_tables(Value *const *operands, const void *parameters, Pr
             for (Index column = 0, vector_count; column < call->column_count;
                  column += vector_count * LANE_COUNT) {
                 const Index remaining_count = count_slices(call->column_count - column);
-                vector_count = get_minimum(remaining_count == 5 ? 3 : remaining_count,
-                                           MAX_BLOCK_VECTOR_COUNT);
+                vector_count =
+                    get_minimum(remaining_count == 5 ? 3 : remaining_count, MAX_BLOCK_VECTOR_COUNT);
                 Value *output = operands[0] + item * strides[0] + column;
-                const Value *initial = operands[3] ? operands[3] + item * strides[3] + column : NULL;
+                const Value *initial =
+                    operands[3] ? operands[3] + item * strides[3] + column : NULL;
                 const Product product = {
                     .output = output,
                     .left = operands[1] + item * strides[1] + call->is_depthwise * column,

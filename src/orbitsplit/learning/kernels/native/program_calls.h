@@ -1,7 +1,8 @@
 /* The calls of a program, which learning/executor plans. Part of kernels.h.
  *
  * A kernel receives the addresses of its operands, and a struct of integer parameters. The
- * enumerations and the structs equal those of executor/calls.py. Offsets and strides count values. */
+ * enumerations and the structs equal those of executor/calls.py. Offsets and strides count values.
+ */
 
 enum {
     COPY_CLIPS,
@@ -16,12 +17,14 @@ enum {
     FINISH_MOMENT_GRADIENTS,
     TRANSFORM_WEIGHT,
     CONVOLVE_PATCHES,
+    DRAW_BERNOULLI,
     PROGRAM_KERNEL_COUNT,
 };
 
 enum { MAX_OPERAND_COUNT = 7, MAX_PREFETCH_RANGE_COUNT = 16 };
 
-/* The memory of the next tile. Kernels request it a few cache lines at a time while they compute. */
+/* The memory of the next tile. Kernels request it a few cache lines at a time while they compute.
+ */
 typedef struct {
     struct {
         const char *next, *end;

@@ -30,7 +30,8 @@ INLINE void scan_windows(Value *const *operands, const WindowParameters call, Pr
                 Vector gradient = is_backward ? load_lanes(gradients + pooled, lane_count) : ZERO;
                 for (Index index = 0; is_backward && index < window_size; index++) {
                     const Index offset = origin + offsets[index];
-                    const Predicate is_less = is_greater(maximum, load_lanes(input + offset, lane_count));
+                    const Predicate is_less =
+                        is_greater(maximum, load_lanes(input + offset, lane_count));
                     Vector term = blend(is_less, ZERO, gradient);
                     gradient = blend(is_less, gradient, ZERO);
                     if (call.adds_to_result)
