@@ -6,6 +6,8 @@ The split model is taken without the check that `run` makes, whose fallback woul
 import copy
 import cProfile
 import pickle
+import signal
+import time
 
 import pytest
 import torch
@@ -265,6 +267,24 @@ def test_a_mask_is_drawn_natively_and_a_profiler_changes_no_plan(create_model):
         split = split_model(create_model("return self.dropout(self.conv(x))"), 1, SHAPE)
     assert not list_reasons(split)
     assert list_torch_operators(split) == ([] if equals_pytorch() else ["bernoulli_"])
+
+
+def test_a_signal_handler_changes_no_plan(create_model):
+    model = create_model("return self.conv(x)")
+    handler = signal.signal(signal.SIGPROF, lambda *_: time.process_time())
+    signal.setitimer(signal.ITIMER_PROF, 1e-4, 1e-4)
+    try:
+        stage = split_model(model, 1, SHAPE).back.stages[0]
+        assert all(stage.has_plan(count) for count in range(2, 12))
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        signal.signal(signal.SIGPROF, handler)
+
+
+def test_a_lack_of_memory_selects_no_fallback(create_model):
+    model = create_model("return self.conv(x) + torch.zeros(2**60 if len(x) == 3 else 1)[0]")
+    with pytest.raises(MemoryError, match="for 3 clips"):
+        split_model(model, 1, SHAPE).back.stages[0].has_plan(3)
 
 
 def test_a_copy_of_a_model_keeps_its_plans(monkeypatch):

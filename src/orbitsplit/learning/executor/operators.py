@@ -252,7 +252,7 @@ def _apply_attention(
     _require(not dropout and query.shape[:2] == key.shape[:2])
     shape = (*query.shape[:3], key.shape[2])
     if is_causal:
-        mask = view_constant(np.where(np.tri(*shape[2:]), 0, -np.inf))
+        mask = view_constant(np.where(np.tri(shape[2], shape[3]), 0, -np.inf))
     scale = query.shape[-1] ** -0.5 if scale is None else scale
     query, key, value = (
         graph.reshape_view(view, (math.prod(shape[:2]), *view.shape[2:]))

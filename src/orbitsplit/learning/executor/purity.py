@@ -2,7 +2,10 @@
 
 import contextlib
 import cProfile
+import gc
+import signal
 import sys
+import traceback
 from collections.abc import Iterator
 from types import FrameType, ModuleType
 from typing import Any
@@ -21,6 +24,18 @@ _IMPURE_NAMES = frozenset(
     | {"apply", "_push_saved_tensors_default_hooks"}
 )
 _LIBRARY_PACKAGES = sys.stdlib_module_names | {"torch", "numpy"}
+
+
+@contextlib.contextmanager
+def pause_collector() -> Iterator[None]:
+    """A finalizer would count as part of the code, in whichever process happens to run it."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 class CallWatcher:
@@ -42,8 +57,10 @@ class CallWatcher:
                 sys.setprofile(previous_function)
 
     def _inspect_event(self, frame: FrameType, event: str, function: Any) -> None:
-        if event == "c_call" and not _is_pure(function) and not _is_own_call(frame):
-            self.impure_name = self.impure_name or function.__qualname__
+        if event == "c_call" and not (
+            self.impure_name or _is_pure(function) or _is_own_call(frame) or _is_in_handler(frame)
+        ):
+            self.impure_name = function.__qualname__
 
 
 def _is_pure(function: Any) -> bool:
@@ -58,6 +75,12 @@ def _is_pure(function: Any) -> bool:
             (kind for kind in reversed(kinds) if function.__name__ in vars(kind)), type(owner)
         ).__module__
     return module_name.partition(".")[0] in _PURE_MODULES and "random" not in module_name
+
+
+def _is_in_handler(frame: FrameType) -> bool:
+    """Return whether a signal has interrupted the code, as that of a sampling profiler does."""
+    codes = {getattr(signal.getsignal(each), "__code__", None) for each in signal.valid_signals()}
+    return any(caller.f_code in codes for caller, _ in traceback.walk_stack(frame))
 
 
 def _is_own_call(frame: FrameType | None) -> bool:

@@ -17,6 +17,7 @@ from torch.overrides import TorchFunctionMode
 
 from orbitsplit.learning.executor.purity import CallWatcher
 from orbitsplit.learning.executor.views import Shape
+from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT
 from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode, set_compiler_stance
 from orbitsplit.learning.seeding import digest_generators, save_generators
 
@@ -109,7 +110,6 @@ def record_pass(
     try:
         with (
             set_compiler_stance(stance="force_eager"),
-            torch.backends.mkldnn.flags(False, None, None, None),  # An LSTM then shows its steps.
             recorder,
             _CallFilter(recorder, watcher),
             watcher.watch_calls(),
@@ -161,6 +161,14 @@ def _describe_tensor(tensor: Tensor, **fields: Any) -> Value:
 
 def _get_storage_key(tensor: Tensor) -> int:
     return int(tensor.untyped_storage()._cdata)
+
+
+def _call_operator(operator: Any, positional: Any, keywords: dict[str, Any]) -> Any:
+    """The values of a variable do not matter, so a convolution needs only a few of its clips."""
+    if operator is not aten.convolution.default or len(positional[0]) <= PROBE_CLIP_COUNT:
+        return operator(*positional, **keywords)
+    part = operator(positional[0][:PROBE_CLIP_COUNT], *positional[1:], **keywords)
+    return part.new_empty_strided((len(positional[0]), *part.shape[1:]), part.stride()).fill_(1)
 
 
 class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
@@ -238,7 +246,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         if operator.namespace not in ("aten", "profiler") or arguments.get("generator") is not None:
             raise NotStaticError("it is not PyTorch's own, or has its own generator")
         if not is_variable:
-            return self._run_operator(operator, positional, keywords)
+            return self._run_operator(operator, positional, keywords, False)
         self._check_call(operator, arguments, modified)
         arguments = {
             key: map_leaves(Tensor, self.find_value, item) for key, item in arguments.items()
@@ -247,7 +255,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             key: map_leaves(Tensor, self._get_stand_in, item) for key, item in keywords.items()
         }
         result = self._run_operator(
-            operator, map_leaves(Tensor, self._get_stand_in, positional), keywords
+            operator, map_leaves(Tensor, self._get_stand_in, positional), keywords, True
         )
         outputs = list(iterate_leaves([result]))
         if not all(isinstance(output, Tensor) for output in outputs):
@@ -264,8 +272,14 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             self._track_tensor(output, value)
         return result
 
-    def _run_operator(self, operator: Any, positional: Any, keywords: dict[str, Any]) -> Any:
-        result = operator(*positional, **keywords)
+    def _run_operator(
+        self, operator: Any, positional: Any, keywords: dict[str, Any], is_variable: bool
+    ) -> Any:
+        result = (
+            _call_operator(operator, positional, keywords)
+            if is_variable
+            else operator(*positional, **keywords)
+        )
         if operator is aten.lift_fresh.default or not (
             operator.is_view or operator._schema.is_mutable
         ):
@@ -336,6 +350,8 @@ class _CallFilter(TorchFunctionMode):
         if function is functional.instance_norm and keywords["running_mean"] is None:
             tensors, inputs = (keywords["weight"], keywords["bias"]), arguments[0]
             return functional.group_norm(inputs, inputs.shape[1], *tensors, keywords["eps"])
+        if function is torch.lstm:  # It then shows its steps.
+            function = torch.backends.mkldnn.flags(False, None, None, None)(function)
         result = function(*arguments, **keywords)
         outputs = list(iterate_leaves([result]))
         is_recorded = recorder.call_count > call_count and all(

@@ -20,6 +20,7 @@ from orbitsplit.learning.executor.program import (
     block_pool,
     run_steps,
 )
+from orbitsplit.learning.executor.purity import pause_collector
 from orbitsplit.learning.executor.recording import (
     ImpureCallError,
     NotStaticError,
@@ -66,10 +67,11 @@ class TiledStage:
     def get_plan(self, clip_count: int, is_training: bool) -> Plan | str:
         if (key := (clip_count, is_training)) not in self.plans:
             try:
-                self.plans[key] = self._create_plan(clip_count, is_training)
-            except MemoryError:
-                raise
+                with pause_collector():
+                    self.plans[key] = self._create_plan(clip_count, is_training)
             except (Exception, NotStaticError) as error:  # The fallback reports the user's errors.
+                if _is_out_of_memory(error):  # Another process would have a plan.
+                    raise MemoryError(f"recording the model for {clip_count} clips") from error
                 self.plans[key] = str(error)
         return self.plans[key]
 
@@ -199,3 +201,11 @@ class TiledStage:
         if reasons or replaced:
             raise NotStaticError(reasons[0] if reasons else f"it replaces {replaced[0]}")
         return recording
+
+
+def _is_out_of_memory(error: BaseException | None) -> bool:
+    return error is not None and (
+        isinstance(error, MemoryError)
+        or "DefaultCPUAllocator" in str(error)
+        or _is_out_of_memory(error.__cause__)
+    )
