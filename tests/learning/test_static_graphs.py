@@ -183,6 +183,7 @@ OTHER_BODIES = [
     "return self.conv(x) * (time.time() > 0)",
     "return self.conv(x) * (datetime.datetime.now().year > 0)",
     "return self.conv(x) * os.path.exists('/')",
+    "return self.conv(x) * float(os.getenv('GAIN', 1))",
     "print(end=''); return self.conv(x)",
     "self.conv.bias.data.zero_(); return self.conv(x)",
     "self.conv.bias.data = self.conv.bias.data * 0.5; return self.conv(x)",

@@ -1,8 +1,10 @@
 """Decides when the user's code is repeated, to find a clock or an unseeded generator in it."""
 
 import contextlib
+import signal
 import sys
 import time
+import traceback
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FrameType
 
@@ -17,6 +19,12 @@ _UNREPEATABLE_NAMES = {
     *("default_rng", "RandomState", "SeedSequence", "PCG64", "MT19937", "Philox", "SFC64"),
     *("Random", "SystemRandom", "seed", "urandom", "secrets", "uuid1", "uuid4", "getpid"),
 }
+
+
+def is_in_signal_handler(frame: FrameType) -> bool:
+    """Return whether a signal has interrupted the user's code, as a sampling profiler's does."""
+    codes = {getattr(signal.getsignal(each), "__code__", None) for each in signal.valid_signals()}
+    return any(caller.f_code in codes for caller, _ in traceback.walk_stack(frame))
 
 
 class NameTracer:
@@ -36,7 +44,9 @@ class NameTracer:
         codes: set[CodeType] = set()
 
         def record_code(frame: FrameType, *_: object) -> None:
-            if str(frame.f_globals.get("__name__")).partition(".")[0] not in _TRUSTED_PACKAGES:
+            package = str(frame.f_globals.get("__name__")).partition(".")[0]
+            is_new = package not in _TRUSTED_PACKAGES and frame.f_code not in codes
+            if is_new and not is_in_signal_handler(frame):
                 codes.add(frame.f_code)
 
         previous_function = sys.gettrace()

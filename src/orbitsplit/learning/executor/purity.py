@@ -3,14 +3,15 @@
 import contextlib
 import cProfile
 import gc
-import signal
+import os
 import sys
-import traceback
 from collections.abc import Iterator
 from types import FrameType, ModuleType
 from typing import Any
 
 import torch
+
+from orbitsplit.learning.repeatability import is_in_signal_handler
 
 # Their built-in functions and methods depend on their arguments alone.
 _PURE_MODULES = frozenset(
@@ -57,10 +58,13 @@ class CallWatcher:
                 sys.setprofile(previous_function)
 
     def _inspect_event(self, frame: FrameType, event: str, function: Any) -> None:
-        if event == "c_call" and not (
-            self.impure_name or _is_pure(function) or _is_own_call(frame) or _is_in_handler(frame)
-        ):
-            self.impure_name = function.__qualname__
+        if event != "c_call" or self.impure_name:
+            return
+        is_environment = frame.f_globals is vars(os)  # `os.environ` is written in Python.
+        if _is_pure(function) and not is_environment:
+            return
+        if not (_is_own_call(frame) or is_in_signal_handler(frame)):
+            self.impure_name = "os.environ" if is_environment else function.__qualname__
 
 
 def _is_pure(function: Any) -> bool:
@@ -75,12 +79,6 @@ def _is_pure(function: Any) -> bool:
             (kind for kind in reversed(kinds) if function.__name__ in vars(kind)), type(owner)
         ).__module__
     return module_name.partition(".")[0] in _PURE_MODULES and "random" not in module_name
-
-
-def _is_in_handler(frame: FrameType) -> bool:
-    """Return whether a signal has interrupted the code, as that of a sampling profiler does."""
-    codes = {getattr(signal.getsignal(each), "__code__", None) for each in signal.valid_signals()}
-    return any(caller.f_code in codes for caller, _ in traceback.walk_stack(frame))
 
 
 def _is_own_call(frame: FrameType | None) -> bool:
