@@ -2,12 +2,15 @@
 
     python benchmarks/pool_baseline.py benchmarks/scenarios/lab.toml --rounds 5
 
-Each relay trains the unsplit model by SGD on the concatenated batches of its selected sensors. There
-are no links, replicas, files or evaluations. The last line is the clips per second of the median
-round, after one warm-up round. Of a sweep file, the first job is trained.
+Each relay trains the unsplit model on the concatenated batches of its selected sensors, with the
+scenario's optimiser, clipping, augmentation and loss. There are no links, replicas, files or
+evaluations. A line for each distinct workload of a sweep has the clips per second of its median
+round, after one warm-up round. The last line has those of all jobs, each to `stop.max_versions`.
 """
 
 import argparse
+import gc
+import itertools
 import multiprocessing
 import os
 import statistics
@@ -15,18 +18,14 @@ import sys
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import torch
 from common import SCENARIO_DIRECTORY, add_setting_options
-from torch import nn
+from pool_workload import Workload
 
 from orbitsplit import InputError, Scenario, load_sweep
-from orbitsplit.data.datasets import load_dataset
-from orbitsplit.data.partition import build_partition
-from orbitsplit.fleet.relays import build_relays
-from orbitsplit.fleet.sensors import build_sensors
-from orbitsplit.learning.models.architecture import draw_initial_tensors, list_children
-from orbitsplit.learning.models.torch_model import create_builtin_module, create_user_module
+from orbitsplit.scenario.sweep import SweepJob
 
 # glibc otherwise returns each batch's tensors to the kernel, which costs a third of the throughput.
 TUNED_ENVIRONMENT = {
@@ -34,115 +33,97 @@ TUNED_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(2**30),
     "MALLOC_MMAP_THRESHOLD_": str(2**25),
 }
-TASKS_PER_WORKER = 4
+MAX_CONCURRENT_JOB_COUNT = 2  # With more relays in a round, fewer workers wait for its last one.
+MIN_PARALLEL_SUM_LENGTH = 1 << 22
 
 
-def create_module(scenario: Scenario, input_shape: tuple[int, ...], class_count: int) -> nn.Module:
-    """Return the scenario's whole model."""
-    settings = scenario.model
-    if settings.factory is not None:
-        return create_user_module(settings, input_shape, class_count, scenario.seed)
-    children = list_children(settings, input_shape, class_count)
-    return create_builtin_module(children, draw_initial_tensors(children, settings, scenario.seed))
+class SharedWeights:
+    """Each concurrent job's weights, and each worker's weighted sum of its relays' for that job."""
+
+    def __init__(self, weights: torch.Tensor, job_count: int, worker_count: int) -> None:
+        self.bases = weights.repeat(job_count, 1).share_memory_()
+        self.sums = torch.zeros(worker_count, *self.bases.shape).share_memory_()
 
 
-class Workload:
-    """The data and the model of one scenario. Each worker has a copy, inherited by `fork`."""
-
-    def __init__(self, scenario: Scenario) -> None:
-        self.training = scenario.training
-        relays = build_relays(scenario)
-        sensors = build_sensors(scenario, relays)
-        self.dataset = load_dataset(scenario)
-        self.partition = build_partition(scenario, self.dataset, relays, sensors)
-        homes = np.where(self.partition.clip_counts > 0, sensors.home_relay, -1)
-        self.relay_sensors = [
-            np.flatnonzero(homes == relay) for relay in np.unique(homes[homes >= 0])
-        ]
-        self.model = create_module(scenario, self.dataset.input_shape, self.dataset.class_count)
-        # Channels-last inputs are faster, but a model that calls `view` on an image rejects them.
-        self.is_channels_last = True
-        with torch.no_grad():
-            try:
-                self.model.eval()(self.get_inputs(np.arange(2)))
-            except RuntimeError:
-                self.is_channels_last = False
-                self.model(self.get_inputs(np.arange(2)))  # materializes lazy layers
-        state = self.model.train().state_dict()
-        self.tensors = [value for value in state.values() if value.is_floating_point()]
-
-    def get_inputs(self, clip_indices: np.ndarray) -> torch.Tensor:
-        images = self.dataset.train_images[clip_indices]
-        if not self.is_channels_last:
-            return torch.from_numpy(images)
-        clip_count, channel_count, height, width = images.shape
-        values = torch.from_numpy(images.transpose(0, 2, 3, 1).ravel())
-        return values.view(clip_count, height, width, channel_count).permute(0, 3, 1, 2)
-
-    def get_weights(self) -> torch.Tensor:
-        return torch.cat([tensor.reshape(-1) for tensor in self.tensors])
-
-    def set_weights(self, weights: torch.Tensor) -> None:
-        parts = weights.split([tensor.numel() for tensor in self.tensors])
-        for tensor, part in zip(self.tensors, parts, strict=True):
-            tensor.copy_(part.view(tensor.shape))
-
-    def draw_batches(self, relay: int, round_index: int) -> np.ndarray:
-        """Return the clip indices of one relay's round, one row a step."""
-        training, generator = self.training, np.random.default_rng([relay, round_index])
-        sensors = generator.permutation(self.relay_sensors[relay])[
-            : training.sensors_per_round, None
-        ]
-        shape = (training.steps_per_round, len(sensors), training.batch_size)
-        ranks = generator.integers(self.partition.clip_counts[sensors], size=shape)
-        indices = self.partition.clip_indices[self.partition.offsets[sensors] + ranks]
-        return indices.reshape(training.steps_per_round, -1)
-
-    def train_batches(self, batches: np.ndarray) -> None:
-        optimizer = torch.optim.SGD(self.model.parameters(), lr=self.training.learning_rate)
-        for clip_indices in batches:
-            labels = torch.from_numpy(self.dataset.train_labels[clip_indices])
-            optimizer.zero_grad()
-            nn.functional.cross_entropy(
-                self.model(self.get_inputs(clip_indices)), labels
-            ).backward()
-            optimizer.step()
-
-
+# Workers inherit the first two by `fork`.
 _workload: Workload
+_shared: SharedWeights
+_worker_index = 0
 
 
-def train_relays(weights: np.ndarray, relays: range, round_index: int) -> tuple[np.ndarray, int]:
-    """Return the sum of the relays' trained weights times their clip counts, and the clip count."""
-    total, clip_count = torch.zeros(len(weights)), 0
-    for relay in relays:
-        batches = _workload.draw_batches(relay, round_index)
-        _workload.set_weights(torch.from_numpy(weights))
-        _workload.train_batches(batches)
-        total.add_(_workload.get_weights(), alpha=batches.size)
-        clip_count += batches.size
-    return total.numpy(), clip_count
+def start_worker(indices: "multiprocessing.SimpleQueue[int]", cores: list[int]) -> None:
+    global _worker_index
+    _worker_index = indices.get()
+    os.sched_setaffinity(0, {cores[_worker_index % len(cores)]})
 
 
-def run_rounds(workload: Workload, worker_count: int, round_count: int) -> list[float]:
-    """Train `workload.model`, and return each round's clips per second."""
-    global _workload
-    _workload = workload
-    relays = range(len(workload.relay_sensors))
-    task_count = min(worker_count * TASKS_PER_WORKER, len(relays))
-    weights, rates = workload.get_weights().numpy(), []
-    train_relays(weights, relays[:1], 0)  # Every worker inherits PyTorch's lazy initialization.
-    with multiprocessing.get_context("fork").Pool(min(worker_count, task_count)) as pool:
+def train_relay(task: tuple[int, int, int]) -> int:
+    """Add a (job, relay, round index)'s weights to this worker's sum, and return their factor."""
+    job, relay, round_index = task
+    _workload.set_weights(_shared.bases[job])
+    clip_count = _workload.train_relay(relay, round_index, job)
+    _workload.add_weights(_shared.sums[_worker_index, job], clip_count)
+    return clip_count
+
+
+def average_weights(part: slice, clip_counts: np.ndarray) -> None:
+    sums = _shared.sums[..., part]
+    _shared.bases[:, part] = sums.sum(0) / torch.from_numpy(clip_counts)[:, None]
+    sums.zero_()
+
+
+def run_rounds(
+    workload: Workload, worker_count: int, round_count: int, job_count: int = 1
+) -> list[float]:
+    """Train `job_count` copies of `workload.model`, and return each round's clips per second."""
+    global _workload, _shared
+    weights, relays, rates = workload.get_weights(), range(len(workload.relay_sensors)), []
+    worker_count = min(worker_count, job_count * len(relays))
+    _workload, _shared = workload, SharedWeights(weights, job_count, worker_count)
+    context = multiprocessing.get_context("fork")
+    indices: multiprocessing.SimpleQueue[int] = context.SimpleQueue()
+    for index in range(worker_count):
+        indices.put(index)
+    length = -(-len(weights) // worker_count)
+    parts = [slice(start, start + length) for start in range(0, len(weights), length)]
+    gc.freeze()
+    with context.Pool(
+        worker_count, start_worker, (indices, sorted(os.sched_getaffinity(0)))
+    ) as pool:
         for round_index in range(round_count):
             start_s = time.perf_counter()
-            tasks = [
-                (weights, relays[index::task_count], round_index) for index in range(task_count)
-            ]
-            totals, clip_counts = zip(*pool.starmap(train_relays, tasks, chunksize=1), strict=True)
-            weights = sum(totals) / sum(clip_counts)
-            rates.append(sum(clip_counts) / (time.perf_counter() - start_s))
-    workload.set_weights(torch.from_numpy(weights))
+            tasks = itertools.product(range(job_count), relays, [round_index])
+            clip_counts = np.reshape(pool.map(train_relay, tasks, 1), (job_count, -1)).sum(1)
+            if _shared.sums.numel() < MIN_PARALLEL_SUM_LENGTH:
+                average_weights(slice(None), clip_counts)
+            else:
+                pool.starmap(average_weights, [(part, clip_counts) for part in parts], 1)
+            rates.append(clip_counts.sum() / (time.perf_counter() - start_s))
+    gc.unfreeze()
+    workload.set_weights(_shared.bases[0])
     return rates
+
+
+def describe_workload(scenario: Scenario) -> bytes:
+    """Return the settings that decide the pool's speed."""
+    model = msgspec.structs.replace(scenario.model, cut=1)
+    training = msgspec.structs.replace(scenario.training, learning_rate=1.0)
+    return msgspec.json.encode([model, training, scenario.data, scenario.fleet])
+
+
+def measure_jobs(jobs: list[SweepJob], worker_count: int, round_count: int) -> tuple[int, float]:
+    """Return the clips of `jobs`, which have one workload, and their clips per second."""
+    workload = Workload(jobs[0].scenario)
+    layout = workload.select_layout()
+    job_count = min(len(jobs), MAX_CONCURRENT_JOB_COUNT)
+    rates = run_rounds(workload, worker_count, 1 + round_count, job_count)[1:]
+    print(
+        f"job={jobs[0].name} job_count={len(jobs)} layout={layout} min_clips_per_s={min(rates):.0f} "
+        f"max_clips_per_s={max(rates):.0f} median_clips_per_s={statistics.median(rates):.0f}",
+        flush=True,
+    )
+    version_count = sum(job.scenario.stop.max_versions for job in jobs)
+    return version_count * workload.count_round_clips(), statistics.median(rates)
 
 
 def main() -> None:
@@ -150,17 +131,24 @@ def main() -> None:
     parser.add_argument("scenario", type=Path, nargs="?", default=SCENARIO_DIRECTORY / "lab.toml")
     add_setting_options(parser)
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--rounds", type=int, default=5, help="timed rounds")
+    parser.add_argument("--rounds", type=int, default=5, help="timed rounds of each workload")
     arguments = parser.parse_args()
     if not TUNED_ENVIRONMENT.items() <= os.environ.items():  # glibc reads them at start-up
         os.execve(sys.executable, [sys.executable, *sys.argv], os.environ | TUNED_ENVIRONMENT)
+    groups: dict[bytes, list[SweepJob]] = {}
     try:
-        workload = Workload(load_sweep(arguments.scenario, arguments.settings).jobs[0].scenario)
+        for job in load_sweep(arguments.scenario, arguments.settings).jobs:
+            groups.setdefault(describe_workload(job.scenario), []).append(job)
+        results = [
+            measure_jobs(jobs, arguments.workers, arguments.rounds) for jobs in groups.values()
+        ]
     except InputError as error:
         parser.error(str(error))
-    rates = run_rounds(workload, arguments.workers, 1 + arguments.rounds)[1:]
-    print(f"min_clips_per_s={min(rates):.0f} max_clips_per_s={max(rates):.0f}")
-    print(f"clips_per_s={statistics.median(rates):.0f}")
+    clip_count, time_s = (
+        sum(count for count, _ in results),
+        sum(count / rate for count, rate in results),
+    )
+    print(f"training_time_s={time_s:.1f} clips_per_s={clip_count / time_s:.0f}")
 
 
 if __name__ == "__main__":

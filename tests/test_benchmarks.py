@@ -5,7 +5,6 @@ import json
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 import torch
 
@@ -25,24 +24,61 @@ def test_scenarios_need_no_data_file(repository_directory):
     assert {job.scenario.data.path for job in jobs} == {None}
 
 
-@pytest.mark.parametrize("factory", [None, "examples/model.py:create_model"])
-def test_pool_reduces_the_loss(pool_baseline, repository_directory, factory):
-    overrides = {"data.partition": "iid", "training.sensors_per_round": 2}
-    overrides |= {"model.factory": f"{repository_directory}/{factory}"} if factory else {}
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        {},
+        {"model.factory": "{}/examples/model.py:create_model"},
+        {
+            "training.optimizer": "adamw",
+            "training.learning_rate": 0.01,
+            "training.max_gradient_norm": 1,
+        },
+        {
+            "training.algorithm_factory": "{}/examples/mixup.py:Mixup",
+            "training.algorithm_arguments.alpha": 0.2,
+        },
+    ],
+)
+def test_pool_reduces_the_loss(pool_baseline, repository_directory, overrides):
+    overrides = {
+        key: value.format(repository_directory) if isinstance(value, str) else value
+        for key, value in overrides.items()
+    }
+    overrides |= {"data.partition": "iid", "training.sensors_per_round": 2}
     scenario = orbitsplit.load_scenario(
         repository_directory / "tests/scenarios/tiny.toml", overrides
     )
     workload = pool_baseline.Workload(scenario)
-    labels = torch.tensor(workload.dataset.train_labels)
+    initial_weights, dataset = workload.get_weights(), workload.dataset
+    workload.select_layout()
+    assert torch.equal(workload.get_weights(), initial_weights)
 
     def compute_loss():
         with torch.no_grad():
-            logits = workload.model(workload.get_inputs(np.arange(len(labels))))
-        return torch.nn.functional.cross_entropy(logits, labels).item()
+            logits = workload.model(torch.tensor(dataset.train_images))
+        return torch.nn.functional.cross_entropy(logits, torch.tensor(dataset.train_labels)).item()
 
     initial_loss = compute_loss()
     assert len(pool_baseline.run_rounds(workload, worker_count=2, round_count=20)) == 20
     assert compute_loss() < 0.9 * initial_loss
+
+
+@pytest.mark.parametrize("min_length", [0, 1 << 22])
+def test_pools_round_is_the_mean_of_its_relays(
+    pool_baseline, repository_directory, monkeypatch, min_length
+):
+    monkeypatch.setattr(pool_baseline, "MIN_PARALLEL_SUM_LENGTH", min_length)
+    workload = pool_baseline.Workload(
+        orbitsplit.load_scenario(repository_directory / "tests/scenarios/tiny.toml")
+    )
+    base, results = workload.get_weights(), []
+    for relay in range(6):
+        workload.train_relay(relay, 0)
+        results.append(workload.get_weights())
+        workload.set_weights(base)
+    pool_baseline.run_rounds(workload, worker_count=2, round_count=1, job_count=2)
+    torch.testing.assert_close(workload.get_weights(), torch.stack(results).mean(0))
 
 
 def test_sweep_benchmark_prints_its_figures(repository_directory):
