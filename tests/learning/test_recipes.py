@@ -112,22 +112,25 @@ def take_step(model, optimizer, training, images, labels):
     return loss.item()
 
 
-def train_sensor(learner, sensor, version):
+def train_sensor(learner, sensor, version, step_count=3):
     """Return the unsplit model after a round on the clips of `sensor`, and the mean loss."""
     training, model = learner.scenario.training, load_reference(learner)
     optimizer = create_optimizer(model.parameters(), training, version)[0]
     sampler = BatchSampler(learner.partition.get_clip_indices(sensor), sensor)
     losses = [
-        take_step(model, optimizer, training, *draw_batch(learner, sampler, 4)) for _ in range(3)
+        take_step(model, optimizer, training, *draw_batch(learner, sampler, 4))
+        for _ in range(step_count)
     ]
     return model.state_dict(), np.mean(losses)
 
 
-def train_relay(learner, sensors, version=0, steps=None):
+def train_relay(learner, sensors, version=0, steps=None, clip_counts=None):
     """Return the weights after a round from the initial ones, and its loss."""
     steps = steps or [sensors] * 3
     seeds = {sensor: sensor for sensor in sensors}
-    plan = RoundPlan(0, 0, version, 0, seeds, steps, dict.fromkeys(steps[-1], 12), True)
+    plan = RoundPlan(
+        0, 0, version, 0, seeds, steps, clip_counts or dict.fromkeys(steps[-1], 12), True
+    )
     buffers = divide_memory(memoryview(bytearray(measure_memory(learner, plan))), learner, plan)
     fronts = iterate_fronts(learner, plan, buffers)
     update = compute_round(learner, learner.initial_version, plan, buffers, fronts)
@@ -172,6 +175,21 @@ def test_clipped_splitfed_v1_is_the_mean_of_clipped_models(create_learner):
     models, losses = zip(*(train_sensor(learner, sensor, 0) for sensor in range(3)), strict=True)
     mean = {name: sum(model[name] for model in models) / 3 for name in models[0]}
     assert_same_round(train_relay(learner, [0, 1, 2]), (mean, np.mean(losses)))
+
+
+@pytest.mark.parametrize("recipe", ["plain", "clipping"])
+def test_unequal_epochs_of_splitfed_v1_are_fedavg(create_learner, recipe):
+    """Each sensor's model takes its own steps, and is weighted by the clips of those."""
+    learner = create_learner(add_prefix(RECIPES[recipe] | {"scheme": "splitfed_v1"}))
+    counts, steps = (3, 1, 2), [[0, 1, 2], [0, 2], [0]]
+    models, losses = zip(
+        *(train_sensor(learner, each, 0, counts[each]) for each in range(3)), strict=True
+    )
+    mean = {name: np.average([model[name] for model in models], 0, counts) for name in models[0]}
+    actual = train_relay(
+        learner, [0, 1, 2], 0, steps, dict(enumerate(4 * count for count in counts))
+    )
+    assert_same_round(actual, (mean, np.average(losses, weights=counts)))
 
 
 def test_merged_back_is_clipped_with_the_fronts_that_reply(create_learner):

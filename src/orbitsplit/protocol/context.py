@@ -52,6 +52,13 @@ class Environment:
     phases: tuple["Environment", ...] = ()  # of a fork: one for each of `scenario.list_phases`
     carrier_routes: CarrierRoutes | None = None  # with a ground core
 
+    def get_step_count(self, sensor: int) -> int:
+        """Return the steps of a whole round of `sensor`, in this phase."""
+        training = self.scenario.training
+        if training.local_epochs is None:
+            return training.steps_per_round
+        return int(training.count_steps(self.partition.clip_counts.item(sensor)))
+
     def get_routes(self) -> CarrierRoutes:
         if self.carrier_routes is None:
             raise InvariantError("a job without stations has no carriers")

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from orbitsplit.contacts.plan import ContactPlan
+from orbitsplit.data.partition import Partition
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.learning.learner import Learner
@@ -86,8 +87,12 @@ class StepDurations:
     middle_us: int
     last_us: int
 
-    def list_durations(self, step_count: int) -> list[int]:
-        return [self.first_us, *[self.middle_us] * (step_count - 1), self.last_us]
+    def list_durations(self, step_count: int, min_step_count: int | None = None) -> list[int]:
+        """After `min_step_count` steps, some sensors return their layers while others go on."""
+        mixed_count = step_count - (min_step_count or step_count)
+        middle_us = [self.middle_us] * (step_count - 1 - mixed_count)
+        mixed_us = [max(self.middle_us, self.last_us)] * mixed_count
+        return [self.first_us, *middle_us, *mixed_us, self.last_us]
 
 
 def compute_step_durations(
@@ -187,7 +192,12 @@ def _estimate_light_time_us(plan: ContactPlan) -> int:
 
 
 def derive_timing(
-    scenario: Scenario, plan: ContactPlan, sensors: Sensors, relay_count: int, learner: Learner
+    scenario: Scenario,
+    plan: ContactPlan,
+    sensors: Sensors,
+    relay_count: int,
+    learner: Learner,
+    partition: Partition,
 ) -> Timing:
     slot_us = scenario.links.get_slot_us()
     window_us = plan.pass_window_us
@@ -234,11 +244,13 @@ def derive_timing(
     handoff_us = HANDOFF_ROUND_TRIP_COUNT * control_round_trip_us + 2 * write_us
     handoff_margin_us = min(HANDOFF_ROUND_TRIP_COUNT * (2 * retries_us + late_us), window_us // 2)
 
-    step_count = scenario.training.steps_per_round
+    quantile = 1 / (scenario.training.sensors_per_round + 1)
+    # A round lasts as long as its sensor with the most steps.
+    step_counts = scenario.training.count_steps(partition.clip_counts[partition.clip_counts > 0])
+    step_count = int(np.quantile(step_counts, 1 - quantile, method="higher"))
     median_durations_us = compute_step_durations(
         scenario, learner, float(np.median(sensors.kbit_s)), int(np.median(sensors.step_us))
     ).list_durations(step_count)
-    quantile = 1 / (scenario.training.sensors_per_round + 1)
     expected_durations_us = compute_step_durations(
         scenario,
         learner,
@@ -247,7 +259,7 @@ def derive_timing(
     ).list_durations(step_count)
     slowest_durations_us = compute_step_durations(
         scenario, learner, float(sensors.kbit_s.min()), int(sensors.step_us.max())
-    ).list_durations(step_count)
+    ).list_durations(int(step_counts.max()), int(step_counts.min()))
     return Timing(
         slot_us=slot_us,
         pass_window_us=window_us,

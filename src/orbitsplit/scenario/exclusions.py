@@ -214,6 +214,8 @@ def _list_learning_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     if training.steps_per_round == 1 and training.scheme in ("merged", "splitfed_v1"):
         # The optimiser's state and the distance from the base version are 0 at the first step.
         yield Exclusion("training", "momentum proximal_coefficient", "steps_per_round", True)
+    if training.local_epochs is not None:
+        yield Exclusion("training", "steps_per_round", "local_epochs")
     if not training.has_decay():
         names = "schedule_versions schedule_factor"
         yield Exclusion("training", names, "learning_rate_schedule")

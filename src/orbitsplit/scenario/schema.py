@@ -88,6 +88,18 @@ class Scenario(Section):
         settings = replace(self.round, max_staleness_versions=version_count)
         return replace(self, round=settings, before_fork=forks)
 
+    def has_local_epochs(self) -> bool:
+        return any(phase.training.local_epochs for phase in self.list_phases())
+
+    def resolve_epochs(self, clip_counts: list[int]) -> "Scenario":
+        """Apply `Training.resolve_epochs` to each phase. `clip_counts` are the sensors'."""
+        replace = msgspec.structs.replace
+        forks = tuple(
+            replace(entry, training=entry.training.resolve_epochs(clip_counts))
+            for entry in self.before_fork
+        )
+        return replace(self, training=self.training.resolve_epochs(clip_counts), before_fork=forks)
+
     def list_phases(self) -> list["Scenario"]:
         """Return the scenario before each fork, and then this one."""
         return [

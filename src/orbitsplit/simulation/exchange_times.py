@@ -67,10 +67,13 @@ def compute_training_times(
     lossless_us += compute_message_us(traits.step_us[sensors], sizes.activations, has_loss=False)
     first_us = np.minimum(first_us, timeout_us)
     first_us[(lossless_us > timeout_us) | (world.partition.clip_counts[sensors] == 0)] = np.inf
-    step_count = phase.scenario.training.steps_per_round
-    training_us = required_us = first_us + (step_count - 1) * middle_us + last_us
-    if step_count >= REQUIRED_EXCHANGE_COUNT:
-        required_us = first_us + (REQUIRED_EXCHANGE_COUNT - 1) * middle_us
+    step_counts = phase.scenario.training.count_steps(world.partition.clip_counts[sensors])
+    training_us = first_us + (step_counts - 1) * middle_us + last_us
+    required_us = np.where(
+        step_counts >= REQUIRED_EXCHANGE_COUNT,
+        first_us + (REQUIRED_EXCHANGE_COUNT - 1) * middle_us,
+        training_us,
+    )
     return TrainingTimes(
         2 * (latency_us // slot_us + 1) * slot_us,
         np.minimum(first_us, UNUSABLE_US).astype(np.int64),

@@ -68,8 +68,8 @@ class RoundSchedule:
             return None
         reply, step = None, NO_STEP
         if isinstance(message, (Invitation, Gradient)):
-            attachments = dict.fromkeys(receivers, UNKNOWN_ATTACHMENT)
-            reply = create_reply(self._environment, message, attachments)
+            reply = create_reply(self._environment, message, receivers)
+            reply.attachments.update(dict.fromkeys(receivers, UNKNOWN_ATTACHMENT))
             step = reply.tag.step
         self._steps.update(dict.fromkeys(receivers, step))
         return reply

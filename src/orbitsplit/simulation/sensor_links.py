@@ -95,8 +95,8 @@ class SensorLinks:
 
     def get_reply_us(self, sensor: int, message: ToSensor) -> int:
         """Return how long `sensor` computes before it replies to `message`."""
-        training = self._world.get_phase(message.tag.base_version).scenario.training
-        is_last = isinstance(message, Gradient) and message.tag.step + 1 == training.steps_per_round
+        step_count = self._world.get_phase(message.tag.base_version).get_step_count(sensor)
+        is_last = isinstance(message, Gradient) and message.tag.step + 1 == step_count
         return 0 if is_last else self.by_sensor[sensor].step_us
 
     def select_open(self, message: _Message, time_us: int) -> _Message | None:
@@ -217,9 +217,13 @@ class SensorLinks:
         world, quality, slot_us = self._world, self._quality, self._slot_us
         if self.events or quality.duplicate_fraction or quality.late_fraction:
             return None
-        reply, losses = create_reply(world, request, {}), self._get_losses(request.tag)
+        reply, losses = (
+            create_reply(world, request, request.attachments),
+            self._get_losses(request.tag),
+        )
         request_size, reply_size = (measure_step_message(item, world) for item in (request, reply))
         index, has_step = 2 * reply.tag.step, isinstance(reply, Activations)
+        reply_index = losses.get_message_index(reply) if losses else 0
         start_us, latency_us = now_us + compute_us, quality.latency_us
         times_us: ArrivalTimes = {}
         exchanges, sent_count, received_count, last_us, link = [], 0, 0, now_us, (0.0, 0)
@@ -234,7 +238,7 @@ class SensorLinks:
                 )
                 arrival_us = round_up(start_us + link_us + latency_us, slot_us)
                 link_us, received, reply_lost_us, reply_mean_us = self._measure_transfer(
-                    losses, sensor, index + 1, reply_size, kbit_s
+                    losses, sensor, reply_index, reply_size, kbit_s
                 )
                 reply_us = round_up(arrival_us + has_step * step_us + link_us + latency_us, slot_us)
                 last_us = max(last_us, reply_us)

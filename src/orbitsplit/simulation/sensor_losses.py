@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from orbitsplit.protocol.messages import FRAME_OVERHEAD_BYTES
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.protocol.training.steps import (
+    FrontWeights,
     Gradient,
     Invitation,
     StepMessage,
@@ -32,7 +33,7 @@ Losses = dict[int, list[int]]  # by message index: the offset of each lost frame
 class RoundLosses:
     """Message `2 * step` of a sensor is the request of that step, and the next is its reply.
 
-    The refusals of the steps follow the last reply.
+    The front layers have the index of the longest round's last reply. The refusals follow that.
     """
 
     def __init__(self, world: World, loss_fraction: float, tag: StepTag) -> None:
@@ -40,7 +41,8 @@ class RoundLosses:
         self.invited_us = tag.invited_us
         self._key = f"{world.scenario.seed}/lost frames/{tag.relay}/{tag.invited_us}"
         self._loss_fraction = loss_fraction
-        self._step_count = world.get_phase(tag.base_version).scenario.training.steps_per_round
+        self._phase = world.get_phase(tag.base_version)
+        self._step_count = self._phase.scenario.training.steps_per_round
         sizes = measure_round_messages(tag, world)
         self.byte_counts = [
             sizes.invitation,
@@ -58,6 +60,8 @@ class RoundLosses:
             return 2 * self._step_count + 2 + step
         if isinstance(message, Invitation):
             return 0
+        if isinstance(message, FrontWeights):
+            return 2 * self._step_count + 1
         return 2 * step + (2 if isinstance(message, Gradient) else 1)
 
     def get_losses(self, sensor: int) -> Losses:
@@ -75,9 +79,11 @@ class RoundLosses:
     def count_repeated_bytes(self, sensor: int, step: int) -> tuple[int, int]:
         """Return those of the request of `step`, and of its reply."""
         losses, index = self.get_losses(sensor), 2 * step
+        is_last = losses and step == self._phase.get_step_count(sensor)
+        reply_index = 2 * self._step_count + 1 if is_last else index + 1
         return (
             self._count_bytes(losses, index) if index in losses else 0,
-            self._count_bytes(losses, index + 1) if index + 1 in losses else 0,
+            self._count_bytes(losses, reply_index) if reply_index in losses else 0,
         )
 
     def _count_bytes(self, losses: Losses, index: int) -> int:

@@ -63,11 +63,13 @@ def build_world(
     if scenario.runtime.strict_inputs:
         check_recall_floor(scenario, dataset)
     partition = build_partition(scenario, dataset, relays, sensors)
+    if scenario.has_local_epochs():
+        scenario = scenario.resolve_epochs(partition.clip_counts.tolist())
     with check_optional_arguments(scenario.runtime.strict_inputs):
         learner, policies = create_learner(scenario, dataset, partition), load_policies(scenario)
     if scenario.training.sensor_step_s is None:
         sensors = build_sensors(scenario, relays, learner.sensor_step_s)
-    timing = derive_timing(scenario, plan, sensors, relays.count, learner)
+    timing = derive_timing(scenario, plan, sensors, relays.count, learner, partition)
     routes = build_carrier_routes(scenario, plan, timing, learner)
     world = World(
         scenario=scenario,
@@ -112,7 +114,9 @@ def _add_phases(world: World) -> World:
     for scenario in world.scenario.list_phases():
         learner = build_learner(scenario, world.dataset, world.partition, None, initial_tensors)
         sensors = build_sensors(scenario, world.relays, learner.sensor_step_s)
-        timing = derive_timing(scenario, world.plan, sensors, world.relays.count, learner)
+        timing = derive_timing(
+            scenario, world.plan, sensors, world.relays.count, learner, world.partition
+        )
         if not phases:
             timing = lengthen_rounds(replace(world, learner=learner, timing=timing))
         else:

@@ -59,8 +59,7 @@ def list_sensor_traffic(run: Run, get_table: TableLookup) -> dict[str, list[Traf
     def create_traffic(rows: RowTable[Any], byte_counts: NDArray[Any]) -> Traffic:
         return Traffic(rows.get_column("time_us"), byte_counts, rows.get_column("sensor"))
 
-    last_steps = [step_count - 1 for step_count in _list_settings(run, "steps_per_round")]
-    is_last = applied.get_column("step") == _select_by_phase(run, applied, last_steps)
+    is_last = applied.get_column("step") + 1 == _count_round_steps(run, applied)
     unsent_counts = get_sizes(unsent, "activations") + unsent.get_column("repeated_byte_count")
     return {
         "sensor_uplink": [
@@ -135,10 +134,22 @@ class SensorTraffic:
         }
 
 
+def _count_round_steps(run: Run, rows: RowTable[Any]) -> NDArray[np.int64]:
+    """Return, for each of `rows`, the steps of its sensor's whole round."""
+    step_counts = _select_by_phase(run, rows, _list_settings(run, "steps_per_round"))
+    if not any(epoch_counts := _list_settings(run, "local_epochs")):
+        return step_counts
+    epochs = _select_by_phase(run, rows, epoch_counts)
+    clip_counts = np.array(run.info["sensor_clip_counts"])[rows.get_column("sensor")]
+    batch_sizes = _select_by_phase(run, rows, _list_settings(run, "batch_size"))
+    return np.where(epochs > 0, -(-epochs * clip_counts // batch_sizes), step_counts)
+
+
 def _list_settings(run: Run, key: str) -> list[int]:
-    """Return `training.<key>` before each fork, and after the last."""
+    """Return `training.<key>` before each fork, and after the last. An absent one is 0."""
     return [
-        phase["training"][key] for phase in (*run.settings.get("before_fork", []), run.settings)
+        phase["training"].get(key, 0)
+        for phase in (*run.settings.get("before_fork", []), run.settings)
     ]
 
 

@@ -82,6 +82,7 @@ class RunFacts(msgspec.Struct):
     region_names: list[str] = []
     station_antenna_counts: list[int | None] = []
     max_staleness_versions: Annotated[int, msgspec.Meta(ge=0)] = 0  # the value of "auto"
+    sensor_clip_counts: list[Annotated[int, msgspec.Meta(ge=0)]] = []  # only with local epochs
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
     contacts_start_us: int = 0  # Before it, an earlier release may have had other contacts and W.
 
@@ -95,6 +96,12 @@ class RunIndex:
         settings = resolve_files((), run.settings, run.path.absolute())
         scenario = _convert_file(run, SCENARIO_FILE, settings, Scenario)
         scenario = scenario.resolve_staleness(self.facts.max_staleness_versions)
+        if scenario.has_local_epochs():
+            if len(
+                counts := self.facts.sensor_clip_counts
+            ) != self.node_table.sensor_count or not any(counts):
+                raise InputError(f"{run.path / RUN_FILE} lacks valid sensor_clip_counts")
+            scenario = scenario.resolve_epochs(counts)
         self.scenario = scenario.resolve_slot(min(self.facts.slot_ms, DEFAULT_SLOT_MS))
         self.format_history = read_format_history(run.info)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)

@@ -66,7 +66,7 @@ def _count_passes(world: World) -> Counter[int]:
 
 
 def describe_run(world: World) -> dict[str, Any]:
-    relays, learner = world.relays, world.learner
+    relays, learner, clip_counts = world.relays, world.learner, world.partition.clip_counts
     return {
         "format_version": FORMAT_VERSION,
         "satellite_count": world.node_table.satellite_count,
@@ -76,7 +76,8 @@ def describe_run(world: World) -> dict[str, Any]:
         "region_names": list(relays.region_names),
         "relay_regions": relays.region_index.tolist(),
         "relay_sensor_counts": relays.sensor_count.tolist(),
-        "sensors_without_clips": (world.partition.clip_counts == 0).nonzero()[0].tolist(),
+        "sensors_without_clips": (clip_counts == 0).nonzero()[0].tolist(),
+        "sensor_clip_counts": clip_counts.tolist() if world.scenario.has_local_epochs() else [],
         "sensor_duty_cycles_us": _list_duty_cycles_us(world),
         "relay_latitudes_deg": relays.latitude_deg.tolist(),
         "relay_longitudes_deg": relays.longitude_deg.tolist(),
@@ -151,7 +152,8 @@ def _list_min_training_durations_s(world: World) -> list[float]:
         rates, steps_us = phase.sensors.kbit_s[sensors], phase.sensors.step_us[sensors]
         traits = zip(steps_us[has_clips].tolist(), rates[has_clips].tolist(), strict=True)
         durations_us, best_kbit_s = [], 0.0
-        step_count = phase.scenario.training.steps_per_round
+        clip_counts = phase.partition.clip_counts[sensors][has_clips].tolist()
+        step_count = phase.scenario.training.count_steps(min(clip_counts, default=0))
         for step_us, kbit_s in sorted(set(traits), key=lambda pair: (pair[0], -pair[1])):
             if kbit_s > best_kbit_s:  # Otherwise an earlier sensor is as fast in both.
                 best_kbit_s = kbit_s

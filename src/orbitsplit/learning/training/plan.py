@@ -15,3 +15,10 @@ class RoundPlan(msgspec.Struct, array_like=True, frozen=True):
     clip_counts: dict[int, int]  # by sensor: the weight of its front layers
     has_fronts: bool  # if not, no sensor returned its layers, and the front is unchanged
     relay_state: bytes = b""  # of the user's algorithm; empty for the initial one
+
+    def list_returning_sensors(self, step_index: int) -> list[int]:
+        """Return the sensors whose last step that is, and whose layers then reach the relay."""
+        later = self.steps[step_index + 1] if step_index + 1 < len(self.steps) else []
+        if not self.has_fronts or len(later) == len(self.steps[step_index]):
+            return []
+        return sorted((self.clip_counts.keys() & self.steps[step_index]).difference(later))

@@ -181,8 +181,11 @@ class RelayRound:
         for buffer in buffers.values():
             buffer[layout.invitation] = self._session.invitation
 
-    def step_back(self, sensors: list[int]) -> None:
-        """Step on the activations of `sensors`, and replace them by their gradients."""
+    def step_back(self, sensors: list[int], returned: Iterable[int] = ()) -> None:
+        """Step on the activations of `sensors`, and replace them by their gradients.
+
+        The sensors of `returned` have answered the previous step with their layers.
+        """
         layout, buffers = self._layout, self._buffers
         if isinstance(self._session, FusedBack):
             self._session.step_in_place(
@@ -190,7 +193,7 @@ class RelayRound:
                 b"".join([buffers[sensor][layout.labels] for sensor in sensors]),
             )
             return
-        self._clip_last_step(sensors)
+        self._clip_last_step([*sensors, *returned])
         batches = [
             (sensor, buffers[sensor][layout.activations], buffers[sensor][layout.labels].tobytes())
             for sensor in sensors
@@ -244,11 +247,11 @@ def iterate_fronts(learner: Learner, plan: RoundPlan, buffers: SensorBuffers) ->
     with declare_earlier_rounds(plan.base_version):
         rounds.start_fronts(plan.front_seeds, buffers)
     yield
-    for sensors in plan.steps[1:]:
+    for index, sensors in enumerate([*plan.steps[1:], []]):
+        if returning := plan.list_returning_sensors(index):
+            rounds.step_fronts(returning, buffers, is_last=True)
         rounds.step_fronts(sensors, buffers, is_last=False)
         yield
-    rounds.step_fronts(plan.clip_counts, buffers, is_last=True)
-    yield
 
 
 def compute_round(
@@ -261,9 +264,9 @@ def compute_round(
     """Run the relay's half of `plan`, in turn with `fronts`, which acts as `iterate_fronts`."""
     with declare_earlier_rounds(plan.base_version):  # Each version has merged at least one.
         relay_round = RelayRound(learner, version_file, plan.back_seed, buffers, plan)
-        for sensors in plan.steps:
+        for index, sensors in enumerate(plan.steps):
             next(fronts)
-            relay_round.step_back(sensors)
+            relay_round.step_back(sensors, plan.list_returning_sensors(index - 1) if index else ())
         if plan.has_fronts:
             next(fronts)
         update = relay_round.finish_round(plan.clip_counts, plan.has_fronts)

@@ -46,12 +46,10 @@ class RoundCosts(NamedTuple):
     gradient_nj: float
     front_weights_nj: float
     compute_nj: float
-    step_count: int
 
-    @property
-    def round_nj(self) -> float:
+    def compute_round_nj(self, step_count: int) -> float:
         step_nj = self.compute_nj + self.activations_nj + self.gradient_nj
-        return self.invitation_nj + self.step_count * step_nj + self.front_weights_nj
+        return self.invitation_nj + step_count * step_nj + self.front_weights_nj
 
 
 def compute_radio_nj(energy: Energy, received_byte_count: int, sent_byte_count: int) -> float:
@@ -68,14 +66,14 @@ def compute_round_costs(environment: Environment, base_version: int) -> RoundCos
         compute_radio_nj(energy, sizes.gradient, 0),
         compute_radio_nj(energy, 0, sizes.front_weights),
         phase.learner.count_sensor_step_flops() * energy.compute_nj_per_flop,
-        phase.scenario.training.steps_per_round,
     )
 
 
 def check_battery_capacity(environment: Environment) -> None:
     energy = environment.scenario.energy
     if energy.deplete_batteries:
-        round_wh = compute_round_costs(environment, 0).round_nj / WATT_HOUR_NJ
+        step_count = environment.get_phase(0).scenario.training.steps_per_round
+        round_wh = compute_round_costs(environment, 0).compute_round_nj(step_count) / WATT_HOUR_NJ
         if round_wh > energy.battery_wh:
             raise InputError(
                 f"energy.battery_wh = {energy.battery_wh:g} is below the {round_wh:.3g} Wh "
@@ -104,7 +102,8 @@ class Batteries:
                 cost_nj += 0 if row.step else costs.invitation_nj
             elif isinstance(row, StepApplied):
                 costs = get_costs(row.base_version)
-                is_last = row.step + 1 == costs.step_count
+                phase = self._environment.get_phase(row.base_version)
+                is_last = row.step + 1 == phase.get_step_count(row.sensor)
                 cost_nj = costs.gradient_nj + (costs.front_weights_nj if is_last else 0)
             elif isinstance(row, FramesRepeated):
                 cost_nj = compute_radio_nj(energy, row.received_byte_count, row.sent_byte_count)
@@ -156,9 +155,10 @@ class Batteries:
         self._apply_new_rows()
         costs, short_sensors = self._get_costs(tag.base_version), []
         for sensor in sensors:
-            cost_nj = costs.round_nj
+            step_count = self._environment.get_phase(tag.base_version).get_step_count(sensor)
+            cost_nj = costs.compute_round_nj(step_count)
             if count_repeats:
-                for step in range(costs.step_count + 1):
+                for step in range(step_count + 1):
                     byte_counts = count_repeats(sensor, step)
                     cost_nj += compute_radio_nj(self._environment.scenario.energy, *byte_counts)
             is_short = self._spent_nj.get(sensor, 0.0) > self._capacity_nj - cost_nj

@@ -210,7 +210,7 @@ def deliver_message(
         for sensor in sensors:
             sensor.extend_round(times_us[sensor.index], message)
         return None
-    reply = create_reply(environment, message, {})
+    reply = create_reply(environment, message, times_us)
     attachments, step = reply.attachments, reply.tag.step
     next_tag = reply.tag if isinstance(reply, Activations) else None
     for sensor in sensors:

@@ -4,6 +4,7 @@ One object stands for the same message to or from several sensors, each on its o
 tensor is computed later, from the round's plan, and no state machine reads it.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from orbitsplit.learning.learner import Learner
@@ -39,7 +40,7 @@ class Invitation(StepMessage, frozen=True):
 
 
 class Gradient(StepMessage, frozen=True):
-    pass
+    """It is the last one of the round for all of its sensors, or for none."""
 
 
 class StepRefusal(StepMessage, frozen=True):
@@ -95,15 +96,15 @@ class MessageSizes(NamedTuple):
 
 
 def create_reply(
-    environment: Environment, request: Invitation | Gradient, attachments: dict[int, int]
+    environment: Environment, request: Invitation | Gradient, receivers: Iterable[int]
 ) -> FromSensor:
-    """Return the message with which the sensors of `attachments` answer `request`."""
+    """Return the message with which `receivers` answer `request`, without its attachments."""
     tag = request.tag
     if isinstance(request, Invitation):
-        return Activations(attachments, tag)
+        return Activations({}, tag)
     tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
-    step_count = environment.get_phase(tag.base_version).scenario.training.steps_per_round
-    return (FrontWeights if tag.step == step_count else Activations)(attachments, tag)
+    step_count = environment.get_phase(tag.base_version).get_step_count(next(iter(receivers), 0))
+    return (FrontWeights if tag.step == step_count else Activations)({}, tag)
 
 
 def count_tensor_bytes(message: StepMessage, learner: Learner) -> int:

@@ -46,6 +46,7 @@ from orbitsplit.units import NEVER_US, to_microseconds
 SEED_MULTIPLIER = 0x9E3779B97F4A7C15
 MAX_STRAGGLER_FACTOR = 4  # of a step's duration, against its timeout or its first reply
 COMMON_SLOWDOWN_SENSOR_COUNT = 3  # If this many links are slow, the others probably are too.
+_Traits = tuple[float, int, int]  # a sensor's kbit/s, step time and step count
 
 
 class TrainingResult(NamedTuple):
@@ -125,7 +126,7 @@ class Trainer:
         tag = StepTag(self._relay, info.number, now_us, 0)
         attachments = dict.fromkeys(sensors, UNKNOWN_ATTACHMENT)
         slowest, fastest = self._find_extremes(sensors)
-        slowest_us = self._list_durations(*slowest)
+        slowest_us = self._list_durations(*slowest, fastest[2])
         fastest_us = slowest_us if fastest == slowest else self._list_durations(*fastest)
         timeouts_us = self._convert_to_timeouts(slowest_us)
         expires_us, back_seed = now_us + sum(timeouts_us), generator.getrandbits(63)
@@ -313,14 +314,16 @@ class Trainer:
         if current is None:
             return
         tag, received = current.tag, dict(sorted(current.received.items()))
-        sensors = list(received)
         phase = self._get_phase()
-        if not sensors or tag.step == phase.scenario.training.steps_per_round:
-            self._finish_round(now_us, current, sensors)
+        current.fronts += self._take_finished(received, tag.step)
+        if not (sensors := list(received)):
+            self._finish_round(now_us, current)
             return
         current.steps.append(sensors)
-        compute_us = to_microseconds(phase.learner.relay_step_s)
-        self._send_message(current, compute_us, Gradient(received, tag))
+        compute_us, continuing = to_microseconds(phase.learner.relay_step_s), dict(received)
+        finishing = self._take_finished(continuing, tag.step + 1)
+        for attachments in filter(None, (finishing, continuing)):
+            self._send_message(current, compute_us, Gradient(attachments, tag))
         self.effects.history.append(
             GradientsSent(
                 now_us, self._relay, tag.base_version, tag.step, sensors, list(received.values())
@@ -328,19 +331,29 @@ class Trainer:
         )
         current.step_counts.update(dict.fromkeys(sensors, tag.step + 1))
         for sensor, step_limit in current.step_limits.items():
-            if step_limit == tag.step + 1:  # Its next activations are refused as late.
+            if (
+                step_limit == tag.step + 1 and sensor not in finishing
+            ):  # Its next activations are refused as late.
                 current.departed.add(sensor)
         remaining = {
             sensor: received[sensor] for sensor in sensors if sensor not in current.departed
         }
         if not remaining:
-            self._finish_round(now_us, current, [])
+            self._finish_round(now_us, current)
             return
         if current.awaited or current.departed:  # no step waits as long as a dropped sensor needs
             current.timeouts_us = self._list_timeouts(list(remaining))
         current.tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
         current.awaited, current.received, current.step_started_us = remaining, {}, now_us
         self.timeout_us = now_us + current.timeouts_us[tag.step + 1]
+
+    def _take_finished(self, attachments: dict[int, int], step_count: int) -> dict[int, int]:
+        """Remove and return the sensors whose round has `step_count` steps."""
+        phase = self._get_phase()
+        if not (phase.scenario.training.local_epochs or step_count == phase.get_step_count(0)):
+            return {}
+        sensors = [item for item in attachments if phase.get_step_count(item) == step_count]
+        return {sensor: attachments.pop(sensor) for sensor in sensors}
 
     def confirm_steps(self, attachments: dict[int, int], rows: list[Row]) -> None:
         """Log `rows`, which the last round has produced from predicted replies.
@@ -388,8 +401,7 @@ class Trainer:
             select_sensors(phase, self._relay, now_us, generator, self.battery_levels, avoided)
         )
 
-    def _finish_round(self, now_us: int, current: TrainingRound, fronts: list[int]) -> None:
-        current.fronts = fronts
+    def _finish_round(self, now_us: int, current: TrainingRound) -> None:
         if self._create_plan(current):
             self._slow_sensors.clear()
             self._tried_sensors.clear()
@@ -449,24 +461,31 @@ class Trainer:
         return self._environment.get_phase(self._base_version)
 
     def _list_timeouts(self, sensors: list[int]) -> list[int]:
-        slowest, _ = self._find_extremes(sensors)
-        return self._convert_to_timeouts(self._list_durations(*slowest))
+        slowest, fastest = self._find_extremes(sensors)
+        return self._convert_to_timeouts(self._list_durations(*slowest, fastest[2]))
 
     def _convert_to_timeouts(self, durations_us: list[int]) -> list[int]:
         scenario = self._environment.scenario
         return [compute_step_timeout_us(scenario, duration_us) for duration_us in durations_us]
 
-    def _find_extremes(self, sensors: list[int]) -> tuple[tuple[float, int], tuple[float, int]]:
-        """Return the slowest kbit/s and step time among `sensors`, and then the fastest."""
-        traits = self._get_phase().sensors
-        rates_kbit_s = set(map(traits.kbit_s.item, sensors))
-        steps_us = set(map(traits.step_us.item, sensors))
-        return (min(rates_kbit_s), max(steps_us)), (max(rates_kbit_s), min(steps_us))
+    def _find_extremes(self, sensors: list[int]) -> tuple[_Traits, _Traits]:
+        """Return the slowest traits among `sensors`, and then the fastest."""
+        phase = self._get_phase()
+        rates_kbit_s = set(map(phase.sensors.kbit_s.item, sensors))
+        steps_us = set(map(phase.sensors.step_us.item, sensors))
+        counted = sensors if phase.scenario.training.local_epochs else sensors[:1]
+        step_counts = set(map(phase.get_step_count, counted))
+        return (
+            (min(rates_kbit_s), max(steps_us), max(step_counts)),
+            (max(rates_kbit_s), min(steps_us), min(step_counts)),
+        )
 
-    def _list_durations(self, kbit_s: float, step_us: int) -> list[int]:
+    def _list_durations(
+        self, kbit_s: float, step_us: int, step_count: int, min_step_count: int | None = None
+    ) -> list[int]:
         phase = self._get_phase()
         durations = compute_step_durations(phase.scenario, phase.learner, kbit_s, step_us)
-        return durations.list_durations(phase.scenario.training.steps_per_round)
+        return durations.list_durations(step_count, min_step_count)
 
 
 def derive_seed(seed: int, sensor: int, invited_us: int) -> int:

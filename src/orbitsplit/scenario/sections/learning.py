@@ -1,10 +1,13 @@
 """The `[model]`, `[training]` and `[strategy]` tables."""
 
 import math
-from typing import Annotated, Literal
+import statistics
+from collections.abc import Sequence
+from typing import Annotated, Any, Literal
 
-from msgspec import Meta
+from msgspec import Meta, structs
 
+from orbitsplit.errors import InputError
 from orbitsplit.scenario.sections.base import (
     Arguments,
     PositiveFloat,
@@ -17,6 +20,7 @@ LayerWidth = Annotated[int, Meta(ge=1, le=65536)]
 DecayRate = Annotated[float, Meta(ge=0, lt=1)]
 
 MAX_STEP_S = 1e6
+MAX_STEP_COUNT = 1_000_000  # of a round
 
 BASE_FIXED_POINT_BITS = 20
 MAX_FIXED_POINT_BITS = 100
@@ -129,8 +133,14 @@ class Training(Section):
         int, Meta(ge=1, le=100_000, description="Sensors that each relay selects.")
     ] = 10
     steps_per_round: Annotated[
-        int, Meta(ge=1, le=1_000_000, description="Split steps per contribution.")
+        int, Meta(ge=1, le=MAX_STEP_COUNT, description="Split steps per contribution.")
     ] = 4
+    local_epochs: Annotated[
+        Annotated[int, Meta(ge=1, le=MAX_STEP_COUNT)] | None,
+        Meta(
+            description="It replaces `steps_per_round`: each sensor makes this many [passes over its clips](learning.md#local-epochs) in a round."
+        ),
+    ] = None
     batch_size: Annotated[int, Meta(ge=1, le=65536, description="Clips per sensor and step.")] = 8
     optimizer: Annotated[
         Literal["sgd", "adam", "adamw"],
@@ -256,6 +266,27 @@ class Training(Section):
                 f"learning_rate_schedule = {self.learning_rate_schedule!r} requires "
                 "schedule_versions, the length of its period in versions"
             )
+
+    def count_steps(self, clip_count: Any) -> Any:
+        """Return the steps of a sensor's round. `clip_count` is an integer or an array of them."""
+        if self.local_epochs is None:
+            return 0 * clip_count + self.steps_per_round
+        return (self.local_epochs * clip_count - 1) // self.batch_size + 1 + (clip_count == 0)
+
+    def resolve_epochs(self, clip_counts: Sequence[int]) -> "Training":
+        """Return the settings whose `steps_per_round` is the most that `local_epochs` needs."""
+        if self.local_epochs is None:
+            return self
+        step_counts = [self.count_steps(count) for count in clip_counts if count]
+        is_pooled = self.scheme == "central"  # It trains on as many clips as the fleet would.
+        step_count = round(statistics.fmean(step_counts)) if is_pooled else max(step_counts)
+        if step_count > MAX_STEP_COUNT:
+            raise InputError(
+                f"training.local_epochs = {self.local_epochs} needs {step_count:,} steps for "
+                f"{max(clip_counts):,} clips; the limit is {MAX_STEP_COUNT:,}"
+            )
+        bit_count = self.get_fixed_point_bits()  # It must follow from the scenario's file alone.
+        return structs.replace(self, steps_per_round=step_count, fixed_point_bits=bit_count)
 
     def has_decay(self) -> bool:
         return self.learning_rate_schedule not in (None, "constant")
