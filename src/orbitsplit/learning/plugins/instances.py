@@ -148,7 +148,7 @@ class PluginInstance:
         repeated: Result | None = witness.repeat_call(
             name,
             lambda: call_object(witness.plugin, witness.copies, self._copy_arguments(values, 1)),
-            self._earlier_call_count if self._pool.has_state else 0,
+            self._earlier_call_count,
         )
         if repeated is None:
             return result
