@@ -25,6 +25,7 @@ from sgp4.io import fix_checksum
 
 import orbitsplit
 from orbitsplit.backends import process_backend
+from orbitsplit.backends.assignment import Assignment, AssignmentReader, write_assignment
 from orbitsplit.backends.host_process import JOBS_PER_COLLECTION
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.job.coordinator import execute_job
@@ -32,6 +33,7 @@ from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import initialize_run_directory, write_scenario
 from orbitsplit.orbits.constellation import build_orbits
 from orbitsplit.records.run import Run
+from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
@@ -285,6 +287,29 @@ def test_crash_kills_a_process_that_holds_only_its_victim(tmp_path, monkeypatch)
     assert Path("nodes/relay-1/node.store") in open_paths
     assert not [path for path in open_paths if re.search(r"relay-[^1]|satellite", str(path))]
     assert descriptor_count <= len(open_paths) + 4  # the standard streams and one closed socket
+
+
+def test_jobs_at_different_times_keep_their_own_blocks_and_forced_moves(tmp_path):
+    world = build_world(load_scenario(["mobility.mobile_fraction=0.5"]), tmp_path)
+    write_assignment(
+        path := tmp_path / "job", Assignment(world, place_nodes(world, 8), path), False
+    )
+    reader = AssignmentReader()
+    early, late = (reader.read_assignment(path, None).world for _ in range(2))
+    contact_block, attachment = (
+        early.plan.blocks.get_block(9),
+        early.mobility.get_attachment(0, 10**9),
+    )
+    attachment_block = early.mobility._blocks.get_block(10**10)
+    late.mobility.force_move(0, 10**9)
+    for index in range(10, 30):
+        late.plan.blocks.get_block(index)
+        late.mobility.list_attached(0, index * 10**10)
+    assert early.plan.blocks.get_block(9) is contact_block
+    assert early.mobility._blocks.get_block(10**10) is attachment_block
+    assert early.mobility.get_attachment(0, 10**9) == attachment
+    assert late.mobility.get_attachment(0, 10**9) != attachment
+    assert early.partition is late.partition
 
 
 def test_hosts_keep_no_descriptor_of_an_earlier_job(runner):

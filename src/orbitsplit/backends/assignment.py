@@ -36,7 +36,7 @@ from orbitsplit.units import round_up
 
 ALIGNMENT = 64
 UNPICKLED_FIELDS = ("dataset", "learner", "router", "branch_counts")
-# Jobs with equal values of these share one object and its caches, since no answer depends on them.
+# Jobs with equal values of these share one object, which a host unpickles once.
 SHARED_FIELDS = ("plan", "relays", "sensors", "partition", "mobility", "placement")
 MAX_SHARED_COUNT = 48
 _HEADER = struct.Struct("<QQ")  # the offset and length of the index
@@ -79,11 +79,9 @@ def write_assignment(path: Path, assignment: Assignment, includes_learner: bool)
             if isinstance(value, numbers.Number | VersionFormat)
         },
     }
-    has_forced_moves = any(fault.kind == "move" for fault in world.scenario.faults)
-    shared_names = [name for name in SHARED_FIELDS if name != "mobility" or not has_forced_moves]
     with path.open("xb") as stream:
         writer = _EntryWriter(stream)
-        for name in shared_names:
+        for name in SHARED_FIELDS:
             writer.write_entry(name, values.pop(name), is_shared=True)
         writer.write_entry("own", values)  # one pickle, so that it holds the scenario once
         writer.write_entry("merger", delegate_merger(world))
@@ -105,6 +103,8 @@ class AssignmentReader:
             values[name] = self._shared[digest] = file.load_entry(name) if value is None else value
         while len(self._shared) > MAX_SHARED_COUNT:
             del self._shared[next(iter(self._shared))]
+        # Long jobs drift hours apart, and would then evict each other's blocks at every wake-up.
+        values |= {name: values[name].copy_for_job() for name in ("plan", "mobility")}
         placement, run_directory = values.pop("placement"), values.pop("run_directory")
         load_merger = functools.partial(file.load_entry, "merger")
         learner = NodeLearner(values.pop("learner_attributes"), load_merger)

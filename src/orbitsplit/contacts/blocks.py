@@ -6,6 +6,7 @@ only for the rows that it reads, and all processes share one copy.
 
 import bisect
 import contextlib
+import copy
 import itertools
 import mmap
 import pickle
@@ -154,6 +155,12 @@ class BlockStore:
             CACHE_FORMAT_VERSION, source.digest, source.node_table.relays, region_index
         )
         self.directory = cache_directory and cache_directory / f"contacts-{digest[:32]}"
+
+    def copy_blocks(self) -> "BlockStore":
+        """Return a copy that has the same blocks now, and retains its own from here on."""
+        store = copy.copy(self)
+        store._blocks, store._ground_contacts = dict(self._blocks), {}
+        return store
 
     def is_shared(self) -> bool:
         """Return whether other processes find the blocks that this one computes."""

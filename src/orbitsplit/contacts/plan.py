@@ -5,6 +5,7 @@ of the scenario and the arguments, whatever was asked before and whatever is cac
 """
 
 import bisect
+import copy
 import functools
 import hashlib
 import itertools
@@ -107,6 +108,12 @@ class ContactPlan:
             self._select_crosslinks(0), self._router_count
         )
         self.hop_diameter = self._find_hop_diameter()
+
+    def copy_for_job(self) -> "ContactPlan":
+        """Return a copy whose lookups at other times evict none of this plan's blocks."""
+        plan = copy.copy(self)
+        plan.blocks, plan._filled_passes = self.blocks.copy_blocks(), {}
+        return plan
 
     def get_end_us(self) -> int | None:
         """Return the end of a plan file's last contact, or None if the plan has no end."""

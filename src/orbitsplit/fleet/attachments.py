@@ -5,6 +5,7 @@ that some relay lists during the block's time range, uncut, so it answers all qu
 and is the only input to the next block. No result depends on the block length.
 """
 
+import copy
 import mmap
 import os
 from bisect import bisect_left, bisect_right
@@ -92,6 +93,12 @@ class AttachmentBlocks:
             unannounced_key = (scenario.seed, self._unannounced_fraction, self.timeout_us)
             key = (_FORMAT_VERSION, source.digest, self._block_us, unannounced_key)
             self._directory = cache_directory / f"mobility-{compute_cache_key(key, home_relay)}"
+
+    def copy_blocks(self) -> "AttachmentBlocks":
+        """Return a copy that has the same blocks now, and retains its own from here on."""
+        blocks = copy.copy(self)
+        blocks._resident = dict(self._resident)
+        return blocks
 
     def estimate_cache_bytes(self, duration_us: int) -> int:
         """A block has a row for each mobile sensor, and one for each move."""

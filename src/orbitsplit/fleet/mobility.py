@@ -69,6 +69,13 @@ class Mobility:
         self._forced_moves: ForcedMoves = {}
         self._forced_sensors: dict[int, set[int]] = {}  # relay: sensors forced from or to it
 
+    def copy_for_job(self) -> "Mobility":
+        """Return a copy whose forced moves and lookups at other times do not affect this one."""
+        mobility = self.copy_schedule(copy.deepcopy(self._forced_moves))
+        mobility._forced_sensors = copy.deepcopy(self._forced_sensors)
+        mobility._blocks = self._blocks.copy_blocks()
+        return mobility
+
     def copy_schedule(self, forced_moves: ForcedMoves) -> "Mobility":
         """Return a copy for `force_move` and `get_attachment`, which uses and fills `forced_moves`."""
         mobility = copy.copy(self)
