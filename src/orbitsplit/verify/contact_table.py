@@ -107,6 +107,8 @@ class ContactTable:
             data = header + stream.read(offsets[1] - offsets[0])
         text = io.StringIO(data.decode("utf-8-sig"), newline=None)
         parser = TableParser(self._path, text, _COLUMNS, {}, {}, (), False)
+        # The job wrote it. Otherwise the parser would read each block's decimals cell by cell.
+        parser.decimal_separator, parser.is_separator_certain = ".", True
         return _create_rows(parser.parse_rows(MAX_ROW_COUNT, self._create_converters()).columns)
 
     def _create_converters(self) -> dict[str, Converter]:

@@ -29,6 +29,7 @@ from orbitsplit.experiment.report.timeline_entries import TimelineEntry
 
 MAX_REGION_COUNT = 12
 MAX_LABEL_COUNT = 34
+MAX_VECTOR_BAR_COUNT = 20_000  # More are far narrower than a pixel, and make the PDF slow.
 ROW_HEIGHT = 0.72
 PASS_COLOR = "#BFC7D1"
 ROUND_COLORS = ("#D3EDE3", "#A9DBC8")
@@ -160,7 +161,8 @@ def _stack_entries(entries: list[TimelineEntry], row: int) -> list[tuple[float, 
 
 def _label_rounds(axes: Axes, rounds: list[TimelineEntry], row: int, end_s: float) -> None:
     """Write the version in each round, leaving out labels that would overlap."""
-    spacing_s = end_s / MAX_LABEL_COUNT
+    digit_count = len(str(len(rounds)))
+    spacing_s = end_s / MAX_LABEL_COUNT * max(digit_count / 3, 1)
     previous_s = -math.inf
     style: dict[str, Any] = {"ha": "center", "va": "center_baseline", "fontsize": 6}
     if len(rounds) > MAX_LABEL_COUNT:  # A label is wider than its round, and covers commits.
@@ -178,4 +180,6 @@ def _draw_bars(axes: Axes, bars: list[Bar]) -> None:
         left, right, bottom = start_s / HOUR_S, end_s / HOUR_S, top + height
         polygons.append([(left, top), (right, top), (right, bottom), (left, bottom)])
     colors = [bar.color for bar in bars]
-    axes.add_collection(PolyCollection(polygons, facecolors=colors, linewidths=0), autolim=False)
+    collection = PolyCollection(polygons, facecolors=colors, linewidths=0)
+    collection.set_rasterized(len(bars) > MAX_VECTOR_BAR_COUNT)
+    axes.add_collection(collection, autolim=False)
