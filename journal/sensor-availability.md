@@ -17,10 +17,9 @@ duration. It sends nothing, draws nothing and adds no slot. It is part of the ch
 `Simulation`, and its file is in `links/`, so syncs, replays, forks and copies needed no new code.
 
 A row holds the trainings whose required exchanges *end* in its period. So the writer never looks
-ahead to a fault that has not fired, and no row depends on another. `verify` folds the rows in one
-pass, and keeps only changes. Any slice by time or by relay can be judged alone, which a streaming
-or parallel verifier needs. Today's `verify` does not yet use that: it is one process, and keeps the
-changes of the whole job.
+ahead to a fault that has not fired, and no row depends on another. `verify` reads the rows in one
+pass. Any slice by time or by relay can be judged alone, which a streaming
+or parallel verifier needs ([streaming-verification.md](streaming-verification.md)).
 
 ## Options
 
