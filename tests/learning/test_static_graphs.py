@@ -23,6 +23,7 @@ from torch import nn
 
 from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
+from orbitsplit.learning.executor import parts
 from orbitsplit.learning.executor.dropout import equals_pytorch
 from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.models.portability import pickle_model
@@ -89,6 +90,8 @@ class Block(nn.Module):
         self.gru, self.lstm = nn.GRU(4, 3, 2, bidirectional=True), nn.LSTM(4, 3, batch_first=True)
         self.encoder = nn.TransformerEncoderLayer(4, 2, 8, 0, batch_first=True)
         self.temporal, self.tied = nn.Conv1d(4, 6, 3, 2, 2, 2, 2), nn.Linear(4, 4)
+        tracked = nn.Sequential(nn.Conv2d(4, 4, 1), nn.BatchNorm2d(4))
+        self.tracked = nn.Sequential(nn.ReLU(inplace=True), tracked)
         self.tied.weight = self.linear.weight
 
     @property
@@ -261,6 +264,40 @@ def test_a_graph_draws_the_random_numbers_of_pytorch(create_model, body):
     images, gradient = torch.randn(5, *SHAPE).numpy(), torch.randn(5, 3).numpy()
     assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
     assert not list_reasons(native)
+
+
+@pytest.mark.skipif(not parts._get_saved_tensor_hooks, reason="this PyTorch is too old")
+@pytest.mark.parametrize(
+    ("body", "call_count"),
+    [
+        ("y = self.tracked[1](x); y += x; return self.unit(y).view(len(x), -1)", 3),
+        ("return self.body(self.dropout(self.body(x)))", 3),
+        ("return self.body(x) + self.body(x[:, :, :1]) + self.body(x.mT.contiguous().mT)", 2),
+        ("return self.body(x) + self.body(x.detach())", 2),
+        ("y = self.body(x)\nwith torch.no_grad():\n    z = self.body(x)\nreturn y * z", 2),
+        ("return self.body(x) + checkpoint(self.body, x * 2, use_reentrant=False)", 2),
+        ("y = self.body(x); self.body[1].eps = 1; y = self.body(y); self.body[1].eps = 1e-5; return y", 2),
+        ("y = self.tracked(x.clone()); return y", 2),  # It modifies its input.
+        ("return self.tracked[1](x) + self.tracked[1](x * 2)", 3),
+        ("y = self.body(x); weights = {'0.bias': self.conv.bias}\n"
+         "return torch.func.functional_call(self.body, weights, y)", 2),
+    ],
+)  # fmt: skip
+def test_static_submodules_of_other_code_run_on_kernels(
+    create_model, monkeypatch, body, call_count
+):
+    model = create_model(f"x.sum().item(); {body}")
+    model.extend([nn.BatchNorm1d(3), nn.Dropout(0.2), nn.Linear(3, 3)])
+    traced = TracedModel(model, 1, SHAPE, 3)
+    native, plain = (traced.split(each, True) for each in (traced.propose_division(2), Division()))
+    images, gradient = torch.randn(5, *SHAPE).numpy(), torch.randn(5, 3).numpy()
+    expected, calls, backward = take_step(plain, images, gradient, 1), [], TiledStage.backward
+    monkeypatch.setattr(
+        TiledStage, "backward", lambda *each: calls.append(each[0]) or backward(*each)
+    )
+    assert are_close(take_step(native, images, gradient, 1), expected, 1e-5)
+    front_count = calls.count(native.front.stages[0])
+    assert (len(calls) - front_count) / 2 == call_count  # The guard repeats the step of seed 0.
 
 
 def test_a_mask_is_drawn_natively_and_a_profiler_changes_no_plan(create_model):

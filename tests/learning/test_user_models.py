@@ -371,14 +371,18 @@ def test_checkpointing_changes_no_digest_on_any_placement(
         from torch import nn
         from torch.utils.checkpoint import checkpoint
 
-        class Block(nn.Sequential):
+        class Conv2d(nn.Conv2d):
             def forward(self, inputs):
                 inputs.sum().item()  # Both variants then run in PyTorch.
+                return super().forward(inputs)
+
+        class Block(nn.Sequential):
+            def forward(self, inputs):
                 run = super().forward
                 return checkpoint(run, inputs, use_reentrant=False) if self.recomputes else run(inputs)
 
         def create(shape, class_count, recomputes=True):
-            block = Block(nn.Conv2d(1, 4, 3), nn.Tanh(), nn.Conv2d(4, 4, 3))
+            block = Block(Conv2d(1, 4, 3), nn.Tanh(), Conv2d(4, 4, 3))
             block.recomputes = recomputes
             return nn.Sequential(block, nn.ReLU(), nn.Flatten(), nn.Linear(256, class_count))
 

@@ -50,6 +50,7 @@ class Plan(NamedTuple):
     tied_names: list[tuple[str, str]]  # of such a parameter, and another name that it has
     is_random: bool
     may_overwrite_input: bool  # with its gradient
+    has_separate_output: bool
     torch_operators: list[str]  # those without a kernel
 
 
@@ -96,6 +97,7 @@ def plan_pass(
         ],
         any(node.is_random() for node in recording.nodes),
         _find_last_loop(backward, INPUT) <= _find_last_loop(backward, INPUT_GRADIENT),
+        recording.has_separate_output,
         lowering.torch_operators,
     )
 

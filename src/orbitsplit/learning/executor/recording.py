@@ -83,6 +83,7 @@ class Recording(NamedTuple):
     input: Value
     nodes: list[Node]  # without those that have no effect
     output: Value
+    has_separate_output: bool  # in the default layout, while the input is unchanged
 
 
 def iterate_leaves(items: Any) -> Any:
@@ -125,7 +126,13 @@ def record_pass(
     if watcher.impure_name:
         raise ImpureCallError(f"it calls {watcher.impure_name}")
     output_value = recorder.find_value(output)
-    return Recording(input_value, _select_nodes(recorder.nodes, output_value), output_value)
+    has_separate_output = (
+        output.is_contiguous()
+        and _get_storage_key(output) != _get_storage_key(inputs)
+        and not recorder.is_written(inputs)
+    )
+    nodes = _select_nodes(recorder.nodes, output_value)
+    return Recording(input_value, nodes, output_value, has_separate_output)
 
 
 def _has_hook(tensor: Tensor) -> bool:
@@ -197,10 +204,11 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         """Return whether `item` is a tensor that may differ between passes."""
         if type(item) not in (Tensor, nn.Parameter) or item.layout != torch.strided:
             return False
-        key = _get_storage_key(item)
-        return (
-            id(item) in self._values or key in self._state_storages or bool(self._writes.get(key))
-        )
+        is_state = _get_storage_key(item) in self._state_storages
+        return id(item) in self._values or is_state or self.is_written(item)
+
+    def is_written(self, tensor: Tensor) -> bool:
+        return bool(self._writes.get(_get_storage_key(tensor)))
 
     def find_value(self, tensor: Tensor) -> Value:
         _, value, write_count = self._values.get(id(tensor), (None, None, 0))

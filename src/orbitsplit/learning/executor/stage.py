@@ -44,6 +44,10 @@ class _Context(NamedTuple):
     state: dict[Any, Any]
     arena: FloatArray
 
+    def get_output(self) -> FloatArray:
+        output: FloatArray = self.memory[OUTPUT]
+        return output
+
 
 class TiledStage:
     """Each clip count, in training and in evaluation, is recorded and planned at its first pass.
@@ -92,10 +96,9 @@ class TiledStage:
             result, context = self.fallback.forward(inputs, tensors, seed)
             return result.copy(), context  # Its backward pass may read the original.
         self._check_state(lambda copies: self.fallback.forward(inputs, copies, seed), tensors)
-        context = self._run_forward(plan, inputs, tensors, seed, output)
-        if not plan.program.backward_steps:
-            block_pool.release_block(context.arena)
-        return context.memory[OUTPUT], context
+        self._seed_generators(plan, seed)
+        context = self.run_plan(plan, inputs, tensors, output)
+        return context.get_output(), context
 
     def backward(
         self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
@@ -124,10 +127,8 @@ class TiledStage:
         if isinstance(plan, str):
             return self.fallback.evaluate(inputs, tensors)
         self._check_state(functools.partial(self.fallback.evaluate, inputs), tensors)
-        context = self._run_forward(plan, inputs, tensors, 0, None)
-        block_pool.release_block(context.arena)
-        output: FloatArray = context.memory[OUTPUT]
-        return output
+        self._seed_generators(plan, 0)
+        return self.run_plan(plan, inputs, tensors).get_output()
 
     def _check_state(self, run_fallback: Callable[[Tensors], object], tensors: Tensors) -> None:
         """A pass in PyTorch may have changed what the plan assumes. The guard raises if that matters."""
@@ -138,12 +139,15 @@ class TiledStage:
         else:
             self._torch_pass_count = TorchStage.pass_count
 
-    def _run_forward(
-        self, plan: Plan, inputs: Batch, tensors: Tensors, seed: int, output: FloatArray | None
-    ) -> _Context:
-        program = plan.program
+    def _seed_generators(self, plan: Plan, seed: int) -> None:
         if plan.is_random or self.always_seeds:
             seed_generators(seed)
+
+    def run_plan(
+        self, plan: Plan, inputs: Batch, tensors: Tensors, output: FloatArray | None = None
+    ) -> _Context:
+        """Run the forward pass."""
+        program = plan.program
         memory: dict[Region, Any] = {region: tensors[region.name] for region in plan.tensor_regions}
         arena = block_pool.acquire_block(program.value_counts[ARENA])
         memory[ARENA], memory[CONSTANTS] = arena[: program.value_counts[ARENA]], program.constants
@@ -151,6 +155,8 @@ class TiledStage:
         memory[OUTPUT] = allocate_array(*plan.output_shape) if output is None else output
         context = _Context(plan, memory, {}, arena)
         self._run_steps(plan, program.forward_steps, memory, context.state)
+        if not program.backward_steps:
+            block_pool.release_block(arena)
         return context
 
     def _run_steps(self, plan: Plan, steps: Any, memory: dict[Region, Any], state: Any) -> None:

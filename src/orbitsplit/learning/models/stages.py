@@ -296,16 +296,26 @@ class Chain:
         return inputs
 
 
+class StaticPart(NamedTuple):
+    """A submodule, or consecutive layers, with a fixed graph in a half that has none."""
+
+    prefixes: tuple[str, ...]
+    input_shape: tuple[int, ...]
+    output_shape: tuple[int, ...]
+    needs_input_gradient: bool
+
+
 class Division(NamedTuple):
     """How a user's model is divided into stages."""
 
     kernel_layer_counts: tuple[int, int] = (0, 0)  # the leading layers of each half
     frozen_names: tuple[str, ...] = ()  # constant parameters, which are in no half's vector
     exact_names: tuple[str, ...] = ()  # integer buffers with a remainder in their half's vector
+    static_parts: tuple[tuple[StaticPart, ...], ...] = ((), ())  # of each half's other layers
 
     @property
     def uses_kernels(self) -> bool:
-        return any(self.kernel_layer_counts)
+        return any(self.kernel_layer_counts + self.static_parts)
 
 
 @dataclasses.dataclass(frozen=True)

@@ -32,6 +32,16 @@ def intercept_calls(handlers: Iterable[tuple[nn.Module, Handler]]) -> Iterator[N
                 attributes[_CALL_ATTRIBUTE] = call
 
 
+@contextlib.contextmanager
+def suspend_interception(module: nn.Module) -> Iterator[None]:
+    """Within its handler, give `module` the attributes that it has outside `intercept_calls`."""
+    handler = vars(module).pop(_CALL_ATTRIBUTE)
+    try:
+        yield
+    finally:
+        vars(module)[_CALL_ATTRIBUTE] = handler
+
+
 def list_tensors(value: Any) -> list[torch.Tensor]:
     """Return those in tuples, lists, dictionaries and registered types such as `ModelOutput`."""
     return [leaf for leaf in pytree.tree_leaves(value) if isinstance(leaf, torch.Tensor)]

@@ -1,22 +1,21 @@
 """Divides the layers of a user's half among the built-in kernels, the executor and PyTorch."""
 
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
+from orbitsplit.learning.executor.parts import PartInterceptor, StageFactory, find_static_parts
 from orbitsplit.learning.executor.stage import Plans, TiledStage
-from orbitsplit.learning.models.stages import Stage
+from orbitsplit.learning.models.stages import Stage, StaticPart
 from orbitsplit.learning.models.torch_matching import has_custom_code, match_builtin_layers
 from orbitsplit.learning.models.torch_stage import Layer
 from orbitsplit.learning.models.torch_state import can_reach
-
-StageFactory = Callable[[Sequence[Layer]], Any]
 
 
 class HalfDivider:
     """The leading layers run on kernels, and the others in one PyTorch stage.
 
-    Code without a fixed graph may return any shape, type or layout, so no kernel follows it.
+    Code without a fixed graph may return any shape, type or layout, so no stage follows it.
     `other_layers` are those of the other half. Unless `is_divisible`, the half is a single stage.
     """
 
@@ -36,9 +35,7 @@ class HalfDivider:
             and self._can_separate(self._builtin_count, other_layers)
         ):
             self._builtin_stages, self._builtin_count = [], 0
-        self._plans: dict[
-            int, Plans
-        ] = {}  # by the number of layers, for all calls of `build_stages`
+        self._plans: dict[int, Plans] = {}  # by the number of layers
 
     def count_kernel_layers(self, create_stage: StageFactory, clip_count: int) -> int:
         """Return the number of leading layers that have a fixed graph in training."""
@@ -55,8 +52,22 @@ class HalfDivider:
         count = max(itertools.takewhile(is_static, counts), default=start)
         return count if self._can_separate(count, ()) else start
 
+    def find_parts(
+        self, create_stage: StageFactory, clip_count: int, kernel_count: int
+    ) -> tuple[StaticPart, ...]:
+        """Return those of the layers after the first `kernel_count`."""
+        if not (layers := self._layers[kernel_count:]):
+            return ()
+        stage = create_stage(layers)
+        stage.needs_input_gradient = self._needs_gradient(kernel_count)
+        return tuple(find_static_parts(stage, create_stage, clip_count))
+
     def build_stages(
-        self, kernel_count: int, create_guarded_stage: StageFactory, create_stage: StageFactory
+        self,
+        kernel_count: int,
+        parts: Sequence[StaticPart],
+        create_guarded_stage: StageFactory,
+        create_stage: StageFactory,
     ) -> tuple[list[Stage], int | None]:
         """Also return how many of the first stages need no backward pass, if the input needs none."""
         stages = list(self._builtin_stages) if kernel_count else []
@@ -70,6 +81,8 @@ class HalfDivider:
         if layers := self._layers[kernel_count:]:
             stages.append(stage := create_stage(layers))
             stage.needs_input_gradient = self._needs_gradient(kernel_count)
+            if parts:
+                stage.enclose_training_pass = PartInterceptor(stage, parts, create_guarded_stage)
             frozen_count = frozen_count if self._needs_gradient(len(self._layers)) else len(stages)
             if tiled_stage:  # The two continue one random stream in each pass.
                 tiled_stage.always_seeds = True

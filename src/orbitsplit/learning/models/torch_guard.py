@@ -89,7 +89,7 @@ class GuardedStage(TorchStage):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         # The user's code in the other half may reconfigure a standard layer too.
-        layers = self._layers if any(map(is_custom, self.model.modules())) else []
+        layers = self.layers if any(map(is_custom, self.model.modules())) else []
         modules = [pair for each in layers for pair in each.module.named_modules(None, each.prefix)]
         if any(isinstance(module, Half) for _, module in modules):  # It runs the outer `forward`.
             modules = list(self.model.named_modules())

@@ -14,6 +14,7 @@ from torch import nn
 from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
+from orbitsplit.learning.executor.parts import StageFactory
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
 from orbitsplit.learning.models.architecture import Child, describe_cut
@@ -29,7 +30,7 @@ from orbitsplit.learning.models.torch_cuts import (
     resolve_cut,
     trace_model,
 )
-from orbitsplit.learning.models.torch_division import HalfDivider, StageFactory, has_trained_layer
+from orbitsplit.learning.models.torch_division import HalfDivider, has_trained_layer
 from orbitsplit.learning.models.torch_freezing import freeze_modules, select_frozen_names
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_precision import create_converted_module
@@ -146,7 +147,7 @@ def _select_division(
 ) -> Division:
     # The plain division has passed, so an error is the faster one's.
     with contextlib.suppress(Exception):
-        division = Division(traced.count_kernel_layers(clip_count), frozen_names)
+        division = traced.propose_division(clip_count)._replace(frozen_names=frozen_names)
         if division.uses_kernels and not reference.find_difference(
             traced.split(division), allows_ties=True
         ):
@@ -319,6 +320,18 @@ class TracedModel:
         )
         return front, back
 
+    def propose_division(self, clip_count: int) -> Division:
+        """Return the division that runs the most on kernels."""
+        counts = self.count_kernel_layers(clip_count)
+        if not kernels.is_available():
+            return Division()
+        create_stage = self._bind_stage_type(GuardedStage, self._tensors, ())
+        parts = tuple(
+            divider.find_parts(create_stage, clip_count, count)
+            for divider, count in zip(self._dividers, counts, strict=True)
+        )
+        return Division(counts, static_parts=parts)
+
     def _bind_stage_type(
         self, stage_type: type[TorchStage], tensors: Tensors, frozen_names: Collection[str]
     ) -> StageFactory:
@@ -335,7 +348,7 @@ class TracedModel:
 
         If `is_guarded`, the user's own code runs in a `GuardedStage`.
         """
-        kernel_layer_counts, frozen_names, exact_names = division
+        kernel_layer_counts, frozen_names, exact_names, static_parts = division
         buffer_names = [name for name in self._buffer_names if name not in frozen_names]
         node_tensors = add_remainders(self._tensors, exact_names)
         untrained_names = {*buffer_names, *(node_tensors.keys() - self._tensors.keys())}
@@ -347,7 +360,9 @@ class TracedModel:
 
         def build_chain(index: int, names: list[str]) -> Chain:
             divider, kernel_count = self._dividers[index], kernel_layer_counts[index]
-            stages, frozen_count = divider.build_stages(kernel_count, *factories)
+            stages, frozen_count = divider.build_stages(
+                kernel_count, static_parts[index], *factories
+            )
             tensors = {name: self._tensors[name] for name in names if name not in frozen_names}
             tensors = add_remainders(tensors, [name for name in exact_names if name in tensors])
             return Chain(stages, tensors, untrained_names, frozen_count)

@@ -1,5 +1,6 @@
 """The stage that runs any PyTorch layers with autograd."""
 
+import contextlib
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
@@ -60,7 +61,10 @@ class TorchStage:
         # Seeding at each pass makes dropout independent of how sessions interleave. A chain's
         # other stages continue the stream, so it is independent of the division into stages too.
         self.seeds_forward = self.seeds_backward = True
-        self.model, self._layers = model, layers
+        self.model, self.layers = model, list(layers)
+        self.enclose_training_pass: Callable[[int], Any] = (
+            contextlib.nullcontext
+        )  # given the clip count
         self._inner_modules = [inner for layer in layers for inner in layer.module.modules()]
         self.input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
         self.bindings = list_bindings([layer[:2] for layer in layers], initial_tensors)
@@ -168,10 +172,14 @@ class TorchStage:
         # which another session advances if a layer updates a tensor in place. The input is cloned
         # because a layer may modify it.
         with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
-            return self.call_layers(copy_to_default_layout(inputs))
+            enclose_pass = (
+                self.enclose_training_pass if torch.is_grad_enabled() else contextlib.nullcontext
+            )
+            with enclose_pass(len(inputs)):
+                return self.call_layers(copy_to_default_layout(inputs))
 
     def _call_layers(self, values: Any) -> Any:
-        for layer in self._layers:
+        for layer in self.layers:
             try:
                 values = layer.module(values)
             except (Exception, SystemExit) as error:
@@ -191,7 +199,7 @@ class TorchStage:
         else:
             actual = f"{output.dtype} of shape {tuple(output.shape)}"
         raise JobError(
-            f"{_describe_layer(self._layers[-1])} returned {actual}, expected torch.float32 of "
+            f"{_describe_layer(self.layers[-1])} returned {actual}, expected torch.float32 of "
             f"shape {shape}: the shape at model.cut and of the output must be constant"
         )
 
