@@ -7,7 +7,13 @@ import pytest
 import orbitsplit
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.in_process import InProcessBackend
-from orbitsplit.records.events import GradientsSent, ScheduleAccepted, StepApplied, StepSent
+from orbitsplit.records.events import (
+    GradientsScheduled,
+    GradientsSent,
+    ScheduleAccepted,
+    StepApplied,
+    StepSent,
+)
 from orbitsplit.records.scheduled_rounds import resolve_schedules
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.world import build_world
@@ -45,9 +51,24 @@ def check_step_order(logs):
     return len(applied)
 
 
-@pytest.mark.parametrize("has_lookahead", [True, False])
+# These divide each round into several schedules, in which some sensors take fewer steps.
+FIELD_SETTINGS = {
+    "training.steps_per_round": 6,
+    "links.loss_fraction": 0.01,
+    "sensors.rate_sigma": 0.5,
+    "sensors.awake_fraction": 0.6,
+    "sensors.duty_period_s": 60,
+    "faults": [
+        {"kind": "pause", "targets": ["sensors"], "count": 1, "every_s": 25, "duration_s": 25}
+    ],
+}
+
+
+@pytest.mark.parametrize(
+    ("has_lookahead", "settings"), [(True, {}), (False, {}), (True, FIELD_SETTINGS)]
+)
 def test_step_message_is_logged_before_its_use(
-    repository_directory, tmp_path, monkeypatch, has_lookahead
+    repository_directory, tmp_path, monkeypatch, has_lookahead, settings
 ):
     logs, append_log = defaultdict(list), RunFiles.append_log
 
@@ -60,7 +81,7 @@ def test_step_message_is_logged_before_its_use(
     monkeypatch.setattr(RunFiles, "append_log", check_append)
     for name in ("history", "links"):
         (tmp_path / name).mkdir()
-    overrides = {
+    overrides = settings | {
         "runtime.cell_lookahead": has_lookahead,
         "mobility.mobile_fraction": 0.5,
         "mobility.mean_dwell_s": 400,
@@ -80,3 +101,5 @@ def test_step_message_is_logged_before_its_use(
         if isinstance(row, ScheduleAccepted)
     )
     assert {1, 2} <= set(group_counts.values()) if has_lookahead else not group_counts
+    schedules = [row for rows in logs.values() for row in rows if type(row) is GradientsScheduled]
+    assert not settings or any(row.first_step and row.step_counts for row in schedules)

@@ -99,6 +99,7 @@ class GradientsScheduled(RelayRow, tag=11):
     steps_us: list[int]
     sensors: list[int]
     step_counts: list[int] = []  # of each sensor; empty if all take every step
+    first_step: int = 0  # A fault's horizon divides a round into several schedules.
 
 
 class BatteriesReported(RelayRow, tag=12):

@@ -35,28 +35,24 @@ def resolve_schedules(
     The relays' logs must precede the sensors' in `rows`. The added rows are also appended to
     `inferred_rows`. Each `DriverRow` is appended to `driver_rows`, and is not yielded.
     """
-    schedules: dict[tuple[int, int], GradientsScheduled] = {}  # by relay and time of invitation
-    # By relay and time of a schedule's first step: its invitation's time, and the logged sensors.
-    invitations_us: dict[tuple[int, int], int] = {}
+    schedules: dict[tuple[int, int], GradientsScheduled] = {}  # by relay and time
+    # By relay and time of a schedule's first step: its own time, and the logged sensors.
+    starts_us: dict[tuple[int, int], int] = {}
     first_steps: dict[tuple[int, int], list[int]] = {}
     for row in rows:
         if type(row) not in RESOLVED_TYPES:
             yield row
         elif isinstance(row, GradientsSent):
-            if row.step == 0 and (key := (row.relay, row.time_us)) in invitations_us:
-                invitation = row.relay, invitations_us.pop(key)
-                if invitation in schedules and set(schedules[invitation].sensors) <= set(
-                    row.sensors
-                ):
-                    del schedules[invitation]  # Nothing is absent, as in nearly every round.
+            if (key := (row.relay, row.time_us)) in starts_us:
+                start = row.relay, starts_us.pop(key)
+                if start in schedules and set(schedules[start].sensors) <= set(row.sensors):
+                    del schedules[start]  # Nothing is absent, as in nearly every round.
                 else:
                     first_steps[key] = row.sensors
             yield row
         elif isinstance(row, GradientsScheduled):
             schedules[row.relay, row.time_us] = row
-            invitations_us.update(
-                {(row.relay, time_us): row.time_us for time_us in row.steps_us[:1]}
-            )
+            starts_us.update({(row.relay, time_us): row.time_us for time_us in row.steps_us[:1]})
         elif isinstance(row, DriverRow) and driver_rows is not None:
             driver_rows.append(row)
         elif isinstance(row, ScheduleAccepted) and (
@@ -75,13 +71,13 @@ def _list_gradient_rows(
 ) -> list[GradientsSent]:
     step_counts = schedule.step_counts or [len(schedule.steps_us)] * len(schedule.sensors)
     attachments, rows = dict(zip(accepted.sensors, accepted.attachments, strict=True)), []
-    for step, time_us in enumerate(schedule.steps_us):
+    for index, time_us in enumerate(schedule.steps_us):
         if sensors := [
             sensor
             for sensor, step_count in zip(schedule.sensors, step_counts, strict=True)
-            if step < step_count and sensor in attachments
+            if index < step_count and sensor in attachments
         ]:
-            numbers = [attachments[sensor] for sensor in sensors]
+            numbers, step = [attachments[sensor] for sensor in sensors], schedule.first_step + index
             rows.append(
                 GradientsSent(
                     time_us, schedule.relay, schedule.base_version, step, sensors, numbers

@@ -6,15 +6,14 @@ clock, up to the next fault. It may also lag, but only until its hold time, whic
 that could observe the difference: its result, a fault, or a move of one of its sensors. From then
 on the global clock waits until the cell is settled, which means that it has reached its limit.
 
-From a round's start to its limit, the same timeline runs against the predicted replies of a
-`RoundSchedule`, and one exchange carries all of its messages. If a sensor could refuse the
-invitation, a probe asks first. Only what follows that limit takes an exchange for each message.
+Up to each limit, the timeline runs against the predicted replies of a `RoundSchedule`, and one
+exchange carries all of its messages. If a sensor could refuse the invitation, a probe asks first.
+A round takes an exchange for each message only where the sensors' state is unknown, as after a crash.
 
 A cell computes no tensor. Its timeline ends in a plan, whose result is due only at `result_us`.
 """
 
 import heapq
-from collections.abc import Set
 from typing import cast
 
 from msgspec.structs import replace
@@ -30,7 +29,6 @@ from orbitsplit.protocol.training.steps import (
     RoundExtension,
     ScheduledRound,
     ScheduleReply,
-    StepTag,
     ToSensor,
 )
 from orbitsplit.protocol.training.trainer import Trainer
@@ -55,17 +53,17 @@ class Cell:
         self.links = SensorLinks(world, conditions, relay, boot_us, quality, self.trainer)
         self._departures: list[tuple[int, int]] = []  # when the link layer reports which sensor
         self._time_us = self._granted_us = self._horizon_us = boot_us
-        self._first_horizon_us = boot_us  # of the last round that began
         self.hold_us = NEVER_US  # No slot before it waits for this cell.
         self.result_us = NEVER_US  # when the relay takes the trainer's result
         # The silent or slow sensors have changed since the round began.
         self.has_new_candidates = False
         self.exchange_id = (boot_us, 0)
         self.exchange: Deliveries = []  # handed out, and not yet answered
-        self._schedule: RoundSchedule | None = None  # until the sensors have confirmed it
-        self._step_reply: FromSensor | None = (
-            None  # Each sensor's link was open at its own arrival.
+        self._schedule: RoundSchedule | None = (
+            None  # while it knows the state of the round's sensors
         )
+        self._unconfirmed: RoundSchedule | None = None  # the same, until they have its messages
+        self._step_reply: FromSensor | None = None  # whose links were checked when it was sent
         self._has_ended = False  # the round, since `run_events` last returned
 
     def start_round(self, now_us: int, horizon_us: int, base: AdoptedVersion) -> None:
@@ -91,7 +89,7 @@ class Cell:
                 heapq.heappush(self._departures, (now_us + world.timing.link_timeout_us, sensor))
                 self.has_new_candidates |= sensor not in silent
                 silent.add(sensor)
-        self._granted_us, self._horizon_us, self._first_horizon_us = now_us, horizon_us, horizon_us
+        self._granted_us, self._horizon_us = now_us, horizon_us
         ends_us = [link.end_us for link in links.by_sensor.values() if link.end_us > first_us]
         limit_us = min([horizon_us, *ends_us]) - self._slot_us
         is_predicted = self._schedule_round(sensors)
@@ -142,6 +140,9 @@ class Cell:
         return bool(linked)
 
     def update_rates(self, now_us: int) -> bool:
+        """Apply a fault. Return whether an arrival moved."""
+        if self._schedule and self.links.has_stopped_sensor(self._schedule.willing):
+            self._schedule = None
         return self.links.update_rates(now_us)
 
     def list_closed_links(self, now_us: int) -> set[int]:
@@ -170,7 +171,9 @@ class Cell:
 
         Return whether the round has ended since the last call.
         """
-        if self._schedule:
+        if self._schedule and not self.exchange:
+            self._predict_events(self._schedule)
+        if self._unconfirmed:
             return False
         self._run_to_exchange()
         has_ended, self._has_ended = self._has_ended, False
@@ -184,70 +187,64 @@ class Cell:
             return
         answers = [cast(ScheduleReply, reply) for _, reply in replies]
         attachments = {key: value for item in answers for key, value in item.attachments.items()}
-        if self._schedule:
-            self._confirm_schedule(self._schedule, attachments, answers)
-        else:  # The probe has asked for no invitation beyond the horizon of its own time.
-            horizon_us, self._horizon_us = self._horizon_us, self._first_horizon_us
-            self._predict_round(scheduled.tag, attachments.keys())
-            self._horizon_us = horizon_us
+        if self._unconfirmed:
+            self._confirm_schedule(self._unconfirmed, attachments, answers)
+        elif not self.links.has_stopped_sensor(scheduled.attachments):
+            self._schedule = RoundSchedule(self._world, scheduled.tag, set(attachments))
 
     def _schedule_round(self, sensors: list[int]) -> bool:
         """Predict the new round, or send its probe. Return whether it has been predicted."""
-        now_us, links = self._time_us, self.links
+        now_us, links, scenario = self._time_us, self.links, self._world.scenario
         invitation = cast(Invitation, self.trainer.effects.sends[0][1])
-        if links.events:  # The sensors may still answer an earlier round.
+        if links.events or not scenario.runtime.cell_lookahead:  # An earlier round may go on.
             return False
-        links.find_steady_links(now_us, sensors)
         # Only a sensor that has moved since the confirmation can have a later version.
-        if invitation.confirmed_us == now_us and not self._world.scenario.energy.deplete_batteries:
-            self._predict_round(invitation.tag, invitation.attachments.keys())
+        if invitation.confirmed_us == now_us and not scenario.energy.deplete_batteries:
+            self._schedule = RoundSchedule(self._world, invitation.tag, set(sensors))
+            self._predict_events(self._schedule)
             return True
         self._transmit_sends()
         if times_us := links.find_first_arrivals(self._get_limit_us()):
-            deliveries: list[tuple[ToSensor, dict[int, int]]] = [
-                (replace(invitation, expires_us=NEVER_US), times_us)
-            ]
-            attachments = dict.fromkeys(times_us, UNKNOWN_ATTACHMENT)
-            self._open_exchange(
-                [(now_us, ScheduledRound(attachments, invitation.tag, deliveries, True))]
+            probe = ScheduledRound(
+                dict.fromkeys(times_us, UNKNOWN_ATTACHMENT), invitation.tag, [], True
             )
+            probe.deliveries.append((replace(invitation, expires_us=NEVER_US), times_us))
+            self._open_exchange([(now_us, probe)])
         return False
 
-    def _predict_round(self, tag: StepTag, willing: Set[int]) -> None:
+    def _predict_events(self, schedule: RoundSchedule) -> None:
         """Run to the limit or the round's end, and hand out the messages that are due until then."""
-        schedule = self._schedule = RoundSchedule(self._world, tag, willing)
-        history = self.trainer.effects.history
-        row_count = len(history)
+        sends, history = self.trainer.effects.sends, self.trainer.effects.history
+        start_us, row_count = self._time_us if sends else self._get_pending_us(), len(history)
+        if start_us > self._get_limit_us():
+            return
+        self.links.find_steady_links(start_us, schedule.willing)
+        self._unconfirmed = schedule
         self._transmit_sends()
         while self._run_to_exchange():
             exchange, self.exchange, replies = self.exchange, [], []
-            for index, (time_us, message) in enumerate(
-                cast("list[tuple[int, ToSensor]]", exchange)
-            ):
-                times_us = dict.fromkeys(message.attachments, time_us)
-                receivers = schedule.list_receivers(message, times_us)
-                if reply := schedule.add_delivery(message, times_us, receivers):
+            for index, (time_us, message) in enumerate(exchange):
+                if reply := schedule.deliver_message(time_us, cast(ToSensor, message)):
                     replies.append((index, reply))
             self._transmit_replies(exchange, replies)
-        if scheduled := schedule.create_message():
-            schedule.rows = history[row_count:]
-            history[row_count:] = schedule.list_conditional_rows()
-            self._open_exchange([(tag.invited_us, scheduled)])
+        if scheduled := schedule.create_message(start_us, history, row_count):
+            self._open_exchange([(start_us, scheduled)])
         else:
-            self._schedule = None
+            self._unconfirmed = None
 
     def _confirm_schedule(
         self, schedule: RoundSchedule, attachments: dict[int, int], replies: list[ScheduleReply]
     ) -> None:
         """A group whose process has died may have logged the round, so its times stand without it."""
-        self._schedule = None
+        self._unconfirmed = None
         for time_us, levels in schedule.list_battery_levels(replies):
             self.trainer.record_battery_levels(time_us, levels)
         self.trainer.confirm_steps(attachments, schedule.rows)
         if self.links.events:
             self.links.set_attachments(attachments)
-        lost = set(schedule.list_joined_sensors()) - attachments.keys()
-        self._drop_sensors(max(self._time_us, self.hold_us), lost)
+        if lost := schedule.confirm_deliveries(attachments):
+            self._schedule = None
+            self._drop_sensors(max(self._time_us, self.hold_us), lost)
 
     def _run_to_exchange(self) -> bool:
         """Return whether an exchange must be answered. Otherwise the limit has been reached."""
@@ -285,7 +282,7 @@ class Cell:
 
     def _transmit_step(self, compute_us: int, request: ToSensor) -> bool:
         """Send a predicted step as one event, if no timer precedes its end. Return whether it was."""
-        schedule, trainer = self._schedule, self.trainer
+        schedule, trainer = self._unconfirmed, self.trainer
         if not (
             schedule and isinstance(request, (Invitation, Gradient)) and trainer.awaits_all(request)
         ):
@@ -323,7 +320,7 @@ class Cell:
 
     def _record_end(self, time_us: int) -> None:
         self._time_us = self.result_us = time_us
-        self._departures, self._has_ended = [], True
+        self._departures, self._has_ended, self._schedule = [], True, None
 
     def _get_pending_us(self) -> int:
         """Return the time of the earliest event that has not been handled."""

@@ -5,7 +5,6 @@ are known. The sensors then get all of those messages at once. See journal/field
 """
 
 from collections import Counter
-from collections.abc import Set
 
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.training.steps import (
@@ -27,14 +26,15 @@ NO_STEP = -1
 
 
 class RoundSchedule:
-    def __init__(self, environment: Environment, tag: StepTag, willing: Set[int]) -> None:
+    def __init__(self, environment: Environment, tag: StepTag, willing: set[int]) -> None:
         """The sensors of `willing` accept an invitation that has not expired."""
         self._environment = environment
         self._tag = tag
-        self._willing = willing
+        self.willing = willing
         self._deliveries: list[tuple[ToSensor, ArrivalTimes]] = []
         self._steps: dict[int, int] = {}  # by sensor that has joined: the gradient that it awaits
         self._expiries_us: dict[int, int] = {}  # likewise
+        self._attachments: dict[int, int] = {}  # of those that have confirmed it
         self.rows: list[Row] = []  # The relay logs them once the sensors have logged theirs.
 
     def list_receivers(self, message: ToSensor, times_us: ArrivalTimes) -> list[int]:
@@ -44,7 +44,7 @@ class RoundSchedule:
             return [
                 sensor
                 for sensor, time_us in times_us.items()
-                if time_us <= message.expires_us and sensor in self._willing and sensor not in steps
+                if time_us <= message.expires_us and sensor in self.willing and sensor not in steps
             ]
         is_for_any_step = isinstance(message, RoundExtension)
         return [
@@ -53,6 +53,10 @@ class RoundSchedule:
             if (is_for_any_step or steps.get(sensor) == step)
             and time_us <= expiries_us.get(sensor, -1)
         ]
+
+    def deliver_message(self, time_us: int, message: ToSensor) -> FromSensor | None:
+        times_us = dict.fromkeys(message.attachments, time_us)
+        return self.add_delivery(message, times_us, self.list_receivers(message, times_us))
 
     def add_delivery(
         self, message: ToSensor, times_us: ArrivalTimes, receivers: list[int]
@@ -69,34 +73,33 @@ class RoundSchedule:
         reply, step = None, NO_STEP
         if isinstance(message, (Invitation, Gradient)):
             reply = create_reply(self._environment, message, receivers)
-            reply.attachments.update(dict.fromkeys(receivers, UNKNOWN_ATTACHMENT))
+            for sensor in receivers:
+                reply.attachments[sensor] = self._attachments.get(sensor, UNKNOWN_ATTACHMENT)
             step = reply.tag.step
         self._steps.update(dict.fromkeys(receivers, step))
         return reply
 
-    def list_joined_sensors(self) -> list[int]:
-        return list(self._steps)
+    def create_message(
+        self, start_us: int, history: list[Row], row_count: int
+    ) -> ScheduledRound | None:
+        """Return the deliveries since `start_us`, if any.
 
-    def create_message(self) -> ScheduledRound | None:
-        """Return None if no message has reached a sensor."""
-        attachments: dict[int, int] = {}
-        for _, times_us in self._deliveries:
-            attachments |= dict.fromkeys(times_us, UNKNOWN_ATTACHMENT)
-        return (
-            ScheduledRound(attachments, self._tag, self._deliveries, False) if attachments else None
-        )
-
-    def list_conditional_rows(self) -> list[Row]:
-        """Return what the relay logs before the sensors get the schedule."""
+        It then withholds the rows of `history` after the first `row_count`, and adds their condition.
+        """
+        if not self._deliveries:
+            return None
+        self.rows, history[row_count:] = history[row_count:], []
         steps = [row for row in self.rows if isinstance(row, GradientsSent)]
-        if not steps:
-            return []
-        tag, sensors, times_us = self._tag, steps[0].sensors, [row.time_us for row in steps]
-        row = GradientsScheduled(tag.invited_us, tag.relay, tag.base_version, times_us, sensors)
-        if len(steps[-1].sensors) < len(sensors):
-            counts = Counter(sensor for step in steps for sensor in step.sensors)
-            row.step_counts = [counts[sensor] for sensor in sensors]
-        return [row]
+        if steps:
+            history.append(_create_conditional_row(start_us, steps))
+        sensors = {sensor for _, times_us in self._deliveries for sensor in times_us}
+        attachments = dict.fromkeys(sorted(sensors), UNKNOWN_ATTACHMENT) | self._attachments
+        return ScheduledRound(attachments, self._tag, self._deliveries, False)
+
+    def confirm_deliveries(self, attachments: dict[int, int]) -> set[int]:
+        """Take the sensors' reply. Return those that should be in it, but are not."""
+        self._attachments, self._deliveries, self.rows = attachments, [], []
+        return self._steps.keys() - attachments.keys()
 
     def list_battery_levels(
         self, replies: list[ScheduleReply]
@@ -109,3 +112,13 @@ class RoundSchedule:
                     time_us = self._deliveries[index][1][sensor]
                     reports.setdefault((time_us, index), {})[sensor] = level
         return [(time_us, reports[time_us, index]) for time_us, index in sorted(reports)]
+
+
+def _create_conditional_row(start_us: int, steps: list[GradientsSent]) -> GradientsScheduled:
+    first, times_us = steps[0], [row.time_us for row in steps]
+    row = GradientsScheduled(start_us, first.relay, first.base_version, times_us, first.sensors)
+    row.first_step = first.step
+    if len(steps[-1].sensors) < len(first.sensors):
+        counts = Counter(sensor for step in steps for sensor in step.sensors)
+        row.step_counts = [counts[sensor] for sensor in first.sensors]
+    return row

@@ -11,6 +11,7 @@ from orbitsplit.protocol.training.batteries import Batteries
 from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.sensor import RepeatLookup, Sensor, deliver_message
 from orbitsplit.protocol.training.steps import (
+    UNKNOWN_ATTACHMENT,
     ArrivalTimes,
     FromSensor,
     Gradient,
@@ -104,7 +105,7 @@ class SensorGroup:
             return self._deliver_to_sensors(sensors, message, times_us, count_repeats)
         if message.is_probe:
             return self._answer_probe(sensors, message, count_repeats)
-        return self._take_schedule(sensors, message, count_repeats)
+        return self._take_schedule(time_us, sensors, message, count_repeats)
 
     def finish_exchange(self, global_us: int) -> None:
         """Time out the rounds that no cell can still reach, and write the history."""
@@ -152,10 +153,19 @@ class SensorGroup:
         return ScheduleReply(attachments, probe.tag, {})
 
     def _take_schedule(
-        self, sensors: list[Sensor], scheduled: ScheduledRound, count_repeats: RepeatLookup | None
+        self,
+        start_us: int,
+        sensors: list[Sensor],
+        scheduled: ScheduledRound,
+        count_repeats: RepeatLookup | None,
     ) -> ScheduleReply:
-        tag, result = scheduled.tag, ScheduleReply({}, scheduled.tag, {})
-        joined = result.attachments
+        tag, known = scheduled.tag, scheduled.attachments
+        joined = {
+            sensor.index: known[sensor.index]
+            for sensor in sensors
+            if known[sensor.index] != UNKNOWN_ATTACHMENT
+        }
+        result = ScheduleReply(joined, tag, {})
         for index, (message, times_us) in enumerate(scheduled.deliveries):
             receivers = [sensor for sensor in sensors if sensor.index in times_us]
             if isinstance(message, (Gradient, StepRefusal)):
@@ -169,7 +179,7 @@ class SensorGroup:
                     result.battery_levels[index] = reply.battery_levels
         if joined:
             self._effects.history.append(
-                ScheduleAccepted(tag.invited_us, tag.relay, list(joined), list(joined.values()))
+                ScheduleAccepted(start_us, tag.relay, list(joined), list(joined.values()))
             )
         return result
 

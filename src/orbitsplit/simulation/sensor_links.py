@@ -1,6 +1,7 @@
 """The links between a relay and its sensors, and the messages that are on them."""
 
 import heapq
+from collections.abc import Iterable
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from orbitsplit.protocol.training.steps import (
     measure_step_message,
 )
 from orbitsplit.protocol.training.trainer import Trainer
-from orbitsplit.simulation.conditions import Conditions
+from orbitsplit.simulation.conditions import DOWN, Conditions
 from orbitsplit.simulation.exchange_times import compute_mean_loss_us
 from orbitsplit.simulation.link_meter import LinkMeter
 from orbitsplit.simulation.link_quality import LinkQuality
@@ -110,6 +111,10 @@ class SensorLinks:
         }
         return replace(message, attachments=attachments) if attachments else None
 
+    def has_stopped_sensor(self, sensors: Iterable[int]) -> bool:
+        nodes = self._world.node_table.sensors
+        return any(self._conditions.states[nodes[sensor]] == DOWN for sensor in sensors)
+
     def find_busy_links(self, time_us: int) -> dict[int, int]:
         return {
             sensor: transfer.busy_until_us
@@ -118,11 +123,13 @@ class SensorLinks:
         }
 
     def find_first_arrivals(self, limit_us: int) -> ArrivalTimes:
-        """Return by sensor when a message first reaches it, if that is at most `limit_us`."""
+        """Return by sensor when a message first reaches it, or nothing if one is after `limit_us`."""
         times_us: ArrivalTimes = {}
         for time_us, _, message in sorted(self.events):
+            if time_us > limit_us:
+                return {}
             for sensor in message.attachments:
-                if time_us <= limit_us and self.get_kbit_s(sensor, time_us):
+                if self.get_kbit_s(sensor, time_us):
                     times_us.setdefault(sensor, time_us)
         return times_us
 
@@ -228,7 +235,7 @@ class SensorLinks:
         times_us: ArrivalTimes = {}
         exchanges, sent_count, received_count, last_us, link = [], 0, 0, now_us, (0.0, 0)
         for sensor in request.attachments:
-            end_us, kbit_s, step_us = self._steady_links[sensor]
+            end_us, kbit_s, step_us = self._steady_links.get(sensor, (0, 0.0, 0))
             if not kbit_s:
                 return None
             if losses or (kbit_s, step_us) != link:  # Equal links without loss have equal times.
@@ -261,7 +268,7 @@ class SensorLinks:
         replies = schedule.add_delivery(request, times_us, receivers)
         return (last_us, replies) if replies else None
 
-    def find_steady_links(self, now_us: int, sensors: list[int]) -> None:
+    def find_steady_links(self, now_us: int, sensors: Iterable[int]) -> None:
         """Note for `transmit_step` each link's rate, and when a move or a sleep next closes it."""
         traits, self._steady_links = self._world.sensors, {}
         for sensor in sensors:

@@ -73,7 +73,7 @@ ArrivalTimes = dict[int, int]  # of one message, by sensor
 class ScheduledRound(StepMessage, frozen=True):
     """The messages that a round's links deliver to `attachments`. It is on no link, and has no size.
 
-    Their attachments are unknown, and stand for those that the sensors take with the invitation.
+    An unknown attachment stands for the one that its sensor takes with the invitation.
     """
 
     deliveries: list[tuple[ToSensor, ArrivalTimes]]

@@ -75,12 +75,14 @@ class TrainingRound:
     received_byte_count: int = 0
     fronts: list[int] = field(default_factory=list)  # the sensors that have returned their layers
 
-    def remove_sensors(self, sensors: set[int]) -> None:
-        steps = [[item for item in step if item not in sensors] for step in self.steps]
-        self.steps = list(filter(None, steps))
+    def remove_sensors(self, sensors: set[int], first_step: int) -> None:
+        """Undo the steps of `sensors` from `first_step` on."""
+        steps = [[item for item in step if item not in sensors] for step in self.steps[first_step:]]
+        self.steps[first_step:] = filter(None, steps)
         self.fronts = [item for item in self.fronts if item not in sensors]
         for sensor in sensors:
-            self.step_counts.pop(sensor, None)
+            if step_count := min(self.step_counts.pop(sensor, 0), first_step):
+                self.step_counts[sensor] = step_count
             self.received.pop(sensor, None)
 
 
@@ -366,7 +368,8 @@ class Trainer:
         for known in (current.awaited, current.received):
             known.update({item: attachments[item] for item in known if item in attachments})
         if lost := {*current.step_counts, *current.received} - attachments.keys():
-            current.remove_sensors(lost)
+            steps = [row.step for row in rows if isinstance(row, GradientsSent)]
+            current.remove_sensors(lost, min(steps, default=len(current.steps)))
         for row in rows:
             if isinstance(row, GradientsSent):
                 row.sensors = [sensor for sensor in row.sensors if sensor in attachments]
