@@ -30,13 +30,13 @@ def test_relay_that_misreads_battery_levels_violates_p4_and_f2(tmp_path, monkeyp
 
 @pytest.mark.parametrize("loss_fraction", [0, 0.3])
 def test_sensor_that_stops_with_a_full_battery_is_a_violation(tmp_path, monkeypatch, loss_fraction):
-    detect_depletion = Batteries._detect_depletion
+    list_short_sensors = Batteries.list_short_sensors
 
     def deplete_sensor_0(batteries, *arguments):
         batteries._spent_nj[0] = batteries._capacity_nj
-        detect_depletion(batteries, *arguments)
+        return list_short_sensors(batteries, *arguments)
 
-    monkeypatch.setattr(Batteries, "_detect_depletion", deplete_sensor_0)
+    monkeypatch.setattr(Batteries, "list_short_sensors", deplete_sensor_0)
     impairments = [{"tier": "sensor", "loss_fraction": loss_fraction}]
     with pytest.raises(ViolationError, match=r"sensor-0 .* had spent only 0 J of 36000 J"):
         create_battery_trial(tmp_path, {"links.impairments": impairments}).run()
