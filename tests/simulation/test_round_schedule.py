@@ -23,7 +23,9 @@ from orbitsplit.records.scheduled_rounds import resolve_schedules
 from orbitsplit.scenario.sections.network import Impairment
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.host import Host
+from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.sensor_links import SensorLinks
+from orbitsplit.units import SECOND_US
 
 SEED_COUNT = int(os.environ.get("ROUND_SCHEDULE_SEED_COUNT", "60"))
 EARLY_ROWS = (events.RelayAdopted, events.BatteriesReported)
@@ -119,8 +121,14 @@ def refusing_sensors(monkeypatch):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_both_paths_give_the_same_history_and_versions(seed, refusing_sensors, monkeypatch):
     """Trials draw their faults by slot, so those with faults keep the slots of the early hold."""
-    schedule_round = Cell._schedule_round
+    schedule_round, start_round = Cell._schedule_round, Cell.start_round
+
+    def start_held_round(cell, now_us, *arguments):
+        start_round(cell, now_us, *arguments)
+        cell.hold_us = max(cell.hold_us, now_us + cell._slot_us)
+
     if get_profile(seed) != "fault_free":
+        monkeypatch.setattr(Cell, "start_round", start_held_round)
         monkeypatch.setattr(Cell, "_schedule_round", lambda *args: schedule_round(*args) and False)
     *scheduled, move_counts = simulate_trial(seed)
     monkeypatch.setattr(Cell, "_schedule_round", lambda *_: False)
@@ -195,6 +203,43 @@ def test_history_is_valid_if_a_group_dies_before_it_replies(tmp_path, monkeypatc
     rows = orbitsplit.load_run(tmp_path / "run").read_history()
     applied = {(row.sensor, row.time_us) for row in rows if isinstance(row, events.StepApplied)}
     assert all((key in applied) == has_logged for key in lost_by_group_count.values())
+
+
+@pytest.mark.parametrize("has_logged", [False, True])
+def test_group_that_dies_in_a_later_schedule_keeps_its_confirmed_steps(monkeypatch, has_logged):
+    deliver, get_horizon_us, lost = Host.deliver_to_sensors, Simulation._get_horizon_us, []
+
+    def lose_group(host, deliveries, global_us):
+        time_us, message = deliveries[0]
+        requests = [request for request, _ in getattr(message, "deliveries", ())]
+        if lost or [(type(item), item.tag.step) for item in requests[:1]] != [(Gradient, 1)]:
+            return deliver(host, deliveries, global_us)
+        lost.append(message.tag)
+        nodes = [trial.world.node_table.sensors[sensor] for sensor in message.attachments]
+        trial.events.append(events.FaultFired(time_us, -1, "crash", nodes, "intact", time_us, 0.0))
+        if has_logged:
+            deliver(host, deliveries, global_us)
+        return []
+
+    def draw_long_rounds(generator, seed, directory):
+        specification = draw_mobile_specification(generator, seed, directory)
+        training = {"steps_per_round": 6, "sensor_step_s": 4}
+        return change_sections(specification, training=training, mobility={"mobile_fraction": 0})
+
+    monkeypatch.setattr(Host, "deliver_to_sensors", lose_group)
+    monkeypatch.setattr(
+        Simulation,
+        "_get_horizon_us",
+        lambda item: min(get_horizon_us(item), item.now_us + 12 * SECOND_US),
+    )
+    trial = Trial(
+        next(seed for seed in SEEDS if get_profile(seed) == "fault_free"), draw_long_rounds
+    )
+    trial.run()
+    rows = [row for row in trial.read_history() if isinstance(row, events.TrainingFinished)]
+    (tag,), full_count = lost, max(row.clip_count for row in rows)
+    row = next(row for row in rows if row.relay == tag.relay and row.time_us > tag.invited_us)
+    assert 0 < row.clip_count < full_count
 
 
 def test_schedule_does_not_replace_the_gradients_of_a_relay_without_a_fault(monkeypatch):
