@@ -15,7 +15,11 @@ from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.partition import Partition
 from orbitsplit.learning.learner import Learner, build_learner
-from orbitsplit.learning.models.portability import calls_user_code
+from orbitsplit.learning.models.portability import (
+    calls_user_code,
+    imports_library,
+    require_portability,
+)
 from orbitsplit.learning.process_settings import read_process_settings
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.simulation.world import World, build_world
@@ -35,7 +39,10 @@ def runs_user_code(world: World) -> bool:
 
 
 def _can_isolate(scenario: Scenario) -> bool:
-    return list(list_factories(scenario)) == ["model.factory"] and not scenario.before_fork
+    """A child that imported a library such as `timm` would take seconds, and almost never succeed."""
+    factories = list_factories(scenario)
+    is_candidate = list(factories) == ["model.factory"] and not scenario.before_fork
+    return is_candidate and not imports_library(factories["model.factory"])
 
 
 def _build_isolated_learner(scenario: Scenario, dataset: Dataset, partition: Partition) -> Learner:
@@ -49,6 +56,7 @@ def _copy_learner(scenario: Scenario, dataset: Dataset, partition: Partition) ->
     def send_learner(stream: socket.socket) -> None:
         # After any error the job builds the learner, and so reports the error itself.
         with contextlib.suppress(Exception, SystemExit):
+            require_portability()
             settings = read_process_settings()
             learner = build_learner(scenario, dataset, partition)
             if read_process_settings() == settings and not calls_user_code(learner.check_training):

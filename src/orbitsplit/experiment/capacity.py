@@ -197,7 +197,8 @@ def _count_job_cores(size: JobSize, process_count: int, machine: Resources) -> f
 
 def _estimate_state_bytes(size: JobSize, process_count: int) -> int:
     """Return the memory that a job needs even if it shares its hosts and workers."""
-    return TASK_BYTE_COUNT + _estimate_node_bytes(size, process_count) + size.mobility_byte_count
+    shared_byte_count = size.mobility_byte_count + size.cache_byte_count
+    return TASK_BYTE_COUNT + _estimate_node_bytes(size, process_count) + shared_byte_count
 
 
 def _estimate_node_bytes(size: JobSize, process_count: int) -> int:

@@ -38,6 +38,7 @@ class JobSize(msgspec.Struct, frozen=True):
     is_central: bool = False
     shares_blobs: bool = False  # Its versions and payloads are large, and in shared memory.
     mobility_byte_count: int = 0  # of memory, for the sensors' moves
+    cache_byte_count: int = 0  # of memory, for a frozen front's activations
 
     @property
     def disk_node_count(self) -> int:

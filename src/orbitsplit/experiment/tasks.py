@@ -87,7 +87,7 @@ def preload_inputs(task: Task) -> None:
         if not scenario.data.factory:  # No process that jobs share runs the user's code.
             load_dataset(scenario)
         if _may_import_torch(scenario):
-            importlib.import_module("orbitsplit.learning.models.torch_model")
+            importlib.import_module("orbitsplit.learning.models.torch_checks")
 
 
 def _may_import_torch(scenario: Scenario) -> bool:

@@ -16,6 +16,7 @@ from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
+from orbitsplit.learning.activation_cache import ActivationCache
 from orbitsplit.learning.buffer_words import select_buffer_words
 from orbitsplit.learning.codecs import create_activation_codec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Tensors, parse_tensors
@@ -68,6 +69,7 @@ class Learner:
     """Starts sessions and evaluates versions. Many sessions may be open at once, on one thread."""
 
     trial: RepeatedTrial | None = None  # if this process runs the user's code
+    activation_cache: ActivationCache | None = None  # of a user's frozen front
 
     def __init__(
         self,
@@ -115,6 +117,8 @@ class Learner:
             scenario, model, tensors
         )
         self._has_channels_last_input = model.has_channels_last_input
+        if model.has_constant_front:
+            self.activation_cache = self._create_activation_cache(tensors)
         self.value_count = self.merger.layout.value_count
         self.front_byte_count = 4 * model.front.layout.value_count
         self.invitation_byte_count = self.front_byte_count
@@ -147,6 +151,16 @@ class Learner:
             training, self._front_flops, self._back_flops
         )
 
+    def _create_activation_cache(self, tensors: Tensors) -> ActivationCache:
+        dataset, algorithm = self.dataset, self.merger.algorithm
+        is_augmented = algorithm and "augment_batch" in algorithm.methods
+        return ActivationCache(
+            self._model,
+            add_remainders(tensors, self._model.exact_names),
+            None if is_augmented else self.train_clips[0],
+            [dataset.test_images, *(dataset.validation or ())[:1]],
+        )
+
     def _apply_plugins(self, plugins: PluginSetup) -> None:
         """Replace the sizes of the messages and the implementation that `plugins` change."""
         self.invitation_byte_count += 4 * sum(item.value_count for item in plugins.sensor_layouts)
@@ -166,12 +180,14 @@ class Learner:
         """
         omitted_names = ("dataset", "partition", "_model", "merger", "train_clips", "setup")
         state = {name: value for name, value in vars(self).items() if name not in omitted_names}
-        for name in ("_unbound_model", "initial_version", "trial"):
+        for name in ("_unbound_model", "initial_version", "trial", "activation_cache"):
             state.pop(name, None)
         return state
 
     def include_model(self) -> None:
         """Let copies train the user's model. Raise an exception if it holds the user's code."""
+        if self.activation_cache:
+            raise JobError("only forked processes share the cache of a frozen front")
         self._pickled_model = pickle_model(self._unbound_model)
 
     @property
@@ -242,16 +258,20 @@ class Learner:
     @functools.cached_property
     def setup(self) -> TrainingSetup:
         training, strategy, dataset = self._scenario.training, self._scenario.strategy, self.dataset
+        model, (images, labels), cache = self._model, self.train_clips, self.activation_cache
+        if cache and (cached := cache.create_training_front(training.batch_size)):
+            model, images = dataclasses.replace(model, front=cached[0]), cached[1]
         return TrainingSetup(
             training,
             strategy.get_logit_adjustment(),
             strategy.logit_smoothing,
             strategy.has_lag_correction(),
             dataset.class_count,
-            self._model,
+            model,
             self.merger,
             create_activation_codec(training.activation_bits),
-            *self.train_clips,
+            images,
+            labels,
         )
 
     @property
@@ -357,7 +377,12 @@ class Learner:
             return tensors | {name: tensors[name].copy() for name in mutable_names}
 
         def compute_logits(state: Tensors, batch: slice) -> FloatArray:
-            return back.evaluate(front.evaluate(self._order_images(images[batch]), state), state)
+            def run_front() -> FloatArray:
+                return front.evaluate(self._order_images(images[batch]), state)
+
+            if cache := self.activation_cache:
+                return back.evaluate(cache.evaluate_front(images, batch, state, run_front), state)
+            return back.evaluate(run_front(), state)
 
         def compute_independent_logits(batch: slice) -> FloatArray:
             """Return no row if `batch` changes a tensor, on which the next batch then depends."""

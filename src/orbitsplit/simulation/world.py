@@ -14,6 +14,7 @@ from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.learner import Learner, build_learner
+from orbitsplit.learning.models.check_cache import use_cache_directory
 from orbitsplit.learning.plugins.datasets import load_job_dataset
 from orbitsplit.protocol.aggregation.commit_rules import check_buffer_size
 from orbitsplit.protocol.aggregation.long_rounds import lengthen_rounds
@@ -65,6 +66,7 @@ def build_world(
     partition = build_partition(scenario, dataset, relays, sensors)
     if scenario.has_local_epochs():
         scenario = scenario.resolve_epochs(partition.clip_counts.tolist())
+    create_learner = use_cache_directory(cache_directory)(create_learner)
     with check_optional_arguments(scenario.runtime.strict_inputs):
         learner, policies = create_learner(scenario, dataset, partition), load_policies(scenario)
     if scenario.training.sensor_step_s is None:

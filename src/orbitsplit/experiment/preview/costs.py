@@ -95,6 +95,7 @@ def measure_job_size(world: World) -> JobSize:
         is_central=world.scenario.training.scheme == "central",
         shares_blobs=can_share_blobs(world),
         mobility_byte_count=world.mobility.estimate_memory_bytes(),
+        cache_byte_count=cache.byte_count if (cache := world.learner.activation_cache) else 0,
     )
 
 

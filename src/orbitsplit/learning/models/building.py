@@ -46,7 +46,7 @@ def build_split_model(
     if settings.initial_weights_path is not None:
         load_tensors = functools.partial(load_initial_tensors, settings, class_names, images)
     if settings.factory is not None:
-        from orbitsplit.learning.models.torch_model import split_user_model
+        from orbitsplit.learning.models.torch_checks import split_user_model
 
         if initial_tensors:
             load_tensors = functools.partial(_select_other_tensors, initial_tensors)

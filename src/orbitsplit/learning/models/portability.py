@@ -1,9 +1,10 @@
 """Tests whether a user's model can train in a process that never runs the user's code."""
 
+import contextvars
 import io
 import pickle
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from types import FrameType, FunctionType
 from typing import Any
 
@@ -11,8 +12,34 @@ import numpy as np
 
 from orbitsplit.learning.layout import Array
 from orbitsplit.learning.models.stages import SplitModel
+from orbitsplit.user_code.imports import parse_imported_names
+from orbitsplit.user_code.sources import load_sources
 
 _OWN_PACKAGES = sys.stdlib_module_names | {"orbitsplit", "numpy", "safetensors", "torch"}
+
+
+_needs_portability = contextvars.ContextVar("needs_portability", default=False)
+
+
+def require_portability() -> None:
+    """Make this process abandon a model that has its own layers, before it is checked."""
+    _needs_portability.set(True)
+
+
+def reject_custom_layers(descriptions: Sequence[str]) -> None:
+    if descriptions and _needs_portability.get():
+        raise pickle.PicklingError(f"{descriptions[0]} is the user's code")
+
+
+def imports_library(source: str) -> bool:
+    """Return whether the factory's `source` imports an installed package that no copy could use."""
+    sources = load_sources(source)
+    own_names = {name.partition("/")[0].removesuffix(".py") for name in sources.files}
+    return any(
+        _is_user_module(name) and name not in own_names
+        for path in sources.files.values()
+        for name in parse_imported_names(sources.contents[path])
+    )
 
 
 class _ModelPickler(pickle.Pickler):

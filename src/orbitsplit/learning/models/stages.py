@@ -335,6 +335,7 @@ class SplitModel:
     statistic_momenta: dict[str, float] = dataclasses.field(default_factory=dict)
     parameter_roles: ParameterRoles = NO_ROLES
     has_probability_output: bool = False
+    has_constant_front: bool = False  # whose output for a clip is the same in every batch and step
     division: Division | None = None
     tied_names: Sequence[Sequence[str]] = ()  # the names of each tensor that has several
     untrained_parameter_names: Sequence[str] = ()

@@ -32,6 +32,7 @@ _COPYING_NAMES = re.compile(
 )
 _NORMALIZATION_NAMES = re.compile(r".*((batch|layer|group|rms)_norm|softmax).*")
 _POOLING_NAMES = re.compile(r"(?:max|avg)_pool(\d)d(?:_with_indices)?")
+_DYNAMIC_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
 _COMPOSITE_KEY = torch.DispatchKey.CompositeImplicitAutograd
 # The bias is the first argument.
 _BIASED_PRODUCT_NAMES = ("addmm", "baddbmm", "addbmm", "addmv", "_sparse_addmm")
@@ -48,6 +49,7 @@ class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
     def __init__(self) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._product_count = self._other_count = 0
+        self.has_branch = False  # whether a value may have chosen an operator or a shape
 
     def get_mean(self, clip_count: int) -> FlopCount:
         """Return the FLOPs so far for each of `clip_count` clips, rounded up."""
@@ -73,11 +75,13 @@ class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
     ) -> Any:
         keywords = keywords or {}
         if isinstance(function, HigherOrderOperator):  # such as `torch.cond`
+            self.has_branch = True
             return function(*map(self._observe_callable, arguments), **keywords)
         if not types and _is_composite(function):
             with self:  # `torch.inference_mode` skips the decomposition of `conv2d` or `linear`.
                 return function._op_dk(_COMPOSITE_KEY, *arguments, **keywords)
         output = function(*arguments, **keywords)
+        self.has_branch |= not _DYNAMIC_TAGS.isdisjoint(function.tags)
         name = function.overloadpacket.__name__.removesuffix("_")
         if function.is_view or torch.Tag.inplace_view in function.tags:
             return output

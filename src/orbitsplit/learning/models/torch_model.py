@@ -1,26 +1,22 @@
-"""Builds a PyTorch model, checks it, and divides its halves into stages."""
+"""Builds a PyTorch model, and divides its halves into stages."""
 
-import contextlib
-import dataclasses
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 import torch
 from torch import nn
 
-from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError, format_user_error
 from orbitsplit.learning import kernels
 from orbitsplit.learning.executor.parts import StageFactory
 from orbitsplit.learning.layout import Tensors
-from orbitsplit.learning.merge.sentinels import has_large_value
 from orbitsplit.learning.models.architecture import Child, describe_cut
 from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT, Chain, Division, SplitModel
-from orbitsplit.learning.models.torch_bindings import join_names, load_state
-from orbitsplit.learning.models.torch_calls import describe_module, get_logits, join_layers
+from orbitsplit.learning.models.torch_bindings import join_names
+from orbitsplit.learning.models.torch_calls import describe_module, get_logits
 from orbitsplit.learning.models.torch_cuts import (
     Cut,
     Halves,
@@ -31,10 +27,9 @@ from orbitsplit.learning.models.torch_cuts import (
     trace_model,
 )
 from orbitsplit.learning.models.torch_division import HalfDivider, has_trained_layer
-from orbitsplit.learning.models.torch_freezing import freeze_modules, select_frozen_names
+from orbitsplit.learning.models.torch_freezing import freeze_modules
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_precision import create_converted_module
-from orbitsplit.learning.models.torch_reference import Reference
 from orbitsplit.learning.models.torch_stage import (
     Layer,
     TorchStage,
@@ -44,14 +39,12 @@ from orbitsplit.learning.models.torch_stage import (
 from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
-from orbitsplit.scenario.sections.learning import Model, Training
+from orbitsplit.scenario.sections.learning import Model
 from orbitsplit.user_code.factories import Factory
 
 # A thread pool would not survive a fork, and would make results depend on the core count.
 torch.set_num_threads(1)
 
-_COUNTED_STEP_COUNT = 8  # of a model with the user's own layers, which may branch at random
-_MIN_EXACT_INTEGER = 2**23  # A smaller count of steps stays within float32's integers in any job.
 _BATCH_NORM_MODULES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
 
 
@@ -70,114 +63,6 @@ def create_builtin_module(children: Sequence[Child], tensors: Tensors) -> nn.Seq
     state = {name: torch.tensor(value) for name, value in tensors.items()}
     model.load_state_dict(state, assign=True)
     return model
-
-
-def split_user_model(
-    settings: Model,
-    training: Training,
-    images: Images,
-    class_count: int,
-    seed: int,
-    load_tensors: Callable[[SplitModel], Tensors] | None,
-) -> SplitModel:
-    """Return the fastest division into stages that trains as the model does in PyTorch.
-
-    `load_tensors` returns the initial weights of a model, if they are not the factory's.
-    """
-    specification, cut, input_shape = str(settings.factory), settings.cut, images.shape[1:]
-    plain_division = Division()
-
-    def create_module(tensors: Tensors | None) -> nn.Module:
-        module = create_user_module(settings, input_shape, class_count, seed)
-        if tensors:
-            _load_state(module, tensors)
-        return module
-
-    traced, tensors = TracedModel(create_module(None), cut, input_shape, class_count), None
-    if load_tensors and (tensors := load_tensors(traced.split(plain_division))):
-        # The first pass may fill a cache, so it must follow the load.
-        traced = TracedModel(create_module(tensors), cut, input_shape, class_count)
-    plain_model = traced.split(plain_division)
-    reference = Reference(
-        create_module(tensors),
-        cut,
-        traced.divide_module,
-        plain_model,
-        training,
-        images,
-        class_count,
-    )
-    difference = None
-    if traced.list_custom_layers():
-        difference = reference.check_state(traced.module)
-        reference.check_precision()
-    if difference := difference or reference.find_difference(plain_model, allows_ties=False):
-        raise InputError(
-            f"model.factory = {specification!r} with {describe_cut(cut)} does not train as it does "
-            f"in PyTorch when two sensors' steps are interleaved: {difference}. A layer may use "
-            "only its input, its half's state_dict and the global random generators. Check "
-            f"{join_layers(traced.list_custom_layers(), ', ') or 'the factory'}"
-        )
-    names = select_frozen_names(traced.module, settings.frozen or ())
-    names.update(traced.untrained_parameter_names)
-    candidates = [name for name in plain_model.buffer_names if name in names]
-    candidates = candidates if settings.omit_frozen_parameters else []
-    frozen_names = tuple(filter(reference.is_constant, candidates))
-    division = _select_division(traced, reference, frozen_names, training.batch_size)
-    exact_names = [
-        name for name in _list_exact_buffers(plain_model, reference) if name not in frozen_names
-    ]
-    division = division._replace(exact_names=tuple(exact_names))
-    roles, momenta = reference.analyze_statistics(plain_model.batch_norm_momenta)
-    model = traced.split(division, is_guarded=True)
-    step_count = _COUNTED_STEP_COUNT if traced.list_custom_layers() else 1
-    front, back = reference.count_flops(step_count)
-    constant_names = list(filter(reference.is_constant, model.buffer_names))
-    return dataclasses.replace(
-        model,
-        flop_counts=(front, back),
-        constant_buffer_names=constant_names,
-        statistic_momenta=momenta,
-        parameter_roles=roles,
-    )
-
-
-def _select_division(
-    traced: "TracedModel", reference: Reference, frozen_names: tuple[str, ...], clip_count: int
-) -> Division:
-    # The plain division has passed, so an error is the faster one's.
-    with contextlib.suppress(Exception):
-        division = traced.propose_division(clip_count)._replace(frozen_names=frozen_names)
-        if division.uses_kernels and not reference.find_difference(
-            traced.split(division), allows_ties=True
-        ):
-            return division
-    return Division(frozen_names=frozen_names)
-
-
-def _list_exact_buffers(model: SplitModel, reference: Reference) -> tuple[str, ...]:
-    """Return the integer buffers that float32 may round: large ones, and any count but BatchNorm's."""
-    step_counters = {f"{prefix}.num_batches_tracked" for prefix in model.batch_norm_momenta}
-    return tuple(
-        name
-        for name, value in model.initial_tensors.items()
-        if value.dtype.kind != "f"
-        and value.itemsize >= 4
-        and (
-            has_large_value(value, _MIN_EXACT_INTEGER)
-            or not (name in step_counters or reference.is_constant(name))
-        )
-    )
-
-
-def _load_state(module: nn.Module, tensors: Tensors) -> None:
-    try:
-        module.train()
-        load_state(module, {name: value.copy() for name, value in tensors.items()})
-    except (Exception, SystemExit) as error:
-        raise InputError(
-            f"model.initial_weights_path: load_state_dict failed: {format_user_error(error)}"
-        ) from error
 
 
 def create_user_module(
@@ -309,6 +194,9 @@ class TracedModel:
             HalfDivider(front, back, False, is_divisible),
             HalfDivider(back, front, has_trained_layer(front), is_divisible),
         )
+
+    def count_layers(self) -> tuple[int, int]:
+        return len(self._front_layers), len(self._back_layers)
 
     def count_kernel_layers(self, clip_count: int) -> tuple[int, int]:
         """Return the most that `Division.kernel_layer_counts` can be."""

@@ -5,33 +5,39 @@ opposite order and with different weights. So state that leaks between sensors o
 halves changes the result, whatever holds it.
 """
 
+import contextlib
 import functools
+import math
 import threading
 import time
 from collections.abc import Callable, Container
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
 from torch import nn
 
-from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.models.architecture import describe_cut
+from orbitsplit.learning.models.check_steps import MIN_CLIP_COUNT, Step, StepSource
 from orbitsplit.learning.models.flops import FlopCount
-from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel, concatenate_batch
+from orbitsplit.learning.models.stages import SplitModel, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_cuts import Cut, Halves, Modules, call_model, call_modules
 from orbitsplit.learning.models.torch_flops import FlopCounter
-from orbitsplit.learning.models.torch_stage import copy_to_default_layout, get_gradient
+from orbitsplit.learning.models.torch_stage import (
+    copy_to_default_layout,
+    create_root,
+    get_gradient,
+    propagate_gradient,
+)
 from orbitsplit.learning.models.torch_state import State, describe_state, list_changes
 from orbitsplit.learning.models.torch_statistics import find_parameter_roles, measure_momenta
 from orbitsplit.learning.remainders import restore_precision
-from orbitsplit.learning.seeding import seed_generators
-from orbitsplit.scenario.sections.learning import Training
+from orbitsplit.learning.seeding import digest_generators, seed_generators
 
 TOLERANCE = 1e-3  # of a tensor's norm
 # A kernel's rounding moves a few values across a ReLU's threshold or a pooling window's maximum.
@@ -41,23 +47,10 @@ MAX_TIE_TOLERANCE = 3e-2  # of a tensor's norm
 # Of the whole gradient's norm. The gradient of a bias before BatchNorm is rounding noise alone.
 GRADIENT_TOLERANCE = 1e-5
 CONSECUTIVE_STEP_COUNT = 8  # of the search for state
-STATE_EVALUATION_CLIP_COUNT = 4
-MAX_MERGED_CLIP_COUNT = 1024  # It bounds the check's memory, which precedes the job's estimate.
+COUNTED_STEP_COUNT = 8  # of the FLOPs of a model that branches at random
 _EVALUATION_OUTPUT = "the output in evaluation mode"
 
 _Outputs = dict[str, Any]  # arrays, by the description that an error gives
-
-
-class _Step(NamedTuple):
-    """One sensor's step. A half's backward pass is seeded with its seed plus 1."""
-
-    tensors: Tensors
-    images: FloatArray
-    evaluation_images: FloatArray
-    other_scales: list[float]  # Multiples of the activations stand for other sensors' batches.
-    logit_gradient: FloatArray
-    front_seed: int
-    back_seed: int
 
 
 class Reference:
@@ -68,17 +61,16 @@ class Reference:
         module: nn.Module,
         cut: Cut,
         divide_module: Callable[[nn.Module], Halves],
-        model: SplitModel,
-        training: Training,
-        images: Images,
-        class_count: int,
+        source: StepSource,
     ) -> None:
-        self._module, self._cut = module, cut
+        self._module, self._cut, self._source = module, cut, source
         self._get_halves = functools.cache(divide_module)
-        self._buffer_names = model.buffer_names
-        self._batch_size = training.batch_size
-        self._steps = _draw_steps(model, training, images, class_count)
+        self._buffer_names, self._batch_size = source.buffer_names, source.batch_size
         self._initial_state = describe_state(module)
+        flop_count = 0
+        with contextlib.suppress(InputError):  # The other checks know more of the cause.
+            flop_count = sum(count.get_total() for count in self.flop_counts)
+        self._steps = source.draw_steps(flop_count)
         try:
             self._expected = self._compute_results(self._steps)
         except (Exception, SystemExit) as error:
@@ -86,26 +78,37 @@ class Reference:
         if not any(_compute_gradient_norm(outputs) != 0 for outputs in self._expected):
             raise InputError("model.factory: no parameter of the model receives a gradient")
 
-    def check_state(self, other: nn.Module) -> str | None:
+    def fill_caches(self, module: nn.Module) -> None:
+        """Run `module` on batches of the job's sizes, which may exceed those of the checks."""
+        self.run_steps(module, self._source.draw_steps(0))
+
+    def run_steps(self, module: nn.Module, steps: list[Step] | None = None) -> None:
+        steps = steps or self._steps
+        try:
+            for step in reversed(steps):
+                self._run_training(module, step)
+            self._evaluate_module(module, steps[0])
+        except (Exception, SystemExit) as error:
+            raise self._describe_failure(error) from error
+
+    def check_state(self, other: nn.Module, is_static: bool) -> str | None:
         """Raise `InputError` if a pass leaves anything behind that depends on earlier passes.
 
         Return the result that depends on them through other state, such as a library's, if one does.
-        `other` is an instance that has seen different clips and weights.
+        `other` is an instance that has seen different clips and weights. A cache may grow with the
+        batch, so it must have seen the same sizes. If `is_static`, no backward pass has the user's code.
         """
-        step = self._steps[-1]
-        step = step._replace(evaluation_images=step.evaluation_images[:STATE_EVALUATION_CLIP_COUNT])
-        try:  # A cache may grow with the batch, so `other` must have seen each size too.
-            for earlier_step in reversed(self._steps):
-                self._train_module(other, earlier_step)
-            self._evaluate_module(other, self._steps[-1])
+        step = self._source.draw_small_step(MIN_CLIP_COUNT)
+        step = step._replace(logit_gradient=None) if is_static else step
+        try:
             for module in (self._module, other):  # Evaluation keeps what only training overwrites.
-                self._train_module(module, step)
+                self._run_training(module, step)
         except (Exception, SystemExit) as error:
             raise self._describe_failure(error) from error
         differing_output = None
-        for run_pass in (self._evaluate_module, self._train_module):
+        for is_training in (False, True):
             try:
-                name, output = self._find_pass_state(run_pass, step, other)
+                name, output = self._find_pass_state(is_training, step, other)
             except (Exception, SystemExit) as error:
                 raise self._describe_failure(error) from error
             if name:
@@ -143,16 +146,19 @@ class Reference:
             )
 
     def _find_pass_state(
-        self, run_pass: Callable[[nn.Module, _Step], Any], step: _Step, other: nn.Module
+        self, is_training: bool, step: Step, other: nn.Module
     ) -> tuple[str | None, str | None]:
         """Return the first attribute and the first result that depend on the passes before `step`."""
 
         def record_step(module: nn.Module, earlier_count: int) -> tuple[_Outputs, State]:
-            self._load_tensors(module, step, is_training=True)
-            for seed in range(earlier_count):  # Buffers carry over, and may count.
+            run_pass = self._run_training if is_training else self._evaluate_module
+            if earlier_count:  # Buffers carry over, and may count.
+                self._load_tensors(module, step, is_training=True)
+            for seed in range(earlier_count):
                 run_pass(module, step._replace(tensors={}, front_seed=seed))
-            result = run_pass(module, step)
-            outputs = result if isinstance(result, dict) else {_EVALUATION_OUTPUT: result}
+            outputs = {_EVALUATION_OUTPUT: run_pass(module, step)}
+            if is_training and module is self._module:
+                outputs = self._read_results(module, step, outputs[_EVALUATION_OUTPUT])
             return outputs, describe_state(module)
 
         start_s = time.monotonic()
@@ -208,7 +214,7 @@ class Reference:
             for index, expected in enumerate(self._expected)
         ]
 
-    def _perturb_step(self, step: _Step, distance: float) -> _Step:
+    def _perturb_step(self, step: Step, distance: float) -> Step:
         def perturb_array(value: FloatArray) -> FloatArray:
             noise = np.random.default_rng(0).standard_normal(value.shape, np.float32)
             return np.asarray(value * (1 + distance * noise), np.float32)
@@ -219,7 +225,7 @@ class Reference:
         }
         return step._replace(tensors=tensors, images=perturb_array(step.images))
 
-    def _compute_results(self, steps: list[_Step]) -> list[_Outputs]:
+    def _compute_results(self, steps: list[Step]) -> list[_Outputs]:
         results = [self._train_module(self._module, step) for step in steps]
         results[0][_EVALUATION_OUTPUT] = self._evaluate_module(self._module, steps[0])
         return results
@@ -232,27 +238,34 @@ class Reference:
             f"{self._batch_size}: {format_user_error(error)}"
         )
 
-    def count_flops(self, step_count: int) -> tuple[FlopCount, FlopCount]:
-        """Return each half's mean over `step_count` training steps with different seeds."""
-        step, front, back = self._steps[-1], FlopCounter(), FlopCounter()
-        halves = self._get_halves(self._module)
+    @functools.cached_property
+    def flop_counts(self) -> tuple[FlopCount, FlopCount]:
+        """Each half's, as the mean of several steps if random values may choose them."""
         try:
-            for seed in range(step_count):
-                self._load_tensors(self._module, step, is_training=True)
-                images = torch.tensor(step.images)
-                with front.count_flops():
-                    activations = _run_half(halves.front, images, 2 * seed)
-                received = activations.detach().requires_grad_(activations.requires_grad)
-                inputs = received.clone()  # The back's first layer may work in place.
-                with back.count_flops():
-                    logits = _run_half(halves.back, inputs, 2 * seed + 1)
-                    if logits.requires_grad:
-                        torch.autograd.backward(logits, torch.tensor(step.logit_gradient))
-                if received.grad is not None:
-                    with front.count_flops():
-                        torch.autograd.backward(activations, received.grad)
+            return self._count_flops()
         except (Exception, SystemExit) as error:
             raise self._describe_failure(error) from error
+
+    def _count_flops(self) -> tuple[FlopCount, FlopCount]:
+        step, front, back = self._source.draw_small_step(), FlopCounter(), FlopCounter()
+        for step_count in range(1, COUNTED_STEP_COUNT + 1):
+            self._load_tensors(self._module, step, is_training=True)
+            halves, images = self._get_halves(self._module), torch.tensor(step.images)
+            with front.count_flops():
+                activations = _run_half(halves.front, images, 2 * step_count - 2)
+            has_python_draw = _has_python_draw(2 * step_count - 2)
+            received = activations.detach().requires_grad_(activations.requires_grad)
+            gradient = torch.tensor(step.logit_gradient)
+            with back.count_flops():
+                logits = _run_half(halves.back, received, 2 * step_count - 1)
+                if logits.requires_grad:
+                    propagate_gradient((create_root(logits), gradient))
+            if received.grad is not None:
+                with front.count_flops():
+                    propagate_gradient((create_root(activations), received.grad))
+            has_python_draw |= _has_python_draw(2 * step_count - 1)
+            if not (has_python_draw or front.has_branch or back.has_branch):
+                break
         clip_count = step_count * len(step.images)
         return front.get_mean(clip_count), back.get_mean(clip_count)
 
@@ -291,11 +304,11 @@ class Reference:
     def is_constant(self, name: str) -> bool:
         """Return whether no step changed the tensor `name`."""
         return all(
-            np.array_equal(outputs[f"the value of {name}"], step.tensors[name])
+            _is_equal(outputs[f"the value of {name}"], step.tensors[name])
             for step, outputs in zip(self._steps, self._expected, strict=True)
         )
 
-    def _load_tensors(self, module: nn.Module, step: _Step, is_training: bool) -> None:
+    def _load_tensors(self, module: nn.Module, step: Step, is_training: bool) -> None:
         module.train()  # A layer may keep other values in its tensors for evaluation.
         if step.tensors:
             load_state(module, step.tensors)
@@ -303,7 +316,11 @@ class Reference:
             module.eval()
         module.zero_grad()
 
-    def _train_module(self, module: nn.Module, step: _Step) -> _Outputs:
+    def _train_module(self, module: nn.Module, step: Step) -> _Outputs:
+        return self._read_results(module, step, self._run_training(module, step))
+
+    def _run_training(self, module: nn.Module, step: Step) -> FloatArray:
+        """Return the logits, and leave the gradients in `module`."""
         self._load_tensors(module, step, is_training=True)
 
         def start_front(gradient: torch.Tensor) -> torch.Tensor:
@@ -319,18 +336,25 @@ class Reference:
         else:
             seeds = step.front_seed, step.back_seed
             logits = self._run_model(module, step.images, *seeds, watch_activations)
-        outputs = {"the output": logits.detach().numpy().copy()}
+        values: FloatArray = logits.detach().numpy().copy()
         seed_generators(step.back_seed + 1)
-        if logits.requires_grad:
+        if logits.requires_grad and step.logit_gradient is not None:
             torch.autograd.backward((logits * torch.tensor(step.logit_gradient)).sum())
+        return values
+
+    def _read_results(self, module: nn.Module, step: Step, logits: FloatArray) -> _Outputs:
+        """An unchanged tensor is not copied, which also makes its later comparisons quick."""
+        outputs = {"the output": logits}
         for name, tensor in reversed(module.state_dict(keep_vars=True).items()):
-            outputs[f"the value of {name}"] = tensor.detach().numpy().astype(np.float32)
-            if name not in self._buffer_names:
+            value, initial = tensor.detach().numpy(), step.tensors[name]
+            is_unchanged = value.dtype == np.float32 and np.array_equal(value, initial)
+            outputs[f"the value of {name}"] = initial if is_unchanged else value.astype(np.float32)
+            if name not in self._buffer_names and step.logit_gradient is not None:
                 outputs[f"the gradient of {name}"] = get_gradient(tensor).numpy().copy()
         return outputs
 
     @torch.no_grad()
-    def _evaluate_module(self, module: nn.Module, step: _Step) -> FloatArray:
+    def _evaluate_module(self, module: nn.Module, step: Step) -> FloatArray:
         self._load_tensors(module, step, is_training=False)
         logits = self._run_model(module, step.evaluation_images, 0, 0).numpy().copy()
         module.train()
@@ -356,7 +380,7 @@ class Reference:
         return _restore_clip_axis(call_model(module, self._cut, clips, cross_cut), len(images))
 
     def _run_merged_step(
-        self, halves: Halves, step: _Step, watch_activations: Callable[[torch.Tensor], None]
+        self, halves: Halves, step: Step, watch_activations: Callable[[torch.Tensor], None]
     ) -> torch.Tensor:
         activations = _run_half(halves.front, torch.tensor(step.images), step.front_seed)
         watch_activations(activations)
@@ -371,6 +395,17 @@ class Reference:
             ) from error
 
 
+def _has_python_draw(seed: int) -> bool:
+    """Return whether the generator of NumPy or `random` has advanced since it got `seed`."""
+    digest = digest_generators(includes_torch=False)
+    seed_generators(seed)
+    return digest != digest_generators(includes_torch=False)
+
+
+def _is_equal(first: FloatArray, second: FloatArray) -> bool:
+    return first is second or np.array_equal(first, second)
+
+
 def _run_half(modules: Modules, values: torch.Tensor, seed: int) -> torch.Tensor:
     seed_generators(seed)
     return _restore_clip_axis(call_modules(modules, copy_to_default_layout(values)), len(values))
@@ -381,41 +416,9 @@ def _restore_clip_axis(values: torch.Tensor, clip_count: int) -> torch.Tensor:
     return values[None] if is_squeezed else values
 
 
-def _list_batch_sizes(training: Training) -> list[tuple[int, int]]:
-    """Return the front's clip count and the back's batch count, of the largest and smallest step."""
-    size = training.batch_size
-    count = max(min(training.sensors_per_round, MAX_MERGED_CLIP_COUNT // size), 1)
-    largest = {"merged": (size, count), "central": (size * count, 1)}.get(training.scheme)
-    return [largest or (size, 1), (size, 1)]
-
-
-def _draw_steps(
-    model: SplitModel, training: Training, images: Images, class_count: int
-) -> list[_Step]:
-    generator, steps = np.random.default_rng(0), []
-    for sensor, (clip_count, batch_count) in enumerate(_list_batch_sizes(training)):
-        tensors = {}
-        for name, value in model.initial_tensors.items():
-            if name not in model.buffer_names:
-                # The noise depends on the shape alone, so tied tensors stay equal.
-                noise = np.random.default_rng(sensor).random(value.shape, np.float32) - 0.5
-                value = value * (1 + noise / 2) if value.any() else noise / 10
-            tensors[name] = np.asarray(value)
-        batches = [
-            images[generator.integers(len(images), size=size)]
-            for size in (clip_count, EVALUATION_BATCH_SIZE)
-        ]
-        scales = np.linspace(1, 0.5, batch_count)[1:].tolist()
-        gradient = generator.standard_normal((clip_count * batch_count, class_count), np.float32)
-        gradient /= len(gradient)
-        seeds = 4 * sensor + 1, 4 * sensor + 3
-        steps.append(_Step(tensors, batches[0], batches[1], scales, gradient, *seeds))
-    return steps
-
-
 @np.errstate(all="ignore")
-def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
-    def copy_tensors(step: _Step) -> Tensors:
+def _train_interleaved(model: SplitModel, steps: list[Step]) -> list[_Outputs]:
+    def copy_tensors(step: Step) -> Tensors:
         return {name: value.astype(np.float32) for name, value in step.tensors.items()}
 
     def order_images(images: FloatArray) -> FloatArray:
@@ -434,7 +437,7 @@ def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
         batches = [passes[sensor][0] * scale for scale in (1, *step.other_scales)]
         logits, contexts = back.forward(batches, states[sensor], step.back_seed)
         results[sensor]["the output"] = logits.copy()
-        vector, gradient = back.backward(contexts, step.logit_gradient.copy(), True)
+        vector, gradient = back.backward(contexts, np.array(step.logit_gradient), True)
         if gradient is not None:
             gradients[sensor] = concatenate_batch(gradient, [batches[0].size])[0]
         results[sensor] |= _name_arrays("gradient", back.parameter_layout.view_tensors(vector))
@@ -449,7 +452,7 @@ def _train_interleaved(model: SplitModel, steps: list[_Step]) -> list[_Outputs]:
 
 
 def _name_arrays(kind: str, arrays: Tensors) -> _Outputs:
-    return {f"the {kind} of {name}": value.copy() for name, value in arrays.items()}
+    return {f"the {kind} of {name}": value for name, value in arrays.items()}
 
 
 def _compute_gradient_norm(outputs: _Outputs) -> float:
@@ -471,7 +474,9 @@ def _find_differing_output(
 @np.errstate(all="ignore")
 def _compute_norm(values: FloatArray, origin: FloatArray | int = 0) -> float:
     """Return that of the finite elements of `values` - `origin`."""
-    difference = np.asarray(values - origin)
+    difference = np.asarray(values if isinstance(origin, int) else values - origin)
+    if math.isfinite(norm := float(np.linalg.norm(difference))):
+        return norm
     return float(np.linalg.norm(difference[np.isfinite(difference)]))
 
 
@@ -479,7 +484,7 @@ def is_close(
     actual: FloatArray, expected: FloatArray, relative_tolerance: float, absolute_tolerance: float
 ) -> bool:
     """Return whether the error's norm is within the tolerances, and the same values are finite."""
-    if np.array_equal(actual, expected):
+    if _is_equal(actual, expected):
         return True
     if actual.shape != expected.shape or (np.isfinite(actual) != np.isfinite(expected)).any():
         return False

@@ -61,6 +61,9 @@ class StateSnapshot:
         self._list_used_names = list_used_names
         self.names: set[str] = set()  # that the user's functions use, and of the callables reached
         self._variables: list[_Variable] = []
+        # A module has a dozen for its hooks. Each gets a variable only once it has an item.
+        self._empty_containers: list[Any] = []
+        self._empty_descriptions: list[str] = []
         self._visited: dict[int, object] = dict.fromkeys(
             map(id, [*tensors, *_GLOBAL_GENERATORS, *(module for _, module in modules)])
         )
@@ -79,6 +82,8 @@ class StateSnapshot:
     def find_changes(self) -> Changes:
         """Raises `JobError` if a generator or an iterator has advanced."""
         changes = {}
+        if any(self._empty_containers):
+            self._add_filled_containers()
         for index, (variable, initial) in enumerate(
             zip(self._variables, self._contents, strict=True)
         ):
@@ -87,6 +92,14 @@ class StateSnapshot:
                     raise describe_late_state([variable.describe(contents)])
                 changes[index] = contents
         return changes
+
+    def _add_filled_containers(self) -> None:
+        for index, container in reversed(list(enumerate(self._empty_containers))):
+            if container:
+                del self._empty_containers[index]
+                variable = _create_variable(self._empty_descriptions.pop(index), container)
+                self._variables.append(variable)
+                self._contents.append(())
 
     def record_streams(self) -> None:
         """Take the snapshot of the generators and iterators again."""
@@ -135,6 +148,10 @@ class StateSnapshot:
         def add_variable(read: Callable[[], Sequence[Any]], write: Any) -> None:
             self._variables.append(_Variable(read, write, lambda _: description))
 
+        if type(value) in (dict, collections.OrderedDict, set) and not value:
+            self._empty_containers.append(value)
+            self._empty_descriptions.append(description)
+            return
         items: Any = ()
         if inspect.isroutine(value) or isinstance(value, type):
             self.names.add(getattr(value, "__name__", ""))
@@ -146,9 +163,10 @@ class StateSnapshot:
             self._add_globals(value)
             items = (value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value))
         elif isinstance(value, dict):
-            self._add_mapping(lambda _: description, value)
+            self._variables.append(_create_variable(description, value))
+            items = value.values()
         elif isinstance(value, list | set | collections.deque | bytearray | array.array):
-            add_variable(lambda: tuple(value), functools.partial(_write_collection, value))
+            self._variables.append(_create_variable(description, value))
             items = value
         elif isinstance(value, tuple | frozenset):
             items = value
@@ -208,22 +226,17 @@ class StateSnapshot:
                 ]
 
     def _add_mapping(self, describe: Callable[[Any], str], mapping: dict[Any, Any]) -> None:
-        def write(contents: Sequence[Any]) -> None:
-            # Another thread may use the mapping, so keep its keys if they are the same.
-            if not _is_same(list(mapping), contents[: len(contents) // 2]):
-                mapping.clear()
-            for key, value in _pair_contents(contents):
-                mapping[key] = value
-
         def describe_contents(contents: Sequence[Any]) -> str:
             changed = dict(_pair_contents(contents))
             return _describe_keys(describe, initial, changed)
 
         initial = dict(mapping)
-        self._variables.append(
-            _Variable(lambda: (*mapping, *mapping.values()), write, describe_contents)
-        )
-        self._pending += [(describe(key), value) for key, value in initial.items()]
+        self._variables.append(_create_variable("", mapping)._replace(describe=describe_contents))
+        self._pending += [
+            (describe(key), value)
+            for key, value in initial.items()
+            if not isinstance(value, SCALAR_TYPES)
+        ]
 
     def _add_entries(
         self,
@@ -266,6 +279,14 @@ class StateSnapshot:
                 _Variable(lambda: tuple(map(read_entry, initial)), write, describe_contents)
             )
             self._pending += [(describe(name), value) for name, value in initial.items()]
+
+
+def _create_variable(description: str, container: Any) -> _Variable:
+    if isinstance(container, dict):
+        read, write = lambda: (*container, *container.values()), _write_mapping
+    else:
+        read, write = lambda: tuple(container), _write_collection
+    return _Variable(read, functools.partial(write, container), lambda _: description)
 
 
 def inspect_pass_code(
@@ -328,10 +349,18 @@ def _write_attribute(owner: object, name: str, value: Any) -> None:
         setattr(owner, name, value)
 
 
-def _write_collection(collection: Any, contents: Sequence[Any]) -> None:
-    while collection:
-        collection.pop()
-    (collection.update if isinstance(collection, set) else collection.extend)(contents)
+def _write_mapping(container: Any, contents: Sequence[Any]) -> None:
+    # Another thread may use the mapping, so keep its keys if they are the same.
+    if not _is_same(list(container), contents[: len(contents) // 2]):
+        container.clear()
+    for key, value in _pair_contents(contents):
+        container[key] = value
+
+
+def _write_collection(container: Any, contents: Sequence[Any]) -> None:
+    while container:
+        container.pop()
+    (container.update if isinstance(container, set) else container.extend)(contents)
 
 
 def _write_array(target: Any, contents: Sequence[Any]) -> None:

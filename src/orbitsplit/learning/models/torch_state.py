@@ -4,6 +4,7 @@ The classes and global variables of installed packages are not entered: they rea
 Only a comparison of results finds state in them.
 """
 
+import collections
 import contextlib
 import gc
 import io
@@ -27,6 +28,12 @@ State = dict[_Key, object]
 
 SCALAR_TYPES = (int, float, complex, str, bytes, type(None))
 _OPAQUE_TYPES = (types.ModuleType, types.CodeType, logging.Logger, io.IOBase)
+_TABLE_NAMES = ("_parameters", "_buffers", "_modules")
+_CONTAINER_TYPES = (
+    dict,
+    collections.OrderedDict,
+    set,
+)  # A module has a dozen empty ones for hooks.
 _LIBRARY_NAMES = {"torch", "numpy", "orbitsplit", *sys.stdlib_module_names}
 
 
@@ -37,18 +44,23 @@ def describe_state(model: nn.Module) -> State:
     state: State = {
         (f"requires_grad of {name}", ()): tensor.requires_grad for name, tensor in tensors.items()
     }
+    visited: dict[
+        int, object
+    ] = {}  # An object that layers share, as a configuration, is read once.
     for prefix, module in model.named_modules():
         layer = describe_module(prefix, module)
-        attributes = vars(module) | dict(module.named_buffers(recurse=False))
         roots = {
             f"attribute {name!r} of {layer}": value
-            for name, value in attributes.items()
-            if name not in ("_parameters", "_buffers", "_modules")
+            for name, value in (vars(module) | dict(module._buffers.items())).items()
+            if name not in _TABLE_NAMES and (type(value) not in _CONTAINER_TYPES or value)
         }
         roots[f"a class attribute or global variable of {layer}"] = type(module)
         for description, root in roots.items():
-            values = describe_object(root, boundary)
-            state |= {(description, path): value for path, value in values.items()}
+            if isinstance(root, SCALAR_TYPES):
+                state[description, ()] = repr(root)
+            elif id(root) not in visited or _read_content(root) is not None:
+                values = describe_object(root, boundary, visited)
+                state |= {(description, path): value for path, value in values.items()}
     return state
 
 
@@ -56,11 +68,13 @@ def list_changes(state: State, later_state: State) -> set[_Key]:
     return {key for key in state | later_state if state.get(key) != later_state.get(key)}
 
 
-def describe_object(root: object, boundary: set[int]) -> dict[tuple[object, ...], object]:
+def describe_object(
+    root: object, boundary: set[int], visited: dict[int, object] | None = None
+) -> dict[tuple[object, ...], object]:
     """Return comparable values of all that `root` holds, without the objects of `boundary`."""
     return {
         path: content
-        for path, value in _iterate_objects(root, boundary)
+        for path, value in _iterate_objects(root, boundary, {} if visited is None else visited)
         if id(value) not in boundary and (content := _read_content(value)) is not None
     }
 
@@ -68,13 +82,17 @@ def describe_object(root: object, boundary: set[int]) -> dict[tuple[object, ...]
 def can_reach(module: nn.Module, targets: Collection[object]) -> bool:
     """Return whether the attributes, hooks or code of `module` refer to one of `targets`."""
     identities = set(map(id, targets))
-    return any(id(value) in identities for _, value in _iterate_objects(module, identities))
+    return any(id(value) in identities for _, value in _iterate_objects(module, identities, {}))
 
 
-def _iterate_objects(root: object, boundary: set[int]) -> Iterator[tuple[tuple[object, ...], Any]]:
-    """Yield each object that `root` refers to, and its path. Those of `boundary` are not entered."""
+def _iterate_objects(
+    root: object, boundary: set[int], visited: dict[int, object]
+) -> Iterator[tuple[tuple[object, ...], Any]]:
+    """Yield each object that `root` refers to, and its path. Those of `boundary` are not entered.
+
+    `visited` keeps temporary objects alive, so that no identity is reused.
+    """
     pending: list[tuple[tuple[object, ...], Any]] = [((), root)]
-    visited = {}  # It keeps temporary objects alive, so that no identity is reused.
     while pending:
         path, value = pending.pop()
         yield path, value

@@ -1,0 +1,260 @@
+"""Checks a user's model before a job, and chooses its division (journal/start-up-checks.md).
+
+The checks that can only refuse run once for each structure of a model. Those whose findings change
+a job's numbers run once for each seed, weights and data, so that no job depends on another.
+"""
+
+import contextlib
+import dataclasses
+import gc
+from collections.abc import Callable, Iterator
+
+import msgspec
+import numpy as np
+import torch
+from torch import nn
+
+from orbitsplit.data.clip_array import Images
+from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.learning.executor.stage import TiledStage
+from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.merge.sentinels import has_large_value
+from orbitsplit.learning.merge.step_gains import ParameterRoles
+from orbitsplit.learning.models.architecture import describe_cut
+from orbitsplit.learning.models.check_cache import CacheEntry
+from orbitsplit.learning.models.check_steps import StepSource
+from orbitsplit.learning.models.flops import FlopCount
+from orbitsplit.learning.models.portability import reject_custom_layers
+from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, Division, SplitModel
+from orbitsplit.learning.models.torch_bindings import load_state
+from orbitsplit.learning.models.torch_calls import join_layers, preserve_state
+from orbitsplit.learning.models.torch_cuts import call_model
+from orbitsplit.learning.models.torch_freezing import select_frozen_names
+from orbitsplit.learning.models.torch_model import TracedModel, create_user_module
+from orbitsplit.learning.models.torch_reference import Reference, is_close
+from orbitsplit.learning.models.torch_state import describe_state
+from orbitsplit.learning.seeding import seed_generators
+from orbitsplit.scenario.sections.learning import Model, Training
+
+_OUTLIER_SCALE = 1000  # of the other clips of a batch, so that any coupling shows
+_CACHE_TOLERANCE = 1e-5  # of the norm. PyTorch may round a clip differently at another position.
+_MIN_EXACT_INTEGER = 2**23  # A smaller count of steps stays within float32's integers in any job.
+
+
+class _Findings(msgspec.Struct):
+    division: Division
+    flop_counts: tuple[FlopCount, FlopCount]
+    constant_buffer_names: list[str]
+    statistic_momenta: dict[str, float]
+    parameter_roles: ParameterRoles
+    has_constant_front: bool
+
+
+@contextlib.contextmanager
+def _postpone_full_collections() -> Iterator[None]:
+    """Each takes up to a second with a library such as `transformers`, and the checks cause many."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(*thresholds[:2], 2**30)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+
+
+@_postpone_full_collections()
+def split_user_model(
+    settings: Model,
+    training: Training,
+    images: Images,
+    class_count: int,
+    seed: int,
+    load_tensors: Callable[[SplitModel], Tensors] | None,
+) -> SplitModel:
+    """Return the fastest division into stages that trains as the model does in PyTorch.
+
+    `load_tensors` returns the initial weights of a model, if they are not the factory's.
+    """
+    cut, input_shape = settings.cut, images.shape[1:]
+
+    def create_module(tensors: Tensors | None) -> nn.Module:
+        module = create_user_module(settings, input_shape, class_count, seed)
+        if tensors:
+            _load_state(module, tensors)
+        return module
+
+    traced, tensors = TracedModel(create_module(None), cut, input_shape, class_count), None
+    reject_custom_layers(traced.list_custom_layers())
+    if load_tensors and (tensors := load_tensors(traced.split(Division()))):
+        # The first pass may fill a cache, so it must follow the load.
+        traced = TracedModel(create_module(tensors), cut, input_shape, class_count)
+    check = _ModelCheck(traced, settings, training, images, class_count)
+    findings = check.load_findings(seed, lambda: create_module(tensors))
+    fields = msgspec.structs.asdict(findings)
+    model = dataclasses.replace(traced.split(findings.division, is_guarded=True), **fields)
+    check.plan_merged_step(model)
+    return model
+
+
+class _ModelCheck:
+    def __init__(
+        self,
+        traced: TracedModel,
+        settings: Model,
+        training: Training,
+        images: Images,
+        class_count: int,
+    ) -> None:
+        self._traced, self._settings, self._batch_size = traced, settings, training.batch_size
+        self._plain_model = traced.split(Division())
+        self._source = StepSource(self._plain_model, training, images, class_count)
+        self._custom_layers = traced.list_custom_layers()
+
+    def load_findings(self, seed: int, create_module: Callable[[], nn.Module]) -> _Findings:
+        """Compute them, unless another task has. Either way, the model is left in the same state."""
+        module, model = self._traced.module, self._plain_model
+        if self._custom_layers:
+            self._take_first_step()
+        structure = (
+            self._settings,
+            self._source.describe_sizes(),
+            [(name, type(each).__qualname__) for name, each in module.named_modules()],
+            [(name, each.shape, each.dtype.str) for name, each in model.initial_tensors.items()],
+            model.buffer_names,
+        )
+        values = [*model.initial_tensors.values(), self._source.clips]
+        entry = CacheEntry(_Findings, (structure, seed), values)
+        if findings := entry.load_value():
+            return findings
+        acceptance = CacheEntry(bool, structure)
+        state = describe_state(module) if self._custom_layers else None
+        reference = Reference(
+            create_module(), self._settings.cut, self._traced.divide_module, self._source
+        )
+        division = self._select_division(reference)
+        if not (is_accepted := acceptance.load_value()):
+            self._check_training(reference, division)
+        findings = self._compute_findings(reference, division)
+        if state is None or describe_state(module) == state:
+            acceptance.store_value(True)
+            entry.store_value(findings)
+        else:  # The checks have filled a cache, so a task that skipped them would differ.
+            if is_accepted:
+                self._check_training(reference, division)
+            reference.fill_caches(module)
+        return findings
+
+    def plan_merged_step(self, model: SplitModel) -> None:
+        """Forked workers then inherit the plan, which each would otherwise record."""
+        for stage in model.back.stages:
+            if isinstance(stage, TiledStage):
+                stage.has_plan(self._source.count_merged_clips())
+
+    def _take_first_step(self) -> None:
+        """A library's cache of random values thus has the same ones whether or not checks follow."""
+        module, clips = self._traced.module, self._source.clips[: self._batch_size]
+        with (
+            contextlib.suppress(Exception, SystemExit),
+            preserve_state(module),
+        ):  # Checks report it.
+            seed_generators(0)
+            call_model(module, self._settings.cut, torch.tensor(clips), torch.clone)
+
+    def _check_training(self, reference: Reference, division: Division) -> None:
+        """If kernels run all layers, their graph is free of effects and has just been compared."""
+        is_static = division.kernel_layer_counts == self._traced.count_layers()
+        difference = None if is_static else reference.find_difference(self._plain_model, False)
+        if self._custom_layers:
+            if difference:  # It may have ended before its largest batch.
+                reference.run_steps(self._traced.module)
+            difference = reference.check_state(self._traced.module, is_static) or difference
+            reference.check_precision()
+        if difference:
+            raise InputError(
+                f"model.factory = {self._settings.factory!r} with "
+                f"{describe_cut(self._settings.cut)} does not train as it does in PyTorch when two "
+                f"sensors' steps are interleaved: {difference}. A layer may use only its input, "
+                "its half's state_dict and the global random generators. Check "
+                f"{join_layers(self._custom_layers, ', ') or 'the factory'}"
+            )
+
+    def _compute_findings(self, reference: Reference, division: Division) -> _Findings:
+        model = self._plain_model
+        names = [name for name in model.buffer_names if name not in division.frozen_names]
+        exact_names = [name for name in _list_exact_buffers(model, reference) if name in names]
+        roles, momenta = reference.analyze_statistics(model.batch_norm_momenta)
+        return _Findings(
+            division._replace(exact_names=tuple(exact_names)),
+            reference.flop_counts,
+            [name for name in names if reference.is_constant(name)],
+            momenta,
+            roles,
+            reference.flop_counts[0].product_count > 0 and self._has_constant_front(division),
+        )
+
+    def _has_constant_front(self, division: Division) -> bool:
+        """Its graph must be fixed, without random numbers or updates, and couple no two clips."""
+        if self._plain_model.front.parameter_count:
+            return False
+        model, clips = self._traced.split(division), self._source.clips[: self._batch_size]
+        plans = [
+            stage.get_plan(*key) if isinstance(stage, TiledStage) else ""
+            for stage in model.front.stages
+            for key in ((self._batch_size, True), (EVALUATION_BATCH_SIZE, False))
+        ]
+        if any(isinstance(plan, str) or plan.is_random for plan in plans):
+            return False
+        initial = {name: value.astype(np.float32) for name, value in model.initial_tensors.items()}
+        tensors = initial | {name: initial[name].copy() for name in model.front.layout.slices}
+        kept_count = (len(clips) + 1) // 2
+        moved_clips = np.concatenate([clips[kept_count:] * _OUTLIER_SCALE, clips[:kept_count]])
+        with np.errstate(all="ignore"):
+            expected, actual = (
+                model.front.forward(each.transpose(0, 2, 3, 1).copy(), tensors, 0)[0]
+                for each in (clips, moved_clips)
+            )
+        return is_close(actual[-kept_count:], expected[:kept_count], _CACHE_TOLERANCE, 0) and all(
+            np.array_equal(tensors[name], initial[name]) for name in model.front.layout.slices
+        )
+
+    def _select_division(self, reference: Reference) -> Division:
+        names = select_frozen_names(self._traced.module, self._settings.frozen or ())
+        names.update(self._traced.untrained_parameter_names)
+        candidates = self._plain_model.buffer_names if self._settings.omit_frozen_parameters else []
+        frozen_names = tuple(
+            name for name in candidates if name in names and reference.is_constant(name)
+        )
+        with contextlib.suppress(
+            Exception
+        ):  # The plain division's check reports a model's own error.
+            division = self._traced.propose_division(self._batch_size)
+            division = division._replace(frozen_names=frozen_names)
+            if division.uses_kernels and not reference.find_difference(
+                self._traced.split(division), allows_ties=True
+            ):
+                return division
+        return Division(frozen_names=frozen_names)
+
+
+def _list_exact_buffers(model: SplitModel, reference: Reference) -> tuple[str, ...]:
+    """Return the integer buffers that float32 may round: large ones, and any count but BatchNorm's."""
+    step_counters = {f"{prefix}.num_batches_tracked" for prefix in model.batch_norm_momenta}
+    return tuple(
+        name
+        for name, value in model.initial_tensors.items()
+        if value.dtype.kind != "f"
+        and value.itemsize >= 4
+        and (
+            has_large_value(value, _MIN_EXACT_INTEGER)
+            or not (name in step_counters or reference.is_constant(name))
+        )
+    )
+
+
+def _load_state(module: nn.Module, tensors: Tensors) -> None:
+    try:
+        module.train()
+        load_state(module, {name: value.copy() for name, value in tensors.items()})
+    except (Exception, SystemExit) as error:
+        raise InputError(
+            f"model.initial_weights_path: load_state_dict failed: {format_user_error(error)}"
+        ) from error
