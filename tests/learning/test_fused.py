@@ -7,6 +7,7 @@ import pytest
 
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import format_tensors
+from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.training.fused import FusedBack
 from orbitsplit.learning.training.rounds import BufferLayout, RelayRound, SensorRounds
 
@@ -105,3 +106,10 @@ def test_separate_passes_refuse_wrong_sizes(create_learner):
             half.forward(inputs, output)
     with pytest.raises(ValueError, match="gradient has 3 samples, expected 4"):
         half.backward(half.forward(images)[:3], needs_input_gradient=False)
+
+
+@pytest.mark.parametrize("count", [0, 1, 15, 70_001])
+def test_checksums_of_words_equal_those_of_sums(count):
+    words = np.random.default_rng(0).integers(-(2**31), 2**31, 2 * count, np.int32)
+    for values in (words, words[::2], np.frombuffer(b"0" + words.tobytes(), np.int32, offset=1)):
+        assert compute_checksums(values) == compute_checksums(values.astype(np.int64))

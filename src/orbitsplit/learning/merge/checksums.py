@@ -11,7 +11,8 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.learning.layout import CACHED_VALUE_COUNT, Array
+from orbitsplit.learning.kernels import is_available, native
+from orbitsplit.learning.layout import CACHED_VALUE_COUNT, Array, view_bytes
 
 CHECKSUM_COUNT = 2
 CHECKSUM_MODULUS = 2**64
@@ -27,6 +28,9 @@ def generate_coefficients(value_count: int) -> NDArray[np.uint64]:
 
 def compute_checksums(values: Array) -> tuple[int, ...]:
     """Return the checksums of a vector of signed integers, each in [0, CHECKSUM_MODULUS)."""
+    if values.dtype == np.int32 and values.flags.c_contiguous and len(values) and is_available():
+        rows, data = map(view_bytes, generate_coefficients(len(values))), values.view(np.uint8)
+        return tuple(native.compute_checksum(data, row) for row in rows)
     coefficients, checksums = (
         generate_coefficients(len(values)),
         np.zeros(CHECKSUM_COUNT, np.uint64),

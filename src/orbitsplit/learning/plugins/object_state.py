@@ -40,14 +40,15 @@ class ObjectState:
     ) -> None:
         """Record `plugin`. `twin` is another object of its factory, and neither has been called."""
         self._copies = copies
-        # A warning would add this dictionary to its module, and then change it.
-        registries = [
-            [vars(module).setdefault("__warningregistry__", {}) for module in each.modules.values()]
-            for each in (copies, twin_copies)
-        ]
-        self._objects = _list_own_objects(
-            [(plugin, twin), (copies.modules, twin_copies.modules)], set(map(id, registries[0]))
-        )
+        for module in (*copies.modules.values(), *twin_copies.modules.values()):
+            vars(module).setdefault("__warningregistry__", {})  # as a first warning would
+        ignored_ids = {
+            id(vars(module).get(name))
+            for module in copies.modules.values()
+            for name in ("__warningregistry__", "__builtins__", "__spec__", "__loader__")
+        }
+        pairs = [(plugin, twin), (copies.modules, twin_copies.modules)]
+        self._objects = _list_own_objects(pairs, ignored_ids)
         self._opaque_objects = [
             value for value in self._objects if not _has_only_references(type(value))
         ]

@@ -250,7 +250,8 @@ def iterate_fronts(learner: Learner, plan: RoundPlan, buffers: SensorBuffers) ->
     for index, sensors in enumerate([*plan.steps[1:], []]):
         if returning := plan.list_returning_sensors(index):
             rounds.step_fronts(returning, buffers, is_last=True)
-        rounds.step_fronts(sensors, buffers, is_last=False)
+        if sensors:
+            rounds.step_fronts(sensors, buffers, is_last=False)
         yield
 
 

@@ -41,3 +41,18 @@ static PyObject *add_weighted_values(PyObject *module, PyObject *arguments) {
     PyEval_RestoreThread(thread);
     return finish_call(list, true);
 }
+
+static PyObject *compute_checksum(PyObject *module, PyObject *arguments) {
+    PyObject *value_object, *coefficient_object;
+    if (!PyArg_ParseTuple(arguments, "OO", &value_object, &coefficient_object))
+        return NULL;
+    Acquisition *list = NULL;
+    const Integer *values = NULL;
+    Index count = acquire_vector(&list, value_object, "values", 0, &values);
+    const Word *coefficients = acquire_array(&list, coefficient_object, "coefficients", 8 * count, 0);
+    PyObject *result = PyErr_Occurred() ? NULL
+                                        : PyLong_FromUnsignedLongLong(selected_table->compute_checksum(
+                                              values, coefficients, count));
+    release_buffers(list);
+    return result;
+}
