@@ -25,3 +25,25 @@ target versions and jobs per hour do not carry over between the two.
 
 The first row shows only the machine's load. The second shows no difference in the workers' cost. The two
 were not compared on an idle machine.
+
+## Tuning it for users' models
+
+The pool pickled the weights for each task, trained only a sweep's first job, and ignored augmentation and recipes. A ratio against it flattered the product.
+
+| Change | Reason |
+|---|---|
+| Weights and each worker's sum in shared memory | No pickle of the model. A large sum is reduced by all workers. |
+| One task for each relay, of two jobs at once | 200 relays on 32 workers take 7 turns for 6.25 turns of work, and 400 take 13 for 12.5. |
+| Three memory layouts are timed, and the fastest is used | Channels-last weights won some of the trials, and channels-last inputs alone the others. |
+| Fused optimisers that are built once; frozen tensors are not copied | Less Python for each relay |
+| The augmentation gets the merged batch | One call instead of ten, which favours the pool. |
+
+Clips a second on three cores of an overloaded machine, with 12 relays, in two alternating runs. Other work shared those cores for part of the runs, so the ratios are rough, and the changes were not timed separately.
+
+| Model | Before | After |
+|---|---|---|
+| ResNet-8 | 1,149; 956 | 2,372; 1,553 |
+| MobileNetV3 | 1,485; 1,440 | 2,886; 1,647 |
+| CRNN | 3,719; 3,166 | 6,057; 5,484 |
+
+The pool refuses an algorithm with state or a gradient's correction, and takes `steps_per_round` steps also with local epochs.

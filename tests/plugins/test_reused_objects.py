@@ -103,6 +103,7 @@ class Plugin:
     def augment_batch(self, clips, targets, context):
         with open(os.environ["CALLS"], "a") as stream:
             stream.write("c")
+        assert clips.data_ptr() % 64 == targets.data_ptr() % 64 == 0
         clips += torch.rand(()) + np.random.random()
         return clips, targets
 """
@@ -197,6 +198,23 @@ def test_first_change_after_many_rounds_ends_the_job(load_tiny, write_plugin, me
         compute_update(learner, base_version=version)
     with pytest.raises(JobError, match="gave two results"):
         compute_update(learner, base_version=51)
+
+
+def test_reused_strategy_may_modify_its_arguments(run_tiny, write_plugin):
+    source = """
+        class Plugin:
+            def create_state(self, parameters):
+                return {name: 0 * value for name, value in parameters.items()}
+
+            def update_parameters(self, parameters, mean_change, state, summary):
+                for name in parameters:
+                    state[name] *= 0.5
+                    state[name] += mean_change.pop(name)
+                    parameters[name] += state[name]
+                return parameters, state
+    """
+    overrides = {"strategy.factory": write_plugin(source), "stop.max_versions": 50}
+    assert run_tiny("run", overrides).summary["status"] == "finished"
 
 
 def test_sample_finds_late_state_of_a_library(load_tiny, write_plugin, monkeypatch):

@@ -14,7 +14,7 @@ torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
 def augment_batches(
     instance: PluginInstance, batches: list[tuple[FloatArray, FloatArray]], context: RoundContext
 ) -> list[tuple[FloatArray, FloatArray]]:
-    """All `batches` have clips and targets of the same shapes, which may be overwritten."""
+    """All `batches` have clips and targets of the same shapes."""
     clips, targets = batches[0]
 
     def convert_pair(result: Any) -> tuple[FloatArray, FloatArray]:
@@ -30,7 +30,8 @@ def augment_batches(
 
 
 def convert_batch(clips: FloatArray, targets: FloatArray) -> tuple[torch.Tensor, torch.Tensor]:
-    return torch.from_numpy(clips).contiguous(), torch.from_numpy(targets)
+    """Copies have PyTorch's alignment, on which the rounding of MKL's routines can depend."""
+    return torch.tensor(clips).contiguous(), torch.tensor(targets)
 
 
 @torch.enable_grad()

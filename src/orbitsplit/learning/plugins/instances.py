@@ -102,8 +102,12 @@ class PluginInstance:
     def compute_result(
         self, name: str, convert: Callable[[Any], Result], *values: object, **keywords: object
     ) -> Result:
-        """Like `call_method`, but it passes on the exceptions of the method and of `convert`."""
-        return self._compute_results(name, [(convert, values)], keywords)[0]
+        """Like `call_method`, but it passes on the exceptions of the method and of `convert`.
+
+        The method gets copies of `values`.
+        """
+        copies = list(map(copy_argument, values))
+        return self._compute_results(name, [(convert, copies)], keywords)[0]
 
     def _compute_results(
         self, name: str, calls: Iterable[_Call[Result]], keywords: Mapping[str, object]

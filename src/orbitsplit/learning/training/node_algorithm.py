@@ -64,10 +64,7 @@ class NodeAlgorithm:
         self._instance = PluginInstance(algorithm.factory, seed, role=role)
 
     def augment_batches(self, batches: list[_Batch]) -> list[_Batch]:
-        """Return each batch's new images, in the front's memory order, and its new targets.
-
-        The algorithm may overwrite `batches`.
-        """
+        """Return each batch's new images, in the front's memory order, and its new targets."""
         if "augment_batch" not in self.methods:
             return batches
         from orbitsplit.learning.plugins.batches import augment_batches
