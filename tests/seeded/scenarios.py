@@ -35,6 +35,8 @@ FIRST_COMMIT_RULE_SEED = 1_000_000_000
 FIRST_CONTENTION_SEED = 2_000_000_000
 # From this seed on, a trial has ground stations and carriers, and any commit rule.
 FIRST_GROUND_SEED = 3_000_000_000
+# From this seed on, a trial has no stations, and sensors that differ, sleep, time out and run down.
+FIRST_FIELD_SEED = 4_000_000_000
 GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more
@@ -223,6 +225,27 @@ def draw_contention_settings(generator, settings, window_s):
     return contention
 
 
+def draw_field_settings(generator, window_s):
+    choose = generator.choice
+    settings = {
+        "fleet.sensors_per_relay": choose([3, 8]),
+        "training.sensors_per_round": choose([2, 4]),
+        "training.steps_per_round": choose([1, 2, 4]),
+        "sensors.step_time_sigma": choose([0, 0.25, 0.5]),
+        "sensors.rate_sigma": choose([0, 0.25, 1]),
+        "mobility.unannounced_fraction": choose([0, 0.5]),
+    }
+    if generator.random() < 0.6:
+        settings["sensors.awake_fraction"] = choose([0.3, 0.5, 0.9])
+        settings["sensors.duty_period_s"] = choose([40, 0.7 * window_s, 3 * window_s])
+    if generator.random() < 0.3:
+        settings["round.step_timeout_s"] = choose([8, 12, 60])
+    if generator.random() < 0.3:
+        settings["energy.deplete_batteries"] = True
+        settings["energy.battery_wh"] = draw_log_uniform(generator, 2e-4, 5e-3)
+    return settings
+
+
 def draw_ground_settings(generator, profile, directory, relay_counts, window_s):
     model = LARGE_MODEL if window_s > 100 else SMALL_MODEL
     if profile == "orbits":
@@ -239,8 +262,9 @@ def draw_specification(generator, seed, directory):
     is_beyond_budget = profile in ("disks_survive", "disks_lost")
     has_time_bounds = profile not in KILL_PROFILES or generator.random() < 0.4
     relay_counts = [generator.randint(1, 3) for _ in range(generator.choice([1, 2, 2, 3]))]
-    is_on_ground = seed >= FIRST_GROUND_SEED
-    if seed >= FIRST_CONTENTION_SEED and (not is_on_ground or generator.random() < 0.3):
+    is_on_ground = FIRST_GROUND_SEED <= seed < FIRST_FIELD_SEED
+    has_contention = FIRST_CONTENTION_SEED <= seed < FIRST_FIELD_SEED
+    if has_contention and (not is_on_ground or generator.random() < 0.3):
         relay_counts = [count * generator.randint(2, 3) for count in relay_counts]
     if profile in KILL_PROFILES:
         window_s = generator.choice([100, 100, 450])
@@ -299,7 +323,9 @@ def draw_specification(generator, seed, directory):
         settings["stop.max_commit_gap_s"] *= GROUND_TIME_FACTOR
         if generator.random() < 0.3:
             settings |= draw_contention_settings(generator, settings, window_s)
-    elif seed >= FIRST_CONTENTION_SEED:
+    elif seed >= FIRST_FIELD_SEED:
+        settings |= draw_field_settings(generator, window_s)
+    elif has_contention:
         settings |= draw_contention_settings(generator, settings, window_s)
     elif seed >= FIRST_COMMIT_RULE_SEED:
         settings |= draw_commit_rule(generator, sum(relay_counts))

@@ -1,14 +1,6 @@
 """Measures what a cell's links did during one round, for `verify`. No node reads it."""
 
-from typing import NamedTuple
-
 from orbitsplit.records.events import Row, StepDelayed
-
-
-class _Exchange(NamedTuple):
-    end_us: int
-    delay_us: int
-    mean_loss_us: int
 
 
 class LinkMeter:
@@ -17,7 +9,8 @@ class LinkMeter:
         self._base_version = base_version
         self.busy_us = 0  # during which any link carried a message, or any sensor computed
         self._busy_until_us = 0
-        self._exchanges: dict[int, _Exchange] = {}  # by sensor, in the open step
+        # By sensor, in the open step: the last `end_us` of `add_message`, and the sums of the others.
+        self.exchanges: dict[int, tuple[int, int, int]] = {}
 
     def add_busy_time(self, now_us: int, until_us: int) -> None:
         self.busy_us += max(until_us - max(now_us, self._busy_until_us), 0)
@@ -28,9 +21,11 @@ class LinkMeter:
 
         `delay_us` is by how much lost frames and lateness exceeded the link's `mean_loss_us`.
         """
-        _, earlier_delay_us, earlier_loss_us = self._exchanges.get(sensor, (0, 0, 0))
-        self._exchanges[sensor] = _Exchange(
-            end_us, earlier_delay_us + delay_us, earlier_loss_us + mean_loss_us
+        _, earlier_delay_us, earlier_loss_us = self.exchanges.get(sensor, (0, 0, 0))
+        self.exchanges[sensor] = (
+            end_us,
+            earlier_delay_us + delay_us,
+            earlier_loss_us + mean_loss_us,
         )
 
     def finish_step(self, now_us: int) -> list[Row]:
@@ -38,13 +33,12 @@ class LinkMeter:
 
         If none has ended, the mean loss is a delay too: the availability log ignores it for a timeout.
         """
-        exchanges, self._exchanges = self._exchanges.values(), {}
-        has_timed_out = all(item.end_us > now_us for item in exchanges)
-        due_times_us = [
-            item.end_us - item.delay_us - has_timed_out * item.mean_loss_us for item in exchanges
-        ]
-        due_us = min(due_times_us, default=now_us)
-        first_us = min([now_us, *(item.end_us for item in exchanges)])
+        if not self.exchanges:
+            return []
+        exchanges, self.exchanges = self.exchanges.values(), {}
+        first_us = min(exchanges)[0]
+        has_timed_out, first_us = first_us > now_us, min(first_us, now_us)
+        due_us = min([end - delay - has_timed_out * mean for end, delay, mean in exchanges])
         if first_us <= due_us:
             return []
         return [StepDelayed(due_us, self._relay, self._base_version, first_us)]

@@ -42,24 +42,30 @@ def draw_repeats(
     byte_count: int,
     frame_size: int,
 ) -> Repeats:
-    offsets = []
+    offsets, lost_frames, lost_count = [], [], 0
     for offset in range(0, byte_count, frame_size):
         while generator.random() < loss_fraction:
+            size = count_repeat_bytes(offset, byte_count, frame_size)
+            lost_count += size
             offsets.append(offset)
-    return create_repeats(offsets, timing, kbit_s, byte_count, frame_size)
+            lost_frames.append((offset + lost_count, size))
+    delay_us = compute_repeat_delay_us(offsets, timing, kbit_s, byte_count, frame_size)
+    return Repeats(tuple(lost_frames), delay_us)
 
 
-def create_repeats(
+def count_repeat_bytes(offset: int, byte_count: int, frame_size: int) -> int:
+    """Return what one repeat of the frame at `offset` adds to a message of `byte_count`."""
+    return min(frame_size, byte_count - offset) + FRAME_OVERHEAD_BYTES
+
+
+def compute_repeat_delay_us(
     offsets: list[int], timing: Timing, kbit_s: float, byte_count: int, frame_size: int
-) -> Repeats:
+) -> int:
     """`offsets` has the start of a frame for each time that it is lost, in ascending order."""
-    lost_frames, lost_count, delay_us, wait_us, previous = [], 0, 0, 0, -1
+    delay_us, wait_us, previous = 0, 0, -1
     for offset in offsets:
-        size = min(frame_size, byte_count - offset)
         if offset != previous:
-            wait_us = -compute_transmission_us(byte_count - offset - size, kbit_s)
-        lost_count += size + FRAME_OVERHEAD_BYTES
-        lost_frames.append((offset + lost_count, size + FRAME_OVERHEAD_BYTES))
+            wait_us = -compute_transmission_us(max(byte_count - offset - frame_size, 0), kbit_s)
         wait_us += timing.link_timeout_us
         delay_us, previous = max(delay_us, wait_us), offset
-    return Repeats(tuple(lost_frames), delay_us)
+    return delay_us

@@ -49,7 +49,8 @@ class SensorGroup:
         self._boot_us: dict[int, int] = {}  # of the sensors that are up
         self._sensors: dict[int, Sensor] = {}  # created on first use
         self._expiries: deque[tuple[int, list[int]]] = deque()
-        self._losses: dict[int, RoundLosses] = {}  # of each relay's last round
+        # By relay: the loss fraction of its links, and the losses of its last round.
+        self._losses: dict[int, tuple[float, RoundLosses | None]] = {}
         self._has_read_log = False
         is_limited = world.scenario.energy.deplete_batteries
         self._batteries = Batteries(world, self._effects) if is_limited else None
@@ -191,12 +192,13 @@ class SensorGroup:
                 self._batteries.apply_history(self._storage.read_log(self._log_name))
 
     def _get_losses(self, tag: StepTag) -> RoundLosses | None:
-        losses = self._losses.get(tag.relay)
-        if losses is None or losses.invited_us != tag.invited_us:
+        if tag.relay not in self._losses:
             loss_fraction = get_sensor_link_quality(self._world, tag.relay).loss_fraction
-            if not loss_fraction:
-                return None
-            losses = self._losses[tag.relay] = RoundLosses(self._world, loss_fraction, tag)
+            self._losses[tag.relay] = (loss_fraction, None)
+        loss_fraction, losses = self._losses[tag.relay]
+        if loss_fraction and (losses is None or losses.invited_us != tag.invited_us):
+            losses = RoundLosses(self._world, loss_fraction, tag)
+            self._losses[tag.relay] = (loss_fraction, losses)
         return losses
 
     def _get_sensor(self, sensor: int) -> Sensor:

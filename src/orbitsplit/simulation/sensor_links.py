@@ -56,7 +56,7 @@ class SensorLinks:
         self._conditions = conditions
         self._relay = relay
         self._node = world.node_table.get_relay_node(relay)
-        self._slot_us = world.timing.slot_us
+        self._slot_us, self._timeout_us = world.timing.slot_us, world.timing.link_timeout_us
         self._generator = create_generator(world.scenario.seed, "cell", relay, boot_us)
         self._quality = quality
         self._trainer = trainer  # It is told the bytes that its links carry.
@@ -67,11 +67,14 @@ class SensorLinks:
         self._counter = 0
         self._transfers: dict[int, SensorTransfer] = {}
         self._losses: RoundLosses | None = None
+        # By size and rate: what `_measure_transfer` returns for a message without a lost frame.
+        self._planned_transfers: dict[tuple[int, float], tuple[int, int, int, int]] = {}
         self._steady_links: dict[int, tuple[int, float, int]] = {}
 
     def start_round(self, base_version: int, kept_sensors: set[int]) -> None:
         """Forget the links that carry nothing, except those of `kept_sensors`."""
         self.meter, self._transfers = LinkMeter(self._relay, base_version), {}
+        self._planned_transfers = {}
         linked = [sensor for _, _, message in self.events for sensor in message.attachments]
         self.by_sensor = {item: self.by_sensor[item] for item in (*linked, *sorted(kept_sensors))}
 
@@ -224,16 +227,17 @@ class SensorLinks:
         world, quality, slot_us = self._world, self._quality, self._slot_us
         if self.events or quality.duplicate_fraction or quality.late_fraction:
             return None
-        reply, losses = (
-            create_reply(world, request, request.attachments),
-            self._get_losses(request.tag),
+        reply = create_reply(world, request, request.attachments)
+        request_size, reply_size = (
+            measure_step_message(request, world),
+            measure_step_message(reply, world),
         )
-        request_size, reply_size = (measure_step_message(item, world) for item in (request, reply))
+        losses = self._get_losses(request.tag)
         index, has_step = 2 * reply.tag.step, isinstance(reply, Activations)
         reply_index = losses.get_message_index(reply) if losses else 0
         start_us, latency_us = now_us + compute_us, quality.latency_us
         times_us: ArrivalTimes = {}
-        exchanges, sent_count, received_count, last_us, link = [], 0, 0, now_us, (0.0, 0)
+        exchanges, sent_count, received_count, last_us, link = {}, 0, 0, now_us, (0.0, 0)
         for sensor in request.attachments:
             end_us, kbit_s, step_us = self._steady_links.get(sensor, (0, 0.0, 0))
             if not kbit_s:
@@ -255,12 +259,11 @@ class SensorLinks:
             if losses:
                 sent_count, received_count = sent_count + sent, received_count + received
                 mean_us += reply_mean_us
-                exchanges.append((sensor, reply_us, lost_us + reply_lost_us - mean_us, mean_us))
+                exchanges[sensor] = (reply_us, lost_us + reply_lost_us - mean_us, mean_us)
         receivers = schedule.list_receivers(request, times_us)
         if last_us > limit_us or len(receivers) < len(times_us):
             return None
-        for exchange in exchanges:
-            self.meter.add_message(*exchange)
+        self.meter.exchanges |= exchanges
         self.meter.add_busy_time(now_us, last_us)
         self._trainer.count_bytes(
             request.tag, sent_count, received_count + len(times_us) * reply_size
@@ -281,16 +284,17 @@ class SensorLinks:
         self, losses: RoundLosses | None, sensor: int, index: int, byte_count: int, kbit_s: float
     ) -> tuple[int, int, int, int]:
         """Return a message's link time and repeated bytes, the repeats' time, and the mean of that."""
-        lossless_us = compute_transmission_us(byte_count, kbit_s)
-        if losses is None:
-            return lossless_us, 0, 0, 0
-        timeout_us = self._world.timing.link_timeout_us
-        mean_us = int(compute_mean_loss_us(lossless_us, self._quality.loss_fraction, timeout_us))
-        if (offsets := losses.get_losses(sensor).get(index)) is None:
-            return lossless_us, 0, 0, mean_us
-        repeated_count, delay_us = losses.measure_repeats(offsets, index, kbit_s)
-        link_us = compute_transmission_us(byte_count + repeated_count, kbit_s) + delay_us
-        return link_us, repeated_count, link_us - lossless_us, mean_us
+        if (planned := self._planned_transfers.get((byte_count, kbit_s))) is None:
+            lossless_us, timeout_us = compute_transmission_us(byte_count, kbit_s), self._timeout_us
+            mean_us = int(
+                compute_mean_loss_us(lossless_us, self._quality.loss_fraction, timeout_us)
+            )
+            planned = self._planned_transfers[byte_count, kbit_s] = (lossless_us, 0, 0, mean_us)
+        if losses is None or (lost := losses.get_losses(sensor).get(index)) is None:
+            return planned
+        link_us = compute_transmission_us(byte_count + lost.byte_count, kbit_s)
+        link_us += losses.compute_delay_us(lost, index, kbit_s)
+        return link_us, lost.byte_count, link_us - planned[0], planned[3]
 
     def _get_losses(self, tag: StepTag) -> RoundLosses | None:
         loss_fraction, losses = self._quality.loss_fraction, self._losses

@@ -9,9 +9,9 @@ import itertools
 import math
 import struct
 from bisect import bisect_right
-from collections.abc import Iterator
 
-from orbitsplit.protocol.messages import FRAME_OVERHEAD_BYTES
+import msgspec
+
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.protocol.training.steps import (
     FrontWeights,
@@ -22,12 +22,19 @@ from orbitsplit.protocol.training.steps import (
     StepTag,
     measure_round_messages,
 )
-from orbitsplit.simulation.selective_repeat import create_repeats
+from orbitsplit.simulation.selective_repeat import compute_repeat_delay_us, count_repeat_bytes
 from orbitsplit.simulation.world import World
 
 SENSOR_FRAME_BYTE_COUNT = 2048
 _unpack_words = struct.Struct("<16I").unpack
-Losses = dict[int, list[int]]  # by message index: the offset of each lost frame
+
+
+class LostFrames(msgspec.Struct, gc=False):
+    byte_count: int  # of their repeats
+    offsets: list[int]  # in their message, once for each loss
+
+
+Losses = dict[int, LostFrames]  # by message index
 
 
 class RoundLosses:
@@ -40,17 +47,17 @@ class RoundLosses:
         self._timing = world.timing
         self.invited_us = tag.invited_us
         self._key = f"{world.scenario.seed}/lost frames/{tag.relay}/{tag.invited_us}"
-        self._loss_fraction = loss_fraction
+        self._log_survival = math.log1p(-loss_fraction)
         self._phase = world.get_phase(tag.base_version)
         self._step_count = self._phase.scenario.training.steps_per_round
         sizes = measure_round_messages(tag, world)
-        self.byte_counts = [
+        self._byte_counts = [
             sizes.invitation,
             *[sizes.activations, sizes.gradient] * self._step_count,
             sizes.front_weights,
             *[STEP_HEADER_BYTES] * self._step_count,
         ]
-        frame_counts = [-(-size // SENSOR_FRAME_BYTE_COUNT) for size in self.byte_counts]
+        frame_counts = [-(-size // SENSOR_FRAME_BYTE_COUNT) for size in self._byte_counts]
         self._first_frames = list(itertools.accumulate(frame_counts, initial=0))
         self._losses: dict[int, Losses] = {}  # by sensor
 
@@ -69,45 +76,37 @@ class RoundLosses:
             losses = self._losses[sensor] = self._draw_losses(sensor)
         return losses
 
-    def measure_repeats(self, offsets: list[int], index: int, kbit_s: float) -> tuple[int, int]:
-        """Return the repeated bytes of message `index`, and the wait for them on an idle link."""
-        repeats = create_repeats(
-            offsets, self._timing, kbit_s, self.byte_counts[index], SENSOR_FRAME_BYTE_COUNT
+    def compute_delay_us(self, lost: LostFrames, index: int, kbit_s: float) -> int:
+        """Return for how long an idle link awaits the repeats of message `index`."""
+        return compute_repeat_delay_us(
+            lost.offsets, self._timing, kbit_s, self._byte_counts[index], SENSOR_FRAME_BYTE_COUNT
         )
-        return repeats.count_bytes(), repeats.delay_us
 
     def count_repeated_bytes(self, sensor: int, step: int) -> tuple[int, int]:
         """Return those of the request of `step`, and of its reply."""
-        losses, index = self.get_losses(sensor), 2 * step
-        is_last = losses and step == self._phase.get_step_count(sensor)
-        reply_index = 2 * self._step_count + 1 if is_last else index + 1
-        return (
-            self._count_bytes(losses, index) if index in losses else 0,
-            self._count_bytes(losses, reply_index) if reply_index in losses else 0,
-        )
-
-    def _count_bytes(self, losses: Losses, index: int) -> int:
-        byte_count = self.byte_counts[index]
-        return sum(
-            min(SENSOR_FRAME_BYTE_COUNT, byte_count - offset) + FRAME_OVERHEAD_BYTES
-            for offset in losses[index]
-        )
+        losses = self.get_losses(sensor)
+        request, reply = losses.get(2 * step), losses.get(2 * step + 1)
+        fronts = losses.get(2 * self._step_count + 1)
+        if (reply or fronts) and step == self._phase.get_step_count(sensor):
+            reply = fronts
+        return request.byte_count if request else 0, reply.byte_count if reply else 0
 
     def _draw_losses(self, sensor: int) -> Losses:
+        """A hash gives the uniform values, because seeding a `random.Random` takes ten times as long."""
         losses: Losses = {}
-        frame, first_frames, scale = 0, self._first_frames, math.log1p(-self._loss_fraction)
-        for word in self._iterate_words(sensor):
-            distance = math.log((word + 1) / 2**32) / scale  # 0 if a repeat is lost too
-            if distance >= first_frames[-1] - frame:
-                break
-            frame += int(distance)
-            index = bisect_right(first_frames, frame) - 1
-            offset = (frame - first_frames[index]) * SENSOR_FRAME_BYTE_COUNT
-            losses.setdefault(index, []).append(offset)
-        return losses
-
-    def _iterate_words(self, sensor: int) -> Iterator[int]:
-        """Yield uniform 32-bit values. Seeding a `random.Random` takes ten times as long."""
-        for block in itertools.count():
+        frame, block, first_frames = 0, 0, self._first_frames
+        while True:
             key = f"{self._key}/{sensor}/{block}".encode()
-            yield from _unpack_words(hashlib.blake2b(key).digest())
+            for word in _unpack_words(hashlib.blake2b(key).digest()):
+                distance = math.log((word + 1) / 2**32) / self._log_survival  # 0 for a lost repeat
+                if distance >= first_frames[-1] - frame:
+                    return losses
+                frame += int(distance)
+                index = bisect_right(first_frames, frame) - 1
+                offset = (frame - first_frames[index]) * SENSOR_FRAME_BYTE_COUNT
+                lost = losses.get(index) or losses.setdefault(index, LostFrames(0, []))
+                lost.offsets.append(offset)
+                lost.byte_count += count_repeat_bytes(
+                    offset, self._byte_counts[index], SENSOR_FRAME_BYTE_COUNT
+                )
+            block += 1
