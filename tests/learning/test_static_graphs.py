@@ -7,6 +7,8 @@ import copy
 import cProfile
 import pickle
 import signal
+import subprocess
+import sys
 import time
 
 import pytest
@@ -335,6 +337,13 @@ def test_a_copy_of_a_model_keeps_its_plans(monkeypatch):
     copied = pickle.loads(pickle_model(split).data)
     assert are_close(take_step(copied, images, gradient, 1), expected, 0)
     assert not list_reasons(copied)
+
+
+def test_a_process_that_only_unpickles_a_model_computes_on_one_thread():
+    split = split_model(nn.Sequential(nn.Conv2d(4, 2, 1), nn.Flatten(), nn.Linear(60, 3)), 1, SHAPE)
+    script = "import pickle, sys, torch; torch.set_num_threads(2); pickle.load(sys.stdin.buffer)\n"
+    script += "sys.exit(torch.get_num_threads() != 1)"
+    subprocess.run([sys.executable, "-c", script], input=pickle_model(split).tobytes(), check=True)
 
 
 def test_layers_that_code_without_a_graph_can_reach_run_in_pytorch(create_model):

@@ -42,9 +42,6 @@ from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario.sections.learning import Model
 from orbitsplit.user_code.factories import Factory
 
-# A thread pool would not survive a fork, and would make results depend on the core count.
-torch.set_num_threads(1)
-
 _BATCH_NORM_MODULES = (nn.BatchNorm1d, nn.BatchNorm2d, nn.BatchNorm3d, nn.SyncBatchNorm)
 
 

@@ -18,6 +18,9 @@ from orbitsplit.learning.models.torch_calls import describe_module, get_logits
 from orbitsplit.learning.models.torch_freezing import EvaluationPin
 from orbitsplit.learning.seeding import seed_generators
 
+# A thread pool would not survive a fork, and would make results depend on the core count.
+torch.set_num_threads(1)
+
 
 class Layer(NamedTuple):
     """A module, its prefix in the `state_dict`, and the channels-first shapes of one clip."""
