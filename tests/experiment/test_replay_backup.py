@@ -12,7 +12,8 @@ from orbitsplit.experiment.capacity import count_stored_bytes, measure_machine
 from orbitsplit.experiment.continuation.backup import create_backup
 from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.job_limits import check_job_disk, fit_job
-from orbitsplit.experiment.preview.costs import estimate_disk_bytes, measure_job_size
+from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
 from orbitsplit.simulation.world import build_world
 
 

@@ -15,12 +15,8 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.preview.costs import (
-    count_certain_versions,
-    estimate_disk_bytes,
-    estimate_node_disk_bytes,
-    measure_job_size,
-)
+from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
+from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes, estimate_node_disk_bytes
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.protocol.custody.forecast import explain_excluded_regions, forecast_regions
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us

@@ -45,11 +45,8 @@ from orbitsplit.experiment.job_limits import (
 )
 from orbitsplit.experiment.live_verification import can_be_long, follow_job
 from orbitsplit.experiment.output_directory import write_json
-from orbitsplit.experiment.preview.costs import (
-    count_certain_versions,
-    estimate_disk_bytes,
-    measure_job_size,
-)
+from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
+from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
 from orbitsplit.experiment.remote_result import unpack_result
 from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
 from orbitsplit.fleet.relays import build_relays

@@ -28,8 +28,8 @@ def inspect_job(world: World, run_directory: Path) -> Inspection:
         model_difference=find_model_difference(world, run_directory),
         migration_obstacle=find_migration_obstacle(world, Run(run_directory)),
         has_saved_state=world.scenario.training.scheme == "central"  # its versions are its state
-        or _has_record(run_directory)
         or _has_checkpoint(run_directory)
+        or _has_record(run_directory)
         or count_copied_versions(run_directory) > 0,
     )
 

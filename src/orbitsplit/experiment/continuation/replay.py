@@ -44,7 +44,7 @@ from orbitsplit.records.files import (
     unshare_files,
     write_atomically,
 )
-from orbitsplit.records.log import encode_frame, read_rows
+from orbitsplit.records.log import chain_rows, encode_frame, read_frame_range
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run
@@ -64,24 +64,25 @@ class Replay:
         self,
         run_directory: Path,
         store: CheckpointStore,
-        start_us: int,
+        checkpoint: Checkpoint | None,
         rewind: Rewind | None,
         compares_outcomes: bool,
     ) -> None:
         self._directory = run_directory
         self._store = store
-        self._start_us = start_us
+        self._start_us = start_us = checkpoint.time_us if checkpoint else -1
+        self._log_starts = checkpoint.log_byte_counts if checkpoint else {}
         self._rewind = rewind
         run, end_us = Run(run_directory), rewind.time_us if rewind else NEVER_US
         times_us = read_kept_commit_times_us(run, rewind)
         self.version_count = max(times_us, default=-1) + 1
-        stored_numbers = {manifest["version"] for manifest in run.manifests}
+        stored_numbers = {int(path.stem) for path in run.list_manifest_paths()}
         self._absent_digests = {  # of the versions that have no manifest to be compared with
             number: row.digest
             for number, row in run.read_adoptions().items()
             if number in times_us and number not in stored_numbers
         }
-        outcomes = _select_outcomes(run.read_relay_history()) if compares_outcomes else []
+        outcomes = self._read_former_outcomes(run) if compares_outcomes else []
         self._outcomes = [row for row in outcomes if start_us < row.time_us < end_us]
         self._end_us = max(
             [*times_us.values(), *(row.time_us for row in self._outcomes)], default=0
@@ -96,9 +97,7 @@ class Replay:
 
     def check_outcomes(self) -> None:
         """Report a divergence unless the relays' new logs hold every former outcome."""
-        paths = self._directory.glob(layout.RELAY_LOG_PATTERN)
-        rows = _select_outcomes(row for path in paths for row in read_rows(path))
-        replayed = set(map(msgspec.msgpack.encode, rows))
+        replayed = set(map(msgspec.msgpack.encode, self._read_new_outcomes()))
         for row in self._outcomes:
             if msgspec.msgpack.encode(row) not in replayed:
                 name = format_contribution_id(row.relay, row.base_version)
@@ -131,6 +130,20 @@ class Replay:
         )
         commit_backup(self._directory, _list_version_files(self._directory, self.version_count))
         _delete_rewind(self._directory)
+
+    def _read_former_outcomes(self, run: Run) -> list[Outcome]:
+        try:
+            return self._read_new_outcomes()
+        except InputError:  # Only the watermark tells whether a power loss explains the damage.
+            return _select_outcomes(run.read_relay_history())
+
+    def _read_new_outcomes(self) -> list[Outcome]:
+        """Return those that the relays have logged since the checkpoint."""
+        outcomes = []
+        for path in self._directory.glob(layout.RELAY_LOG_PATTERN):
+            start = self._log_starts.get(str(path.relative_to(self._directory)), 0)
+            outcomes += _select_outcomes(chain_rows(read_frame_range(path, start)))
+        return outcomes
 
 
 @dataclass(frozen=True)
@@ -183,10 +196,9 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
         if read_rewind(run_directory):
             _cancel_stop(run_directory, store)
         return StartPoint(cold_start_us=reserved_us, divergence=divergence)
-    start_us = checkpoint.time_us if checkpoint else -1
     # A fork's source has other clients, and a fault can change an outcome before it is detected.
     compares_outcomes = fault_us is None and not (rewind and rewind.fork_source)
-    replay = Replay(run_directory, store, start_us, rewind, compares_outcomes)
+    replay = Replay(run_directory, store, checkpoint, rewind, compares_outcomes)
     create_backup(run_directory)
     if checkpoint:
         backup = run_directory / layout.BACKUP_DIRECTORY

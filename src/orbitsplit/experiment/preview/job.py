@@ -21,12 +21,12 @@ from orbitsplit.experiment.preview.contacts import (
 )
 from orbitsplit.experiment.preview.costs import (
     estimate_costs,
-    estimate_shortest_round_us,
     estimate_traffic,
     list_capacity_warnings,
 )
 from orbitsplit.experiment.preview.cuts import describe_cuts
 from orbitsplit.experiment.preview.partitions import summarize_cut_off_relays
+from orbitsplit.experiment.preview.workload import estimate_shortest_round_us
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.protocol.training.stragglers import describe_stragglers

@@ -1,0 +1,165 @@
+"""Fits the constants of `orbitsplit plan` to jobs on this machine, which should be idle.
+
+    python benchmarks/calibrate_plan.py measurements.json [--write time memory disk]
+
+It runs each job of `CASES` that the file lacks, for a few minutes in all on 32 cores. It then prints
+each estimate over its measurement, before and after the fit. `--write` stores the fitted constants
+in the source. A constant that the jobs do not determine stays near its value.
+"""
+
+import argparse
+import json
+import math
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+from common import SCENARIO_DIRECTORY, add_setting_options, measure_pss
+from growth_benchmark import measure_directory_bytes
+
+from orbitsplit import load_scenario
+from orbitsplit.experiment import capacity
+from orbitsplit.experiment.preview import costs, disk_space
+from orbitsplit.simulation.world import build_world
+
+LOSS = "links.loss_fraction=0.005"
+# By name: the scenario, `--processes`, and the settings.
+CASES: dict[str, tuple[str, int | None, list[str]]] = {
+    "lab": ("lab", None, ["stop.max_versions=12"]),
+    "lab-long": ("lab", None, ["stop.max_versions=100", LOSS]),
+    "lab-one-process": ("lab", 1, ["stop.max_versions=6", LOSS]),
+    "small-steps": ("lab", None, ["stop.max_versions=12", "training.sensors_per_round=1"]),
+    "large-batches": ("lab", None, ["stop.max_versions=3", "training.batch_size=32"]),
+    "wide-model": ("lab", None, ["stop.max_versions=3", "model.hidden_units=[256]"]),
+    "ten-relays": ("long_job", None, ["stop.max_versions=100"]),
+    "ten-relays-one-process": ("long_job", 1, ["stop.max_versions=100"]),
+    "season": ("season", None, ["stop.max_time_s=180000"]),
+    "season-one-process": ("season", 1, ["stop.max_time_s=180000"]),
+}
+# By kind: the module of its constants, their names, and the fields of `plan` that they determine.
+KINDS: dict[str, tuple[ModuleType, str, tuple[str, ...]]] = {
+    "time": (costs, r"NATIVE_FLOPS_PER_S|\w+_CPU_S\w*|SERIAL_FRACTION|\w+_FACTOR|START_S", ("wall_time_s", "cpu_time_s")),
+    "memory": (capacity, r"(TASK|PROCESS)_BYTE_COUNT|M.._MODEL_COPIES_PER_NODE|ACTIVATION_COPIES_PER_STEP", ("memory_byte_count",)),
+    "disk": (disk_space, r"LOG_BYTES_\w+|SUM_COPIES_PER_VERSION|RECORD_COPIES|CHECKPOINT_\w+_PER_\w+", ("disk_byte_count",)),
+}  # fmt: skip
+PRIOR_WEIGHT = 0.08  # of a constant's change, against an estimate's error, both as logarithms
+ITERATION_COUNT = 12
+STEP = 0.02
+POLL_INTERVAL_S = 1.0
+
+Estimator = Callable[[], dict[str, Any]]
+
+
+def measure_job(path: Path, process_limit: int | None, settings: list[str]) -> dict[str, float]:
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name) / "run"
+        command = [sys.executable, "-m", "orbitsplit", "run", path, "--output", directory]
+        command += ["--no-report", *(f"--set={item}" for item in settings)]
+        command += [f"--processes={process_limit}"] if process_limit else []
+        started_s, memory_byte_count = time.monotonic(), 0
+        process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        while process.poll() is None:
+            memory_byte_count = max(memory_byte_count, measure_pss(process.pid))
+            try:
+                process.wait(POLL_INTERVAL_S)
+            except subprocess.TimeoutExpired:
+                continue
+        if process.returncode:
+            sys.exit(f"{command} exited with {process.returncode}")
+        return {
+            "wall_time_s": time.monotonic() - started_s,
+            "cpu_time_s": json.loads((directory / "summary.json").read_text())["cpu_time_s"],
+            "memory_byte_count": memory_byte_count,
+            "disk_byte_count": measure_directory_bytes(directory),
+        }
+
+
+def create_estimator(path: Path, process_limit: int | None, settings: list[str]) -> Estimator:
+    world = build_world(load_scenario(path, settings))
+    forecast = costs.forecast_job(world)
+    return partial(
+        costs.estimate_forecast, world, forecast, process_limit, capacity.measure_machine()
+    )
+
+
+def fit_constants(
+    module: ModuleType, names: list[str], compute_ratios: Callable[[], np.ndarray]
+) -> None:
+    """Set the constants `names` of `module`, by Gauss-Newton steps on their logarithms."""
+    initial = np.array([getattr(module, name) for name in names], float)
+
+    def compute_residuals(offsets: np.ndarray) -> np.ndarray:
+        vars(module).update(zip(names, (initial * np.exp(offsets)).tolist(), strict=True))
+        return np.concatenate([np.log(compute_ratios()).ravel(), PRIOR_WEIGHT * offsets])
+
+    offsets = np.zeros(len(names))
+    for _ in range(ITERATION_COUNT):
+        residuals = compute_residuals(offsets)
+        slopes = [
+            (compute_residuals(offsets + STEP * unit) - residuals) / STEP
+            for unit in np.eye(len(names))
+        ]
+        offsets -= np.linalg.lstsq(np.transpose(slopes), residuals)[0].clip(-0.5, 0.5)
+    compute_residuals(offsets)
+    for name in names:
+        value = float(f"{getattr(module, name):.2g}")
+        setattr(module, name, math.ceil(value) if module is capacity else value)
+
+
+def write_constants(module: ModuleType, names: list[str]) -> None:
+    text = (path := Path(str(module.__file__))).read_text()
+    for name in names:
+        line = f"{name} = {getattr(module, name):_}"
+        text = re.sub(rf"^{name} = .*?(?=  #|$)", line, text, count=1, flags=re.MULTILINE)
+    path.write_text(text)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measurements", type=Path, help="a JSON file, which is created or extended")
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--write", nargs="+", choices=KINDS, default=[])
+    add_setting_options(parser)
+    arguments = parser.parse_args()
+    path = arguments.measurements
+    measurements, estimators = json.loads(path.read_text()) if path.exists() else {}, {}
+    for case in arguments.cases:
+        name, process_limit, settings = CASES[case]
+        settings = ["stop.target_macro_recall=0", *settings, *arguments.settings]
+        job = SCENARIO_DIRECTORY / f"{name}.toml", process_limit, settings
+        if case not in measurements:
+            measurements[case] = measure_job(*job)
+            path.write_text(json.dumps(measurements, indent=2))
+        estimators[case] = create_estimator(*job)
+
+    def compute_ratios(fields: tuple[str, ...]) -> np.ndarray:
+        estimates = {case: estimate() for case, estimate in estimators.items()}
+        return np.array(
+            [
+                [row[key] / measurements[case][key] for key in fields]
+                for case, row in estimates.items()
+            ]
+        )
+
+    for kind, (module, pattern, fields) in KINDS.items():
+        names = [name for name in vars(module) if re.fullmatch(pattern, name)]
+        before = compute_ratios(fields)
+        fit_constants(module, names, partial(compute_ratios, fields))
+        print(f"\n{', '.join(fields)}: estimate / measurement, before and after the fit")
+        for case, former, fitted in zip(estimators, before, compute_ratios(fields), strict=True):
+            print(f"  {case:24} {former.round(2)} {fitted.round(2)}")
+        print(*(f"  {name} = {getattr(module, name):_}" for name in names), sep="\n")
+        if kind in arguments.write:
+            write_constants(module, names)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,139 @@
+"""The size of a job's run directory. benchmarks/calibrate_plan.py fits the constants."""
+
+from orbitsplit.contacts.blocks import BLOCK_US, PERMANENT_BLOCK_COUNT
+from orbitsplit.contacts.plan import PAST_BLOCK_COUNT
+from orbitsplit.experiment.executor import JobSize
+from orbitsplit.experiment.job.checkpoint_retention import (
+    RECENT_CHECKPOINT_COUNT,
+    compute_span_length,
+)
+from orbitsplit.experiment.preview.workload import Workload, forecast_workload
+from orbitsplit.protocol.consensus.leader import MIN_ANNOUNCED_VERSION
+from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, REPLICA_COUNT
+from orbitsplit.records.disk_format import BLOCK_BYTES
+from orbitsplit.simulation.world import World
+
+SUM_COPIES_PER_VERSION = 0.6  # in audit/
+LOG_BYTES_PER_STEP = 12
+LOG_BYTES_PER_CONTRIBUTION = 400
+LOG_BYTES_PER_SATELLITE_TICK = 12  # of the control messages
+LOG_BYTES_PER_RELAY_TICK = 12
+CONTACT_ROW_BYTES = 45  # in contacts.csv
+METRIC_BYTES_PER_CLASS = 55
+MANIFEST_BYTES_PER_CONTRIBUTION = 175  # in versions/; a disk's copy has a quarter
+
+EMPTY_DISK_BYTES = 6 * BLOCK_BYTES  # the directory, two roots and small values
+REPLICAS_PER_VERSION = 8  # Satellites enter the replica set at each handoff.
+RECORD_COPIES = 3.2  # a version, the strategy's state and a sum, until a long job releases two
+# Until the end of the job compacts it, a node's file also has the blocks of deleted values.
+# A relay's are two packed payloads, which have about the size of one version together.
+WORKING_COPIES_PER_REPLICA = 6
+WORKING_BYTES_PER_NODE = 8 * BLOCK_BYTES
+CHECKPOINT_BYTES_PER_NODE = 12_000
+CHECKPOINT_COPIES_PER_CONTRIBUTION = 0.06  # of the payloads that await their outcome
+
+
+def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
+    """Return the size of the run directory at the job's end, and its peak before that."""
+    return estimate_workload_bytes(world, size, forecast_workload(world, version_count))
+
+
+def estimate_workload_bytes(world: World, size: JobSize, workload: Workload) -> tuple[int, int]:
+    model_bytes, version_count = size.version_byte_count, workload.version_count
+    frozen_bytes = len(world.learner.version_format.frozen_part)
+    result_bytes = (version_count + 1) * (
+        model_bytes + frozen_bytes + world.dataset.class_count * METRIC_BYTES_PER_CLASS
+    )
+    if size.is_central:
+        return result_bytes, result_bytes
+    final_bytes = (
+        result_bytes
+        + REPLICA_COUNT * frozen_bytes
+        + _estimate_record_bytes(world, size, workload)
+        + _estimate_archive_bytes(size, version_count, workload.contribution_count)
+        + size.disk_node_count * EMPTY_DISK_BYTES
+        + _estimate_replica_copies(size, version_count) * model_bytes
+    )
+    checkpoint_bytes = _estimate_checkpoint_bytes(size, workload)
+    span_count = version_count // compute_span_length(version_count)
+    if span_count:  # A short job saves one only after an interval of wall time.
+        final_bytes += (span_count + 1) * checkpoint_bytes
+        final_bytes += version_count * model_bytes if frozen_bytes else 0
+    running_bytes = (
+        _estimate_working_bytes(size, version_count)
+        + (RECENT_CHECKPOINT_COUNT + 1) * checkpoint_bytes
+        + _estimate_cache_bytes(world, workload.duration_us)
+    )
+    return round(final_bytes), round(final_bytes + running_bytes)
+
+
+def estimate_node_disk_bytes(size: JobSize, version_count: int) -> int:
+    """Return the size of a running job's `nodes/`."""
+    archive_bytes = _estimate_archive_bytes(size, version_count, size.relay_count)
+    return round(archive_bytes + _estimate_working_bytes(size, version_count))
+
+
+def _estimate_record_bytes(world: World, size: JobSize, workload: Workload) -> float:
+    """Return the bytes of the manifests, the sums, the logs, the payloads and the contacts."""
+    model_bytes = size.version_byte_count
+    payload_bytes = 4 * model_bytes if world.scenario.record.payloads else 0  # float64, twice
+    contribution_bytes = (
+        MANIFEST_BYTES_PER_CONTRIBUTION + LOG_BYTES_PER_CONTRIBUTION + payload_bytes
+    )
+    version_bytes = (
+        SUM_COPIES_PER_VERSION * model_bytes
+        + workload.step_count * LOG_BYTES_PER_STEP
+        + workload.contribution_count * contribution_bytes
+        + 3 * BLOCK_BYTES / 2  # in the last blocks of its three files
+    )
+    return (
+        workload.version_count * version_bytes
+        + workload.satellite_tick_count * LOG_BYTES_PER_SATELLITE_TICK
+        + workload.relay_tick_count * LOG_BYTES_PER_RELAY_TICK
+        + workload.contact_count * CONTACT_ROW_BYTES
+    )
+
+
+def _estimate_archive_bytes(size: JobSize, version_count: int, contribution_count: float) -> float:
+    """Each holder stores a version's file, its manifest and its index entry in whole blocks."""
+    manifest_bytes = contribution_count * MANIFEST_BYTES_PER_CONTRIBUTION / 4
+    block_count = -(-size.version_byte_count // BLOCK_BYTES) + manifest_bytes // BLOCK_BYTES + 2
+    return (version_count + 1) * ARCHIVE_COPY_COUNT * block_count * BLOCK_BYTES
+
+
+def _count_replicas(size: JobSize, version_count: int) -> int:
+    """Return how many satellites have been a replica."""
+    return min(size.satellite_count, max(version_count, 1) * REPLICAS_PER_VERSION)
+
+
+def _estimate_replica_copies(size: JobSize, version_count: int) -> float:
+    """Return the size of the present and the former replicas' records, in copies of the model."""
+    count = _count_replicas(size, version_count)
+    whole_count = count if version_count <= MIN_ANNOUNCED_VERSION else _count_replicas(size, 1)
+    return count + whole_count * (RECORD_COPIES - 1)
+
+
+def _estimate_working_bytes(size: JobSize, version_count: int) -> int:
+    copy_count = (
+        _count_replicas(size, version_count) * WORKING_COPIES_PER_REPLICA + size.relay_count
+    )
+    return copy_count * size.version_byte_count + size.disk_node_count * WORKING_BYTES_PER_NODE
+
+
+def _estimate_checkpoint_bytes(size: JobSize, workload: Workload) -> float:
+    """It refers to `versions/` for each replica's version."""
+    version_count = workload.version_count
+    copy_count = (
+        _estimate_replica_copies(size, version_count)
+        - _count_replicas(size, version_count)
+        + workload.contribution_count * CHECKPOINT_COPIES_PER_CONTRIBUTION
+    )
+    return size.disk_node_count * CHECKPOINT_BYTES_PER_NODE + copy_count * size.version_byte_count
+
+
+def _estimate_cache_bytes(world: World, duration_us: int) -> int:
+    block, ahead_us = world.plan.blocks.get_block(0), world.get_plan_horizon_us(0)
+    block_bytes = block.contacts.nbytes + block.crosslinks.nbytes + block.region_pass_rows.nbytes
+    past_count = min(duration_us // BLOCK_US, PERMANENT_BLOCK_COUNT + PAST_BLOCK_COUNT)
+    block_count = past_count + ahead_us // BLOCK_US + 2
+    return block_count * block_bytes + world.mobility.estimate_cache_bytes(duration_us + ahead_us)
