@@ -173,7 +173,8 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     store.load_checkpoints()
     store.retain_checkpoints(store.checkpoints)
     reserved_us = _read_reserved_us(run_directory)
-    mark_logs_synced(run_directory, reserved_us)
+    frame_ends = store.checkpoints[-1].log_byte_counts if store.checkpoints else {}
+    mark_logs_synced(run_directory, reserved_us, frame_ends)
     rewind, fault_us = find_replay_rewind(run_directory, is_in_sweep)
     candidates = [
         entry

@@ -183,7 +183,8 @@ class JobCoordinator:
         self._process_count = 0
         checkpoint = start.checkpoint
         self._start_us = checkpoint.time_us if checkpoint else start.cold_start_us
-        self._syncer = LogSyncer(run_directory, self._start_us)
+        frame_ends = checkpoint.log_byte_counts if checkpoint else {}
+        self._syncer = LogSyncer(run_directory, self._start_us, frame_ends)
         self._event_log = LogWriter(run_directory / EVENT_LOG)
         self._availability_log = LogWriter(run_directory / AVAILABILITY_LOG, is_compressed=True)
         self._events = list(read_rows(self._event_log.path))

@@ -4,7 +4,7 @@ import contextlib
 import glob
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -50,9 +50,15 @@ SYNCED_DIRECTORY_NAMES = (NODE_DIRECTORY, VERSION_DIRECTORY, AUDIT_DIRECTORY, PA
 
 
 class LogSyncer:
-    def __init__(self, run_directory: Path, start_us: int) -> None:
-        """Repair the logs of an interrupted job that resumes at `start_us`. No writer is open."""
+    def __init__(
+        self, run_directory: Path, start_us: int, frame_ends: Mapping[str, int] | None = None
+    ) -> None:
+        """Repair the logs of an interrupted job that resumes at `start_us`. No writer is open.
+
+        `frame_ends` has offsets, as of a checkpoint, before which no incomplete frame is sought.
+        """
         self._directory = run_directory
+        self._frame_ends = frame_ends or {}
         # Linux reports a failed write-back once, so a later sync succeeds without the lost pages.
         # The watermark then stays where it is, and a resume repairs the logs beyond it.
         self.has_failed = False
@@ -137,9 +143,11 @@ class LogSyncer:
 
     def _measure_grown_logs(self, byte_counts: dict[str, int]) -> dict[str, int]:
         """Return the length, without an incomplete frame, of each log that is new or has grown."""
-        synced_counts = self._watermark.byte_counts
+        synced_counts, ends = self._watermark.byte_counts, self._frame_ends
+        starts = {name: end for name, end in ends.items() if end <= byte_counts.get(name, 0)}
+        starts |= synced_counts
         return {
-            name: measure_whole_frames(self._directory / name, synced_counts.get(name, 0))
+            name: measure_whole_frames(self._directory / name, starts.get(name, 0))
             for name, byte_count in byte_counts.items()
             if byte_count > synced_counts.get(name, -1)
         }
@@ -159,10 +167,12 @@ class LogSyncer:
         self._due_s = now_s + max(MIN_SYNC_INTERVAL_S, SYNC_INTERVAL_FACTOR * (now_s - started_s))
 
 
-def mark_logs_synced(run_directory: Path, end_us: int) -> None:
+def mark_logs_synced(
+    run_directory: Path, end_us: int, frame_ends: Mapping[str, int] | None = None
+) -> None:
     """Give a job that ended at `end_us` a watermark again, which covers all of its logs."""
     if read_watermark(run_directory) is None:
-        LogSyncer(run_directory, end_us)
+        LogSyncer(run_directory, end_us, frame_ends)
         record_shortened_logs(run_directory)  # It releases the unused record of lengths.
 
 
