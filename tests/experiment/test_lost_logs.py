@@ -35,11 +35,11 @@ DELETING_CHECKPOINT = """
 durability.MIN_SYNC_INTERVAL_S = 1e9
 commit_checkpoint = checkpoint_store.CheckpointStore.commit_checkpoint
 
-def delete_and_commit(self, checkpoint):
+def delete_and_commit(self, *arguments):
     if checkpoint.version_count > 2:
         directory.with_name("injected").touch()
         (directory / "history/relay-0.log").unlink()
-    commit_checkpoint(self, checkpoint)
+    commit_checkpoint(self, *arguments)
 
 def save_and_wait(self, *arguments):
     save_if_due(self, *arguments)

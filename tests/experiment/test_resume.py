@@ -155,8 +155,9 @@ def flip_last_bit(path):
     [
         lambda path: (path / "manifest").unlink(),
         lambda path: (path / "manifest").write_bytes(b""),
-        lambda path: (path / "relay-2").unlink(),
-        lambda path: flip_last_bit(path / "satellite-3"),
+        lambda path: (path / "index").unlink(),
+        lambda path: (path / "satellite-0").unlink(),
+        lambda path: flip_last_bit(path / "satellite-0"),
     ],
 )
 def test_damaged_checkpoint_is_passed_over(directory, damage):

@@ -138,13 +138,16 @@ def extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
     """Write the nodes' disks in the run's only checkpoint to `nodes/` of `directory`."""
     files = LogFiles(run_directory, open_limit=0)
     (directory / NODE_DIRECTORY).mkdir()
-    patterns = (f"{CHECKPOINT_DIRECTORY}/*/{kind}-*" for kind in ("satellite", "server", "relay"))
-    for path in (path for pattern in patterns for path in run_directory.glob(pattern)):
-        reader = StateReader(files, f"{CHECKPOINT_DIRECTORY}/{path.parent.name}", {})
-        with contextlib.suppress(JobError):  # Other disks have copies of a damaged one's versions.
-            values = reader.read_disk_values(path.name)
-            (target := directory / NODE_DIRECTORY / path.name).mkdir()
-            (target / DISK_FILE).write_bytes(encode_disk(values))
+    for path in run_directory.glob(f"{CHECKPOINT_DIRECTORY}/[0-9]*/"):
+        reader = StateReader(files, f"{CHECKPOINT_DIRECTORY}/{path.name}", {})
+        file_names = {entry.name: entry.name for entry in path.iterdir()} | reader.file_names
+        for name in sorted(file_names, key=file_names.__getitem__):
+            if not name.startswith(("satellite-", "server-", "relay-")):
+                continue
+            with contextlib.suppress(JobError):  # Other disks have a damaged one's versions.
+                values = reader.read_disk_values(name)
+                (target := directory / NODE_DIRECTORY / name).mkdir()
+                (target / DISK_FILE).write_bytes(encode_disk(values))
     first = next(read_versions(list_satellite_disks(directory), 0), None)
     # No checkpoint has the frozen part, which each file begins with.
     if first and is_partial_version(first.file):

@@ -3,6 +3,8 @@
 Saving changes no node's state, so a job's history does not depend on when it was saved.
 """
 
+from msgspec import Raw
+
 from orbitsplit.simulation import control
 from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.main_loop import JobObserver, Simulation
@@ -10,11 +12,13 @@ from orbitsplit.simulation.placement import count_sensor_groups
 from orbitsplit.simulation.sensor_group import format_group_name
 from orbitsplit.simulation.state_codec import list_world_references
 from orbitsplit.simulation.state_files import (
-    Dependencies,
+    INDEX_NAME,
     StateReader,
     StateWriter,
+    UnitFile,
     format_body_name,
     read_checked,
+    write_checked,
 )
 from orbitsplit.simulation.version_files import Files
 from orbitsplit.simulation.world import World
@@ -36,9 +40,7 @@ def save_simulation(simulation: Simulation, files: Files, directory: str) -> lis
         return None
     references = _list_references(world, backend, simulation.observer)
     StateWriter(files, directory, references, set()).write_unit(MAIN_LOOP_UNIT_NAME, simulation)
-    units = [
-        read_checked(files, f"{directory}/{name}", Dependencies) for name in _list_unit_names(world)
-    ]
+    units = _index_units(world, files, directory)
     keys = [key for unit in units for key in unit.body_keys]
     for _ in range(MAX_BODY_REQUEST_COUNT):
         if keys:
@@ -58,6 +60,18 @@ def restore_simulation(
     command = control.RestoreState(directory, simulation.supervisor.command_log)
     backend.apply_commands(simulation.now_us, [command])
     return simulation
+
+
+def _index_units(world: World, files: Files, directory: str) -> list[UnitFile]:
+    """Write the index, and return the files' dependencies. A file has its units in this order."""
+    file_names, unit_files = dict[str, str](), []
+    for name in _list_unit_names(world):
+        if name not in file_names:
+            file: UnitFile = read_checked(files, f"{directory}/{name}", UnitFile)
+            file_names |= dict.fromkeys(file.others, name)
+            unit_files.append(UnitFile(file.blob_digests, file.body_keys, Raw(), Raw()))
+    write_checked(files, f"{directory}/{INDEX_NAME}", file_names)
+    return unit_files
 
 
 def _list_references(world: World, backend: Backend, observer: JobObserver) -> dict[str, object]:

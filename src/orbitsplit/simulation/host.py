@@ -152,9 +152,10 @@ class Host:
             if driver is None:
                 self._storage.close_disk(node, time_us, "intact")
             state = (driver, self._wake_times.get(node, NEVER_US))
-            writer.write_unit(self._world.node_table.format_name(node), state, disk)
+            writer.add_unit(self._world.node_table.format_name(node), state, disk)
         for index, group in self.groups.items():
-            writer.write_unit(format_group_name(index), group)
+            writer.add_unit(format_group_name(index), group)
+        writer.flush_units()
         self._saved_digests = writer.used_digests
 
     def _restore_state(self, time_us: int, directory: str) -> None:

@@ -6,6 +6,7 @@ decoder's own take their place. A set's iteration order is not kept, so no resul
 """
 
 import dataclasses
+import functools
 import random
 import struct
 import sys
@@ -73,6 +74,7 @@ def decode_state(state: EncodedState, references: Mapping[str, object], blobs: B
     return _Decoder(state, references, blobs).decode_value(state.root)
 
 
+@functools.cache
 def _list_value_fields(kind: type) -> tuple[str, ...] | None:
     """Return the constructor's parameters if `kind` is a value type."""
     if issubclass(kind, msgspec.Struct):
@@ -93,13 +95,17 @@ def _require_state_class(kind: object) -> type:
     raise TypeError(f"a checkpoint cannot hold {kind!r}")
 
 
+@functools.cache
+def _list_state_fields(kind: type) -> tuple[str, ...] | None:
+    return _list_value_fields(_require_state_class(kind))
+
+
 class _Encoder:
     def __init__(self, references: Mapping[str, object], blobs: BlobWriter) -> None:
         self._reference_names = {id(value): name for name, value in references.items()}
         self._blobs = blobs
         self._indices: dict[int, int] = {}  # by identity, in the order of first visits
         self._arrays: list[np.ndarray] = []
-        self._value_fields: dict[type, tuple[str, ...] | None] = {}
         self.class_indices: dict[tuple[type, tuple[str, ...]], int] = {}
 
     def encode_value(self, value: Any) -> Any:
@@ -146,9 +152,7 @@ class _Encoder:
         if kind is random.Random:
             version, words, next_gauss = value.getstate()
             return [_GENERATOR, version, struct.pack(f"<{len(words)}I", *words), next_gauss]
-        if kind not in self._value_fields:
-            self._value_fields[kind] = _list_value_fields(_require_state_class(kind))
-        tag, names = _VALUE, self._value_fields[kind]
+        tag, names = _VALUE, _list_state_fields(kind)
         if names is None:
             tag = _INSTANCE
             names = tuple(getattr(value, "__dict__", ())) + tuple(getattr(kind, "__slots__", ()))

@@ -1,13 +1,14 @@
-"""The files of a checkpoint: one for each satellite, relay and sensor group, and the main loop's.
+"""The files of a checkpoint. Each satellite, relay and sensor group is a unit, as is the main loop.
 
-None depends on the placement. A large value is a blob, named by its SHA-256, which all units and
+No unit depends on the placement. Those of one process share a file, which has the first one's name,
+and the file `index` finds the others. A large value is a blob, named by its SHA-256, which all units and
 all checkpoints share. A disk's archive is only listed, because `versions/` has the same bytes.
 """
 
 import contextlib
 import zlib
 from collections.abc import Iterator, Mapping
-from functools import partial
+from functools import cached_property, partial
 from typing import Any
 
 import msgspec
@@ -40,7 +41,9 @@ from orbitsplit.simulation.version_files import Files, read_manifest_file, read_
 CHECKSUM_BYTE_COUNT = 4
 SAMPLE_BYTE_COUNT = 1 << 18
 COMPRESSION_LEVEL = 1
-ZLIB_FIRST_BYTE = 0x78  # In MessagePack, it would be an integer that no file holds.
+MAX_FILE_UNIT_COUNT = 64
+INDEX_NAME = "index"
+ZLIB_FIRST_BYTE = 0x78  # In MessagePack, it would be the integer 120.
 # By key: whether the bytes are the digest of a blob, and not the value itself.
 SavedValues = dict[str, tuple[bool, bytes]]
 
@@ -80,16 +83,16 @@ class SavedDisk(msgspec.Struct, array_like=True):
     snapshot_versions: dict[int, NodeRanges] = {}
 
 
-class Dependencies(msgspec.Struct, array_like=True):
-    """The first fields of a unit's file."""
-
-    blob_digests: list[bytes]
+class UnitFile(msgspec.Struct, array_like=True):
+    blob_digests: list[bytes]  # of all its units, as are the bodies
     body_keys: list[DetachedBody]
+    state: msgspec.Raw  # the first unit's `EncodedState`
+    disk: msgspec.Raw  # and its `SavedDisk`, or nil
+    others: dict[str, tuple[msgspec.Raw, msgspec.Raw]] = {}  # by name
 
 
-class SavedUnit(Dependencies):
-    state: EncodedState
-    disk: SavedDisk | None
+_decode_state = msgspec.msgpack.Decoder(EncodedState).decode
+_decode_disk = msgspec.msgpack.Decoder(SavedDisk | None).decode
 
 
 def format_blob_name(digest: bytes) -> str:
@@ -100,9 +103,10 @@ def format_body_name(directory: str, key: DetachedBody) -> str:
     return f"{directory}/body-{key.creator}-{key.created_us}-{key.counter}"
 
 
-def encode_checked(content: object) -> bytes:
-    """Return a CRC-32, and then `content` as MessagePack in a zlib stream."""
-    data = zlib.compress(msgspec.msgpack.encode(content), COMPRESSION_LEVEL)
+def encode_checked(content: object, is_compressed: bool = True) -> bytes:
+    """Return a CRC-32, and then `content` as MessagePack, in a zlib stream if it `is_compressed`."""
+    data = msgspec.msgpack.encode(content)
+    data = zlib.compress(data, COMPRESSION_LEVEL) if is_compressed else data
     return zlib.crc32(data).to_bytes(CHECKSUM_BYTE_COUNT, "little") + data
 
 
@@ -112,7 +116,7 @@ def has_valid_checksum(file: bytes) -> bool:
 
 
 def decode_checked(file: bytes, content_type: Any) -> Any:
-    """The checksum must be valid. Formats 3 and 4 have no compression."""
+    """The checksum must be valid."""
     payload = memoryview(file)[CHECKSUM_BYTE_COUNT:]
     is_compressed = payload[0] == ZLIB_FIRST_BYTE
     return msgspec.msgpack.decode(
@@ -146,15 +150,29 @@ class StateWriter:
         self._references = references
         self._stored_digests = stored_digests
         self._digests: dict[bytes, bytes] = {}  # by content, for values that nodes share
+        self._units: dict[str, tuple[msgspec.Raw, msgspec.Raw]] = {}  # of the next file
         self._unit_digests: set[bytes] = set()
         self._unit_bodies: dict[DetachedBody, None] = {}
         self.used_digests: set[bytes] = set()
 
-    def write_unit(self, name: str, state: object, disk: SavedDisk | None = None) -> None:
-        encoded = encode_state(state, self._references, self)
-        unit = SavedUnit(sorted(self._unit_digests), list(self._unit_bodies), encoded, disk)
-        write_checked(self._files, f"{self._directory}/{name}", unit)
-        self._unit_digests, self._unit_bodies = set(), {}
+    def add_unit(self, name: str, state: object, disk: SavedDisk | None = None) -> None:
+        """`flush_units` must follow the last one."""
+        parts = encode_state(state, self._references, self), disk
+        encoded_state, encoded_disk = (msgspec.Raw(msgspec.msgpack.encode(part)) for part in parts)
+        self._units[name] = encoded_state, encoded_disk
+        if len(self._units) == MAX_FILE_UNIT_COUNT:
+            self.flush_units()
+
+    def flush_units(self) -> None:
+        if units := self._units:
+            first = units.pop(name := next(iter(units)))
+            file = UnitFile(sorted(self._unit_digests), list(self._unit_bodies), *first, units)
+            write_checked(self._files, f"{self._directory}/{name}", file)
+            self._units, self._unit_digests, self._unit_bodies = {}, set(), {}
+
+    def write_unit(self, name: str, state: object) -> None:
+        self.add_unit(name, state)
+        self.flush_units()
 
     def save_disk(self, storage: Storage, node: int, catalog: ArchiveCatalog | None) -> SavedDisk:
         """Store the disk's blobs. The next unit must be that of `node`.
@@ -215,16 +233,25 @@ class StateReader:
         self._directory = directory
         self._references = references
         self._blobs: dict[bytes, bytes] = {}  # so that nodes share a version again
+        self._units: dict[str, tuple[msgspec.Raw, msgspec.Raw]] = {}  # of the last file
         self.catalog = ArchiveCatalog()
 
     def read_unit(self, name: str) -> tuple[Any, SavedDisk | None]:
-        unit: SavedUnit = read_checked(self._files, f"{self._directory}/{name}", SavedUnit)
-        return decode_state(unit.state, self._references, self), unit.disk
+        state, disk = self._find_unit(name)
+        return decode_state(_decode_state(state), self._references, self), _decode_disk(disk)
 
     def read_disk_values(self, name: str) -> dict[str, bytes]:
         """Return the content of a node's disk. Unlike its state, any build can read that."""
-        unit: SavedUnit = read_checked(self._files, f"{self._directory}/{name}", SavedUnit)
-        return dict(self._load_values(unit.disk.values, unit.disk.versions)) if unit.disk else {}
+        disk = _decode_disk(self._find_unit(name)[1])
+        return dict(self._load_values(disk.values, disk.versions)) if disk else {}
+
+    @cached_property
+    def file_names(self) -> dict[str, str]:
+        """By each unit that has no file of its own name."""
+        if not self._files.read_file(name := f"{self._directory}/{INDEX_NAME}"):
+            return {}
+        names: dict[str, str] = read_checked(self._files, name, dict[str, str])
+        return names
 
     def restore_disk(self, storage: Storage, node: int, disk: SavedDisk) -> None:
         snapshots = {
@@ -241,6 +268,13 @@ class StateReader:
     def read_body(self, key: DetachedBody) -> object:
         return read_checked(self._files, format_body_name(self._directory, key), SatelliteMessage)
 
+    def _find_unit(self, name: str) -> tuple[msgspec.Raw, msgspec.Raw]:
+        if name not in self._units:
+            file_name = self.file_names.get(name, name)
+            file: UnitFile = read_checked(self._files, f"{self._directory}/{file_name}", UnitFile)
+            self._units = {file_name: (file.state, file.disk)} | file.others
+        return self._units[name]
+
     def _load_values(self, saved: SavedValues, versions: NodeRanges) -> Iterator[tuple[str, bytes]]:
         for key, (is_blob, data) in saved.items():
             yield key, read_blob_file(self._files, data) if is_blob else data
@@ -252,15 +286,15 @@ class StateReader:
 
 
 def encode_blob_file(data: bytes) -> bytes:
-    """The job waits for this, so a large blob is at most packed."""
+    """The job waits for this, and zlib would take 15 ms to save a tenth of a packed payload."""
     if len(data) < MIN_SHARED_BYTE_COUNT:
-        return encode_checked(pack_words(data))
+        return encode_checked(pack_words(data), is_compressed=False)
     return pack_words(data) if _gains_from_packing(data) else data
 
 
 def encode_version_reference(number: int) -> bytes:
     """Return the file of a blob that equals version `number` in `versions/`."""
-    return encode_checked(number)
+    return encode_checked(number, is_compressed=True)  # Alone, 120 would look like a zlib stream.
 
 
 def _gains_from_packing(data: bytes) -> bool:
