@@ -13,6 +13,7 @@ from orbitsplit.backends.recovery import install_frozen_part, write_version
 from orbitsplit.data.targets import find_exempt_labels
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.history_totals import sum_history
+from orbitsplit.experiment.job.evaluation_list import EvaluationList
 from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.job.metrics_file import MetricsFile
 from orbitsplit.experiment.job.stop_rule import StopRule
@@ -70,7 +71,7 @@ class Results:
         )
         self.versions: list[dict[str, Any]] = []  # the digest and the first columns of metrics.csv
         self.manifest_chain = b""
-        self.evaluations: list[Evaluation] = []
+        self.evaluations = EvaluationList()
         # The results describe `final_version`. Later versions commit only to drain the fleet.
         self.final_version: int | None = None
         self.target_version: int | None = None
