@@ -35,14 +35,14 @@ DELETING_CHECKPOINT = """
 durability.MIN_SYNC_INTERVAL_S = 1e9
 commit_checkpoint = checkpoint_store.CheckpointStore.commit_checkpoint
 
-def delete_and_commit(self, *arguments):
+def delete_and_commit(self, checkpoint, numbers):
     if checkpoint.version_count > 2:
         directory.with_name("injected").touch()
         (directory / "history/relay-0.log").unlink()
-    commit_checkpoint(self, *arguments)
+    commit_checkpoint(self, checkpoint, numbers)
 
-def save_and_wait(self, *arguments):
-    save_if_due(self, *arguments)
+def save_and_wait(self, checkpoint, numbers):
+    save_if_due(self, checkpoint, numbers)
     self.finish_commit(timeout_s=600)
 
 save_if_due = coordinator.Checkpointer.save_if_due

@@ -12,7 +12,9 @@ from orbitsplit.simulation.state_files import StateReader, StateWriter
 
 
 class MemoryFiles(dict):
-    read_file = dict.__getitem__
+    def read_file(self, name):
+        return self.get(name, b"")
+
     write_file = dict.__setitem__
 
 
