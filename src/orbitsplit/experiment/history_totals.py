@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from orbitsplit.records import events
 from orbitsplit.records.layout import HISTORY_LOG_PATTERN, LINK_LOG_PATTERN
 from orbitsplit.records.log import FrameBatch, merge_batches
-from orbitsplit.records.readers import count_readers, map_in_readers
+from orbitsplit.records.readers import collect_garbage_rarely, count_readers, map_in_readers
 from orbitsplit.records.row_tables import RowGroups, RowStore, RowTable
 from orbitsplit.records.run import Run
 from orbitsplit.verify.energy import TRAFFIC_ROW_TYPES, SensorTraffic, list_sensor_traffic
@@ -148,6 +148,7 @@ class HistoryTotals:
                 self.training_times_us[start.relay] += finish_us - start.time_us
 
 
+@collect_garbage_rarely()
 def sum_history(run: Run, times_us: Sequence[int], stop_us: int) -> HistoryTotals:
     """Return the totals of all logs. `times_us` ascend."""
     crashes_us, reader_count = _list_relay_crashes(run), count_readers(run)

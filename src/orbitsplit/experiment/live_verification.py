@@ -10,6 +10,7 @@ from pathlib import Path
 from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.saved_verdict import save_verdict
+from orbitsplit.records.readers import collect_garbage_rarely
 from orbitsplit.scenario import Scenario
 
 # A job with fewer rounds, of all relays, is verified within a few seconds after its end.
@@ -61,7 +62,8 @@ def _follow_until_end(run_directory: Path, stream: socket.socket) -> None:
     from orbitsplit.verify.follower import Follower
 
     follower, timeout_s = Follower(run_directory), POLL_INTERVAL_S
-    with contextlib.suppress(InputError, OSError):  # The later verification reports it.
+    # The later verification reports such an error.
+    with contextlib.suppress(InputError, OSError), collect_garbage_rarely():
         while not select.select([stream], [], [], timeout_s)[0]:
             timeout_s = 0 if follower.judge_next_versions() else POLL_INTERVAL_S
         if stream.recv(1):

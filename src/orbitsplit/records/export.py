@@ -20,7 +20,7 @@ from orbitsplit.records.layout import (
     find_record_root,
 )
 from orbitsplit.records.names import format_contribution_id, parse_contribution_id
-from orbitsplit.records.readers import count_readers, map_in_readers
+from orbitsplit.records.readers import collect_garbage_rarely, count_readers, map_in_readers
 from orbitsplit.records.row_order import (
     FLEET_LINK_TYPES,
     sort_fleet_rows,
@@ -102,6 +102,7 @@ _AVAILABILITY = _Export(
 )
 
 
+@collect_garbage_rarely()
 def write_history(
     run: Run,
     stream: TextIO,

@@ -1,6 +1,8 @@
 """The processes that read a run's records in parallel."""
 
 import contextlib
+import gc
+import itertools
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor
 from typing import TypeVar
@@ -13,6 +15,9 @@ MAX_READER_COUNT = 12  # With these, the check of a job of 200 relays stays belo
 MIN_PARALLEL_ROUND_COUNT = 4000  # of all relays; one process takes about a second for them
 _RELAYS_PER_MERGE = 50  # The check of a version's bytes costs as much as that of their rounds.
 _READER_BYTE_COUNT = 100 * 2**20
+_BYTES_PER_RELAY = 2**14  # A window has at least one version.
+_BATCHES_PER_READER = 8
+_GC_THRESHOLD = 100_000  # allocations
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -23,8 +28,30 @@ def count_readers(run: Run, process_limit: int | None = None) -> int:
     relay_count = max(run.node_table.relay_count, _RELAYS_PER_MERGE)
     if len(run.list_manifest_paths()) * relay_count < MIN_PARALLEL_ROUND_COUNT:
         return 1
-    memory_limit = max(read_memory_allowance().amount // 2 // _READER_BYTE_COUNT, 1)
+    byte_count = _READER_BYTE_COUNT + relay_count * _BYTES_PER_RELAY
+    memory_limit = max(read_memory_allowance().amount // 2 // byte_count, 1)
     return min(process_limit or count_workers(), MAX_READER_COUNT, memory_limit)
+
+
+@contextlib.contextmanager
+def collect_garbage_rarely() -> Iterator[None]:
+    """Rows have no cycles, and the usual searches for them take a fifth of a reader's time."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(max(thresholds[0], _GC_THRESHOLD))
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+
+
+def map_small_items(
+    function: Callable[[Item], Result], items: Sequence[Item], reader_count: int
+) -> Iterator[Result]:
+    """Like `map_in_readers`, for items that can be cheaper than a message to a reader."""
+    size = len(items) // (_BATCHES_PER_READER * reader_count) + 1
+    batches = [items[start : start + size] for start in range(0, len(items), size)]
+    results = map_in_readers(lambda batch: list(map(function, batch)), batches, reader_count)
+    return itertools.chain.from_iterable(results)
 
 
 def map_in_readers(

@@ -20,7 +20,7 @@ from orbitsplit.records.layout import (
     RUN_FILE,
     VERSION_DIRECTORY,
 )
-from orbitsplit.records.readers import count_readers
+from orbitsplit.records.readers import collect_garbage_rarely, count_readers
 from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
 from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.records.watermark import find_short_logs
@@ -97,7 +97,8 @@ def _judge_snapshot(path: str, runs_code: bool, process_limit: int | None) -> Ve
     def judge_run(run: Run) -> Verdict:
         return judge_records(RunRecords(run, count_readers(run, process_limit)), runs_code)
 
-    return apply_to_snapshot(path, judge_run)
+    with collect_garbage_rarely():
+        return apply_to_snapshot(path, judge_run)
 
 
 def judge_records(records: RunRecords, runs_code: bool) -> Verdict:

@@ -30,7 +30,7 @@ from orbitsplit.records.layout import (
     find_record_root,
 )
 from orbitsplit.records.log import chain_rows, merge_batches, read_frame_range
-from orbitsplit.records.readers import map_in_readers
+from orbitsplit.records.readers import map_in_readers, map_small_items
 from orbitsplit.records.row_tables import RowTable
 from orbitsplit.records.run import LogReader, Run
 from orbitsplit.records.scheduled_rounds import resolve_schedules
@@ -56,7 +56,6 @@ Count = Annotated[int, msgspec.Meta(ge=1)]
 
 # A live job's files grow, so each is read before the files that record its causes.
 _SCAN_ORDER = (LINK_LOG_PATTERN, READER_LOG, RELAY_LOG_PATTERN, HISTORY_LOG_PATTERN)
-_MANIFESTS_PER_TASK = 32
 
 
 class RunFacts(msgspec.Struct):
@@ -289,12 +288,7 @@ class RunIndex:
         return "failed" if summary.get("status") == "failed" else "finished"
 
     def _read_headers(self) -> Iterator[ManifestHeader | str]:
-        paths = self.run.list_manifest_paths()
-        starts = range(0, len(paths), _MANIFESTS_PER_TASK)
-        batches = self.map_items(
-            lambda start: list(map(read_header, paths[start : start + _MANIFESTS_PER_TASK])), starts
-        )
-        return itertools.chain.from_iterable(batches)
+        return map_small_items(read_header, self.run.list_manifest_paths(), self.process_limit)
 
     def _read_manifests(self) -> None:
         for header in self._read_headers():
@@ -323,7 +317,9 @@ class RunIndex:
         for pattern in _SCAN_ORDER:
             readers = self.run.list_log_readers(pattern)
             names = sorted(readers.keys() - scans.keys())
-            scans.update(zip(names, self.map_items(scan_log, names), strict=True))
+            scans.update(
+                zip(names, map_small_items(scan_log, names, self.process_limit), strict=True)
+            )
         return dict(sorted(scans.items()))
 
     def _scan_log(self, name: str, read_log: LogReader, context: ScanContext) -> LogScan:
