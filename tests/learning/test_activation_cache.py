@@ -6,11 +6,9 @@ from tests.experiment.studies import TINY_SCENARIO
 from tests.learning.test_named_cuts import describe_model
 
 import orbitsplit
-from orbitsplit.learning import activation_cache, kernels
+from orbitsplit.learning import activation_cache
 from orbitsplit.learning.layout import format_tensors
 from orbitsplit.learning.models.stages import Chain
-
-pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="only a fixed graph is cached")
 
 FROZEN = describe_model("ResNet", "layer1") | {"model.frozen": ["stem", "layer1"]}
 ROW_BYTE_COUNT = 4 * 4 * 5 * 4 + 1
@@ -67,6 +65,7 @@ def test_memory_is_bounded(create_learner, monkeypatch, row_count, expected):
     ("layer", "is_cached"),
     [
         ("Function(lambda x: x / x.amax((1, 2, 3), keepdim=True))", True),
+        ("torch.jit.trace(Tanh(), torch.ones(1))", True),
         ("BatchNorm2d(2, affine=False)", False),
         ("BatchNorm2d(2, affine=False, track_running_stats=False)", False),
         ("Dropout(0.001)", False),

@@ -93,7 +93,12 @@ class ActivationCache:
         if not ((rows := self._rows.get(id(images))) and self._is_initial(tensors)):
             return compute()
         if not rows.has_rows(batch).all():
-            rows.store_rows(batch, compute())
+            values = compute()
+            if not self._is_initial(
+                tensors
+            ):  # The evaluation has updated them, as an observer does.
+                return values
+            rows.store_rows(batch, values)
         return rows.values[batch].copy()
 
     def _is_initial(self, tensors: Tensors) -> bool:

@@ -15,7 +15,7 @@ import torch
 from torch import nn
 
 from orbitsplit.data.clip_array import Images
-from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
@@ -25,7 +25,7 @@ from orbitsplit.learning.models.check_cache import CacheEntry
 from orbitsplit.learning.models.check_steps import StepSource
 from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.portability import reject_custom_layers
-from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, Division, SplitModel
+from orbitsplit.learning.models.stages import Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_calls import join_layers, preserve_state
 from orbitsplit.learning.models.torch_cuts import call_model
@@ -33,7 +33,7 @@ from orbitsplit.learning.models.torch_freezing import select_frozen_names
 from orbitsplit.learning.models.torch_model import TracedModel, create_user_module
 from orbitsplit.learning.models.torch_reference import Reference, is_close
 from orbitsplit.learning.models.torch_state import describe_state
-from orbitsplit.learning.seeding import seed_generators
+from orbitsplit.learning.seeding import digest_generators, seed_generators
 from orbitsplit.scenario.sections.learning import Model, Training
 
 _OUTLIER_SCALE = 1000  # of the other clips of a batch, so that any coupling shows
@@ -188,30 +188,35 @@ class _ModelCheck:
             [name for name in names if reference.is_constant(name)],
             momenta,
             roles,
-            reference.flop_counts[0].product_count > 0 and self._has_constant_front(division),
+            self._has_constant_front(reference, division),
         )
 
-    def _has_constant_front(self, division: Division) -> bool:
-        """Its graph must be fixed, without random numbers or updates, and couple no two clips."""
-        if self._plain_model.front.parameter_count:
+    @np.errstate(all="ignore")
+    def _has_constant_front(self, reference: Reference, division: Division) -> bool:
+        """It must neither branch on a value, draw a random one, update a tensor nor couple clips."""
+        is_worthwhile = reference.flop_counts[0].product_count > 0
+        if (
+            self._plain_model.front.parameter_count
+            or reference.has_front_branch
+            or not is_worthwhile
+        ):
             return False
         model, clips = self._traced.split(division), self._source.clips[: self._batch_size]
-        plans = [
-            stage.get_plan(*key) if isinstance(stage, TiledStage) else ""
-            for stage in model.front.stages
-            for key in ((self._batch_size, True), (EVALUATION_BATCH_SIZE, False))
-        ]
-        if any(isinstance(plan, str) or plan.is_random for plan in plans):
-            return False
         initial = {name: value.astype(np.float32) for name, value in model.initial_tensors.items()}
         tensors = initial | {name: initial[name].copy() for name in model.front.layout.slices}
         kept_count = (len(clips) + 1) // 2
         moved_clips = np.concatenate([clips[kept_count:] * _OUTLIER_SCALE, clips[:kept_count]])
-        with np.errstate(all="ignore"):
+        seed_generators(0)
+        digest = digest_generators()
+        try:
             expected, actual = (
                 model.front.forward(each.transpose(0, 2, 3, 1).copy(), tensors, 0)[0]
                 for each in (clips, moved_clips)
             )
+        except JobError:  # It accepts no outlier.
+            return False
+        if digest_generators() != digest:
+            return False
         return is_close(actual[-kept_count:], expected[:kept_count], _CACHE_TOLERANCE, 0) and all(
             np.array_equal(tensors[name], initial[name]) for name in model.front.layout.slices
         )

@@ -67,7 +67,7 @@ class Reference:
         self._get_halves = functools.cache(divide_module)
         self._buffer_names, self._batch_size = source.buffer_names, source.batch_size
         self._initial_state = describe_state(module)
-        flop_count = 0
+        self.has_front_branch, flop_count = False, 0  # on a value, in a counted step
         with contextlib.suppress(InputError):  # The other checks know more of the cause.
             flop_count = sum(count.get_total() for count in self.flop_counts)
         self._steps = source.draw_steps(flop_count)
@@ -264,6 +264,7 @@ class Reference:
                 with front.count_flops():
                     propagate_gradient((create_root(activations), received.grad))
             has_python_draw |= _has_python_draw(2 * step_count - 1)
+            self.has_front_branch = front.has_branch
             if not (has_python_draw or front.has_branch or back.has_branch):
                 break
         clip_count = step_count * len(step.images)
