@@ -181,8 +181,9 @@ class Aggregator:
             self.round.responder.supply_gateways(confirmed.round.versions[-1], self.round.activity)
             self._probe_link_rates()
         has_new_holders = leader.record.archive != archive.archive
-        is_status_due = self.round.status is not None and self.round.status.is_due()
-        if self._can_write_at_tick() and (self.round.is_dirty or has_new_holders or is_status_due):
+        # With carriers, relays learn of a write only from its status.
+        has_changes = self.round.status.is_due() if self.round.status else self.round.is_dirty
+        if self._can_write_at_tick() and (has_changes or has_new_holders):
             self._write_changes()
         else:
             leader.replicator.send_heartbeat()

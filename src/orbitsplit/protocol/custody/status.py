@@ -15,7 +15,7 @@ SILENT_STATUS_COUNT = 2  # without a receipt, after which routes avoid their sta
 
 
 class StatusPublisher:
-    """It publishes a write only if a relay can act on it, and otherwise one in every W/2.
+    """It publishes each version, a write in every W/2, and one in W/4 if a relay can act on it.
 
     Each status floods the carriers, and a relay whose base is the latest version has to wait for
     the next one anyway.
@@ -34,10 +34,10 @@ class StatusPublisher:
         self._unanswered_counts[station] = 0
 
     def is_due(self) -> bool:
-        """Return whether a write should begin, although the record has not changed."""
+        """Return whether a write should begin for a status."""
         timing = self._context.timing
-        due_us = self._confirmed_us + timing.pass_window_us // 2 - timing.tick_us
-        return self.has_news or self._context.now_us >= due_us
+        period_us = timing.pass_window_us // (4 if self.has_news else 2)
+        return self._context.now_us >= self._confirmed_us + period_us - timing.tick_us
 
     def add_earlier_outcome(self, outcome: Outcome) -> None:
         """Publish a confirmed `outcome` that a later base has replaced in the record."""
@@ -48,7 +48,7 @@ class StatusPublisher:
     ) -> None:
         """A quorum has stored `record` since `started_us`. If `is_dirty`, it may lack the news."""
         latest = record.round.versions[-1]
-        if latest.number == self._version and not self.is_due():
+        if latest.number == self._version and not (self.has_news or self.is_due()):
             return
         self._confirmed_us, self._version = started_us, latest.number
         self.has_news &= is_dirty
