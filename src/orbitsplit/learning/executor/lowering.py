@@ -69,8 +69,6 @@ def plan_pass(
         lowering.lower_node(node)
     output = lowering.get_view(recording.output)
     output = graph.arrange_view(output, list_default_axes(len(output.shape)))
-    if not output.buffer.is_batched:
-        raise NotImplementedError("the output does not depend on the input")
     _store_batch(graph, OUTPUT, output)
     forward_count = len(graph.instructions)
     if output.needs_gradient:
