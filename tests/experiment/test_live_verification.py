@@ -1,0 +1,35 @@
+"""Which jobs get a follower, and that its death costs only time."""
+
+import os
+
+import pytest
+
+from orbitsplit import load_scenario
+from orbitsplit.experiment import live_verification
+from orbitsplit.experiment.live_verification import can_be_long, follow_job
+
+
+@pytest.mark.parametrize(
+    ("overrides", "is_long"),
+    [
+        ({}, False),
+        ({"stop.max_versions": 100_000}, True),
+        ({"stop.max_versions": 100_000, "stop.max_time_s": 4800}, False),
+        ({"stop.max_versions": 100_000, "stop.max_time_s": 604_800}, True),
+        ({"stop.max_versions": 100_000, "training.scheme": "central"}, False),
+    ],
+)
+def test_limits_decide_whether_a_job_is_followed(overrides, is_long):
+    assert can_be_long(load_scenario(None, overrides)) == is_long
+
+
+def test_dead_follower_leaves_the_job_without_a_verdict(tmp_path, monkeypatch):
+    monkeypatch.setattr(live_verification, "_follow_until_end", lambda *_: os._exit(1))
+    with follow_job(tmp_path, is_enabled=True) as await_verdict:
+        assert not await_verdict()
+
+
+def test_unreadable_run_is_left_to_the_later_verification(tmp_path):
+    with follow_job(tmp_path, is_enabled=True) as await_verdict:
+        assert not await_verdict()
+    assert not list(tmp_path.iterdir())
