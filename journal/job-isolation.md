@@ -13,7 +13,7 @@ hosts for 20 minutes.
 |---|---|
 | Save and restore known globals around each call | Not built. The list has no end, and it cannot stop a call that blocks. |
 | Import the user's modules once for each job | Not built. It leaves the state of PyTorch and NumPy shared. |
-| Hosts of its own for every job with a factory | Exact, but a sweep of a small standard model would pay for every job's forks. Kept for policies' factories. A model with custom layers now needs only [workers of its own](user-model-speed.md). |
+| Hosts of its own for every job with a factory | Exact, but a sweep of a small standard model would pay for every job's forks. Kept at first for policies' factories. Every job now needs only [workers of its own](shared-jobs.md). |
 | Send clean hosts a copy of the model, from a coordinator that has called the factory | Not built. A job alone forks its hosts from that coordinator, so they would inherit what the factory changed, and a sweep's would not. |
 | **Call the factory in a disposable child, alone as in a sweep** | Chosen. No process of the job has run the user's code, so there is no state to differ. |
 

@@ -8,7 +8,7 @@ over a third of the cores were idle, and every job paid for its forks, page faul
 ## Decision
 
 A sweep starts one process for each satellite, relay and sensor group, which serves that node in all its jobs.
-Each job keeps its own coordinator, nodes, disks and logs. A job whose scenario kills nodes gets processes of its
+Each job keeps its own coordinator, nodes, disks and logs. A job whose scenario kills nodes [at first](shared-jobs.md) got processes of its
 own. A standing host that dies is not replaced: all are killed, and their jobs continue from a checkpoint or start
 again, which gives the same result.
 

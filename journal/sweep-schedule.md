@@ -119,3 +119,19 @@ Placement by speed was not timed alone on 32 machines. On three, together with t
 - Deduplicating a result's 4 KiB blocks for the transfer. It would take 15.9 MB only to 9.2.
 - `syncfs` instead of a sync of each unpacked file: 20.6 results a second against 14.7 and 17.7, and 37.8 without any
   sync. It was not kept, because it waits for every other writer of the file system.
+
+## Large sweeps and fleets
+
+The first of 2,000 lab jobs started after 66 s on four busy vCPUs, because each job's world was built first. A check took 85 ms: 35 for the
+partition, and 15 to import `numpy.ma`, which the fork server now does once.
+
+| Option | Outcome |
+|---|---|
+| Check many jobs in one process, with caches | Not built. It gains nothing if the seeds differ. |
+| Check only a sample, and let any other invalid job fail by itself | Not built. A bad combination of values would show after hours. |
+| **Check up to 64 first, beginning with a job for each swept value, and the others beside the jobs** | The first job starts after 5.1 s. A late refusal comes within twice the former time, and keeps the started jobs. |
+
+A plug-in that imports PyTorch made each job's check, coordinator and verification import it, for 1.8 s each. The fork server now does so once.
+
+A fleet of 20,000 relays spent 7.3 s in its coordinator before the first slot: 3.4 for the plan's first hours, 0.9 for the nodes' directories and 0.6 for `run.json`.
+Those hours are now computed in parallel. Its 80 satellites had three of 24 processes, and did half of the work. They now get a third of the processes.

@@ -5,6 +5,7 @@
 
 import contextlib
 import math
+import mmap
 import os
 import resource
 import sys
@@ -24,6 +25,7 @@ _MEMORY_FILES = (
 )
 # What the kernel frees before it enforces a limit. Unlike "file", these exclude tmpfs and locked pages.
 _RECLAIMABLE_KEYS = ("inactive_file", "active_file", "slab_reclaimable")
+_shared_task_count = memoryview(mmap.mmap(-1, 8, mmap.MAP_SHARED)).cast("Q")
 
 
 class Allowance(NamedTuple):
@@ -46,6 +48,16 @@ def count_cores(root: Path = ROOT) -> int:
 def count_workers() -> int:
     """Return how many threads or processes a parallel computation should start."""
     return max(1, min(count_cores(), read_process_allowance().amount // 2))
+
+
+def set_task_count(task_count: int) -> None:
+    """Tell the processes that this one has forked, or will fork, how many tasks share the cores."""
+    _shared_task_count[0] = task_count
+
+
+def count_core_share() -> int:
+    """Return the cores of one of the tasks that run now, or all cores outside a fork server."""
+    return math.ceil(count_cores() / max(_shared_task_count[0], 1))
 
 
 def read_memory_allowance(root: Path = ROOT) -> Allowance:

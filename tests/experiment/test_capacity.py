@@ -1,11 +1,12 @@
 """How many jobs fit on a machine."""
 
 import math
+import os
 
 import msgspec
 import pytest
 
-from orbitsplit import InputError, plan_job, run_job, run_sweep
+from orbitsplit import InputError, plan_job, run_job, run_sweep, system_limits
 from orbitsplit.experiment import capacity
 from orbitsplit.experiment.capacity import (
     Resources,
@@ -17,6 +18,7 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.records import readers
 from orbitsplit.system_limits import Allowance, count_cores
 
 GIB = 1 << 30
@@ -209,3 +211,17 @@ def test_standing_pool_serves_the_relays_of_all_jobs_within_the_memory(
     )
     machine = Resources(998, 32, int(memory_gib * GIB))
     assert capacity.choose_standing_pool(task, machine).worker_count == expected
+
+
+@pytest.mark.parametrize(("task_count", "expected"), [(0, 12), (1, 12), (5, 7), (20, 2)])
+def test_tasks_that_run_together_divide_the_readers(monkeypatch, task_count, expected):
+    monkeypatch.setattr(system_limits, "count_cores", lambda: 32)
+    monkeypatch.setattr(readers, "map_in_pool", lambda _, items, count: [count] * len(items))
+    if (pid := os.fork()) == 0:  # The count reaches every process of the fork server.
+        system_limits.set_task_count(task_count)
+        os._exit(0)
+    os.waitpid(pid, 0)
+    try:
+        assert set(readers.map_in_readers(str, range(100), 12)) == {expected}
+    finally:
+        system_limits.set_task_count(0)

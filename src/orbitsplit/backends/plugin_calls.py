@@ -2,7 +2,7 @@
 
 Such a node has copies of its job's merger and policies. Each method of theirs that would reach the
 user's code is a pure function of its arguments, so the job's coordinator computes it instead.
-See journal/job-isolation.md.
+See journal/shared-jobs.md.
 """
 
 import io

@@ -36,7 +36,7 @@ from orbitsplit.errors import format_user_error
 from orbitsplit.experiment.capacity import Resources, count_standing_hosts
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.records.layout import WORKSPACE_PLAN_FILE
-from orbitsplit.system_limits import open_standard_streams
+from orbitsplit.system_limits import open_standard_streams, set_task_count
 from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
 
 
@@ -103,6 +103,7 @@ class ForkServer:
         try:
             while not self._launcher.is_closed:
                 self._poller.dispatch_events(None)
+                set_task_count(len(self._children))
             # A killed launcher's signal follows the close, and must not interrupt the clean-up.
             _ignore_stop_signals()
         finally:

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from orbitsplit.process_pool import map_in_pool
 from orbitsplit.records.run import Run
-from orbitsplit.system_limits import count_workers, read_memory_allowance
+from orbitsplit.system_limits import count_core_share, count_workers, read_memory_allowance
 
 MAX_READER_COUNT = 12  # With these, the check of a job of 200 relays stays below 1 GiB.
 MIN_PARALLEL_ROUND_COUNT = 4000  # of all relays; one process takes about a second for them
@@ -57,8 +57,11 @@ def map_small_items(
 def map_in_readers(
     function: Callable[[Item], Result], items: Sequence[Item], reader_count: int
 ) -> Iterator[Result]:
-    """Yield `function` of each item, in order. This process takes over if a reader is lost."""
-    result_count, reader_count = 0, min(reader_count, len(items))
+    """Yield `function` of each item, in order. This process takes over if a reader is lost.
+
+    A sweep's jobs can end together, so each starts only its share of readers.
+    """
+    result_count, reader_count = 0, min(reader_count, len(items), count_core_share())
     if reader_count > 1:
         with contextlib.suppress(BrokenExecutor, BlockingIOError):  # killed, or not started
             for result in map_in_pool(function, items, reader_count):

@@ -1,0 +1,86 @@
+# Every kind of job on the standing hosts
+
+## Problem
+
+Only a job without crashes and plug-ins ran on [standing hosts](standing-hosts.md). Any other forked 377 processes, so the
+limit of 1,000 admitted three. On 32 vCPUs a sweep with a crash took 200 s instead of 118, with 37% of the cores idle. Eight
+lab jobs took 53 s with `examples/mixup.py`, against 12 s without. Jobs with different models did not share hosts either.
+
+All figures below are from 6 vCPUs of a machine on which other programs kept 70 to 160 tasks runnable. Wall times there say little.
+
+## A crash
+
+| Option | Outcome |
+|---|---|
+| A process of its own for every node that could be a victim | Not built. `aggregator` can be any satellite, so that is 80 processes a job, and five jobs. |
+| Move the victim through a checkpoint's codec to a new process, and kill that | Not built. It encodes and decodes a state only to destroy it, and needs a settled cell. |
+| Drop the node in its host, as a host of several nodes does | Gives the same history, but no process is killed. |
+| **The host forks. The child keeps the victim's memory and open files, and is killed.** | Chosen |
+
+The kill always followed a barrier, at which the victim has stored and sent all that is due. So the child has no slot left to run:
+it closes the other jobs' descriptors, and waits. The host builds the replacement as a new process would, from the commands so far and
+the disk. The job's object in the host survives, with the frames in transit and the detached bodies. No peer reconnects, and a crash no
+longer turns detached bodies off. Victims are killed in turn, so a job needs one further process.
+
+Failed contacts still turn them off, because a packet can then be duplicated. Keeping such a body until its last copy arrives has
+no bound, since a paused hop can hold a copy for any time. Bulk frames are 8.4 of the satellites' 61 CPU-s in four field jobs, and about 4 without failed contacts. That
+is 1.5% of the sweep, and was left.
+
+## Plug-ins
+
+Workers already were a job's own. What remained are the calls that nodes make: policies, a strategy, `update_broadcast` and an update codec's decoder.
+
+| Option | Outcome |
+|---|---|
+| Satellites of its own, and shared relays | Not built. 145 processes a job admit four jobs, and a selector still needs relays. |
+| A process for each job that holds the whole merger | Not built. Every sum would cross a socket twice for each contribution. |
+| **The node calls the job's coordinator**, for those methods alone | Chosen. The coordinator has built the world, and is waiting for that very host. |
+
+Each of those methods is a pure function by contract, so it can run anywhere. A policy ranks a whole list in one call.
+
+A call must not block the host, since the user's code can sleep. A thread for each job would count against `pids.max`, and
+greenlets would be a compiled dependency. So the host runs its event loop again inside the call, for the other jobs. That needed one rule:
+a frame is only queued when it is read, and handled outside the poller. Otherwise a nested read could overtake the rest of a buffer.
+The price is that a call which began earlier returns only after a later one. A job below a blocked one may so be preempted with it, which costs an attempt and no result.
+
+Hosts now get only a learner's numbers, and a merger without the user's code. They build no world, need no data set, and refuse to
+construct a factory. So they start sooner, and jobs with any models share them. The parent's disposable child for the first job's model is gone.
+
+## The pools of such jobs
+
+Each job forked a worker for every core: 65 processes, which admitted ten jobs and made ten workers compete for each core.
+
+| Option | Outcome |
+|---|---|
+| One dispatcher that gives each core to one worker of any job | Not built. It shares exactly, but needs an eviction of warm workers, and a round that sleeps would keep its core. |
+| A fixed share for each pool | Not built. The last job would keep a twelfth of the machine. |
+| **Pools divide two workers a core among the running jobs**, fork one when a round waits, and retire the excess | Chosen |
+
+## A lost job
+
+A killed coordinator used to take all hosts with it, because only that proved that none still wrote its files. With blocking plug-ins on those
+hosts, that would have restarted every neighbour. The first attempt was a shared `flock` for each host. A test that stopped a host and
+a coordinator together showed the flaw: a dying host releases its lock too, so the job restarted on hosts that were about to be killed. Each host now clears a flag of its own, which a dead one never does.
+
+## Jobs of one process
+
+With `--processes 1` a job trained in its own process, so the longest ended the sweep alone, on one core. Those jobs now share
+the pool, with deferred syncs. Four lab jobs took 83 CPU-s that way, and 124 to 126 with a process for each node. A sweep's pool also counts the relays of all its
+jobs: twenty jobs of ten relays had ten workers for 32 cores.
+
+## Long sweeps
+
+| Finding | Change |
+|---|---|
+| Twelve equal jobs of 124 versions ended between 132 and 191 s, so they were up to five simulated hours apart. Jobs with equal plans shared one cache of six hours, and a later job's lookup released an earlier one's decoded contacts. | Each job has its own recent blocks. Not timed. |
+| One starvation left the workers at normal priority for the remaining hours. [`SCHED_IDLE`](round-futures.md) is worth about 6%. | The pool tries again after 20 s, and four times later after each quick failure. |
+| Twenty long jobs that end together would each start twelve readers, with up to 1 GiB. | Running tasks divide the cores among their readers. |
+| Every host unpickled 10,000 durations of passes for each plan: 0.45 MB and 0.5 ms. | They are an array, which it maps. Twenty lab jobs had 5.0 GiB in the relays' hosts before. Twenty field jobs have 4.3. |
+
+The peak PSS of the field sweep to 4,800 s, with 20 jobs at once on 32 vCPUs, was 9.3 GiB and 0.3 GiB of page tables, sampled every 14 s. The run was stopped
+in its second wave. A job's live objects grow by about 10 KB a version, from version 50 to 250 with ten relays. A whole week was not measured.
+
+## Evidence
+
+`sweep_kills.py` sent 20 signals to sweeps with crashes and loss, and 20 to sweeps with a crash, all three policies, a strategy and a codec. Every
+job had the history of the undisturbed sweep. The lab's eight jobs of seed 1 have the final digests of release 15c6c52e.
