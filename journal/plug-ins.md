@@ -10,7 +10,7 @@ the relay's process or in another. It must not be able to make a result depend o
 
 | Question | Options | Choice |
 |---|---|---|
-| Hidden state | Search the user's objects for changes, as the model's check does. Or discard them. | Discard: each node's round executes the user's modules again. A search finds only state that changes in the trial, and a warm-up counter does not. The cost is their top level, once for each sensor and round. |
+| Hidden state | Search the user's objects for changes, as the model's check does. Or discard them. | Discard: each node's round executes the user's modules again. A search finds only state that changes in the trial, and a warm-up counter does not. The cost is their top level, once for each sensor and round, unless [an object is provably unchanged](plug-in-speed.md). |
 | A generator in an attribute | Discarding makes `default_rng(0)` repeat its values in every round, which is deterministic and wrong. | Refused, by its type. The global generators are seeded before each call. |
 | Policies and `get_weight` | They are called for each option, so executing a file is too slow, and a new instance would silently disable a policy's memory. | Called twice. Two values end the job. |
 | The broadcast | The strategy's state, the version's metadata, or the version's tensors | Tensors. Only versions reach relays, and the digest, the archive, `recover` and the links' sizes then need no code. Readers of the `state_dict` omit the prefix. |

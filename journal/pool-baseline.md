@@ -28,7 +28,7 @@ were not compared on an idle machine.
 
 ## Tuning it for users' models
 
-The pool pickled the weights for each task, trained only a sweep's first job, and ignored augmentation and recipes. A ratio against it flattered the product.
+The pool pickled the weights for each task, trained only a sweep's first job, and ignored augmentation and recipes.
 
 | Change | Reason |
 |---|---|
@@ -38,12 +38,15 @@ The pool pickled the weights for each task, trained only a sweep's first job, an
 | Fused optimisers that are built once; frozen tensors are not copied | Less Python for each relay |
 | The augmentation gets the merged batch | One call instead of ten, which favours the pool. |
 
-Clips a second on three cores of an overloaded machine, with 12 relays, in two alternating runs. Other work shared those cores for part of the runs, so the ratios are rough, and the changes were not timed separately.
+Clips a second of one job with 12 relays, on three cores of an overloaded machine, in two alternating runs. The changes were not timed separately.
+Three workers and small models show little of the first two, which were not timed on 32 cores.
 
 | Model | Before | After |
 |---|---|---|
-| ResNet-8 | 1,149; 956 | 2,372; 1,553 |
-| MobileNetV3 | 1,485; 1,440 | 2,886; 1,647 |
-| CRNN | 3,719; 3,166 | 6,057; 5,484 |
+| ResNet-8 | 2,104; 2,287 | 2,254; 2,317 |
+| MobileNetV3 | 2,589; 2,924 | 3,172; 2,855 |
+| CRNN | 6,807; 6,439 | 7,759; 7,098 |
+
+A first comparison showed up to twice the rate. Tests had shared the cores with the earlier pool's runs.
 
 The pool refuses an algorithm with state or a gradient's correction, and takes `steps_per_round` steps also with local epochs.

@@ -75,7 +75,7 @@ def probe_page(report_path, directory, width=800, is_dark=False):
 
 def test_job_page_is_self_contained_and_shows_user_text(job_report, user_names, tmp_path):
     result = probe_page(job_report, tmp_path)
-    assert result["imageWidths"] == [1400] * 7
+    assert result["imageWidths"] == [1400] * 8
     assert result["externalSources"] == []
     assert not result["hasHorizontalOverflow"]
     assert result["backgroundColor"] == "rgb(255, 255, 255)"
