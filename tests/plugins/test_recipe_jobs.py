@@ -146,3 +146,24 @@ def test_sweeps_job_equals_the_job_alone(run_tiny, repository_directory, tmp_pat
     job = next(job for job in jobs if job.settings["seed"] == 1)
     alone = run_tiny("alone", RECIPE | PLATEAU)
     assert read_versions(job.path) == read_versions(alone.path) and job.metrics == alone.metrics
+
+
+def test_cluster_changes_no_version_or_loss(run_tiny, repository_directory, tmp_path):
+    pytest.importorskip("distributed")
+    from tests.cluster.loopback import WAIT_TIMEOUT_S, Cluster
+
+    settings = RECIPE | PLATEAU | {"training.local_epochs": 2, "training.steps_per_round": 4}
+    arguments = [f"--set={key}={value}" for key, value in settings.items()]
+    arguments += ["--set=data.clips_per_sensor={median=5, sigma=0.7}", "--processes=4"]
+    cluster, path = (
+        Cluster(tmp_path / "workers"),
+        repository_directory / "tests/scenarios/tiny.toml",
+    )
+    try:
+        launcher = cluster.start_command("run", path, "--output", tmp_path / "run", *arguments)
+        assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    finally:
+        cluster.close()
+    alone = run_tiny("alone", settings | {"data.clips_per_sensor": {"median": 5, "sigma": 0.7}})
+    assert read_versions(tmp_path / "run") == read_versions(alone.path)
+    assert orbitsplit.load_run(tmp_path / "run").metrics == alone.metrics
