@@ -46,8 +46,8 @@ def test_every_version_is_near_one_of_few_checkpoints(interval):
             checkpoint = SimpleNamespace(version_count=count, is_stopped=False)
             kept = checkpoint_retention.select_retained([*kept, checkpoint])
         counts = [0, *(entry.version_count for entry in kept), count]
-        assert max(map(int.__sub__, counts[1:], counts)) <= max(48, 0.045 * count)
-        assert len(kept) <= 47
+        assert max(map(int.__sub__, counts[1:], counts)) <= max(48, count / 32)
+        assert len(kept) <= 66
 
 
 def test_checkpoints_copy_no_version_and_do_not_grow(source):

@@ -1,6 +1,7 @@
 """The keys of a satellite's disk. Every reader checks digests: a corrupt value is a missing one."""
 
 import re
+import sys
 from collections.abc import Callable, Iterable
 
 from orbitsplit.protocol.consensus.record import (
@@ -28,7 +29,7 @@ class StoredVersion(Value, frozen=True):
 
 
 def format_blob_key(digest: bytes) -> str:
-    return f"blob/{digest.hex()}"
+    return sys.intern(f"blob/{digest.hex()}")  # The disks of one process then share it.
 
 
 def parse_blob_keys(keys: Iterable[str]) -> list[bytes]:
@@ -37,7 +38,7 @@ def parse_blob_keys(keys: Iterable[str]) -> list[bytes]:
 
 
 def format_version_key(number: int) -> str:
-    return f"version/{number:06d}"
+    return sys.intern(f"version/{number:06d}")
 
 
 def parse_version_keys(keys: Iterable[str]) -> list[int]:

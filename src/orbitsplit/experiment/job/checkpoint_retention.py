@@ -1,7 +1,7 @@
 """Which checkpoints a job keeps, so that it can continue from near any of its versions.
 
 The versions are divided into spans, and the first checkpoint of each span is kept. A span's length
-doubles as the job grows, so a job keeps at most 45, and a long one replays under 5% of its versions.
+doubles as the job grows, so a job keeps at most 64, and a long one replays about 3% of its versions.
 """
 
 from collections.abc import Sequence
@@ -9,7 +9,7 @@ from typing import Protocol, TypeVar
 
 RECENT_CHECKPOINT_COUNT = 2  # so that one damaged checkpoint costs only one more interval
 MIN_SPAN_LENGTH = 48  # The lab's checkpoint is then a tenth of its span's records.
-MAX_SPAN_COUNT = 45
+MAX_SPAN_COUNT = 64
 
 
 class Position(Protocol):
