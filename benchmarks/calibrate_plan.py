@@ -5,6 +5,7 @@
 It runs each job of `CASES` that the file lacks, for a few minutes in all on 32 cores. It then prints
 each estimate over its measurement, before and after the fit. `--write` stores the fitted constants
 in the source. A constant that the jobs do not determine stays near its value.
+`NATIVE_FLOPS_PER_S` is not fitted: take it from `kernel_benchmark.py`.
 """
 
 import argparse
@@ -30,6 +31,8 @@ from orbitsplit.experiment import capacity
 from orbitsplit.experiment.preview import costs, disk_space
 from orbitsplit.simulation.world import build_world
 
+# A checkpoint after an interval of wall time would make the disk depend on the load.
+COMMON_SETTINGS = ("stop.target_macro_recall=0", "runtime.checkpoint_interval_s=1e9")
 LOSS = "links.loss_fraction=0.005"
 # By name: the scenario, `--processes`, and the settings.
 CASES: dict[str, tuple[str, int | None, list[str]]] = {
@@ -46,13 +49,14 @@ CASES: dict[str, tuple[str, int | None, list[str]]] = {
 }
 # By kind: the module of its constants, their names, and the fields of `plan` that they determine.
 KINDS: dict[str, tuple[ModuleType, str, tuple[str, ...]]] = {
-    "time": (costs, r"NATIVE_FLOPS_PER_S|\w+_CPU_S\w*|SERIAL_FRACTION|\w+_FACTOR|START_S", ("wall_time_s", "cpu_time_s")),
+    "time": (costs, r"\w+_CPU_S\w*|SERIAL_FRACTION|\w+_FACTOR|START_S", ("wall_time_s", "cpu_time_s")),
     "memory": (capacity, r"(TASK|PROCESS)_BYTE_COUNT|M.._MODEL_COPIES_PER_NODE|ACTIVATION_COPIES_PER_STEP", ("memory_byte_count",)),
-    "disk": (disk_space, r"LOG_BYTES_\w+|SUM_COPIES_PER_VERSION|RECORD_COPIES|CHECKPOINT_\w+_PER_\w+", ("disk_byte_count",)),
+    "disk": (disk_space, r"LOG_BYTES_\w+|SUM_COPIES_PER_VERSION|RECORD_COPIES|REPLICAS_PER_VERSION|CHECKPOINT_\w+_PER_\w+", ("disk_byte_count",)),
 }  # fmt: skip
-PRIOR_WEIGHT = 0.08  # of a constant's change, against an estimate's error, both as logarithms
-ITERATION_COUNT = 12
-STEP = 0.02
+PRIOR_WEIGHT = 0.15  # of a constant's change, against an estimate's error, both as logarithms
+ITERATION_COUNT = 20
+STEP = 0.2  # of a logarithm. The estimates are rounded.
+DAMPING = 0.5
 POLL_INTERVAL_S = 1.0
 
 Estimator = Callable[[], dict[str, Any]]
@@ -104,14 +108,14 @@ def fit_constants(
     for _ in range(ITERATION_COUNT):
         residuals = compute_residuals(offsets)
         slopes = [
-            (compute_residuals(offsets + STEP * unit) - residuals) / STEP
-            for unit in np.eye(len(names))
+            (compute_residuals(offsets + step) - compute_residuals(offsets - step)) / (2 * STEP)
+            for step in STEP * np.eye(len(names))
         ]
-        offsets -= np.linalg.lstsq(np.transpose(slopes), residuals)[0].clip(-0.5, 0.5)
+        offsets -= DAMPING * np.linalg.lstsq(np.transpose(slopes), residuals)[0]
     compute_residuals(offsets)
     for name in names:
         value = float(f"{getattr(module, name):.2g}")
-        setattr(module, name, math.ceil(value) if module is capacity else value)
+        setattr(module, name, math.ceil(value) if module is capacity or value >= 10 else value)
 
 
 def write_constants(module: ModuleType, names: list[str]) -> None:
@@ -133,7 +137,7 @@ def main() -> None:
     measurements, estimators = json.loads(path.read_text()) if path.exists() else {}, {}
     for case in arguments.cases:
         name, process_limit, settings = CASES[case]
-        settings = ["stop.target_macro_recall=0", *settings, *arguments.settings]
+        settings = [*COMMON_SETTINGS, *settings, *arguments.settings]
         job = SCENARIO_DIRECTORY / f"{name}.toml", process_limit, settings
         if case not in measurements:
             measurements[case] = measure_job(*job)

@@ -36,17 +36,17 @@ from orbitsplit.simulation.placement import count_default_processes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import format_bytes, to_seconds
 
-NATIVE_FLOPS_PER_S = 220e9  # of the built-in model, per core. A user's model is timed instead.
+NATIVE_FLOPS_PER_S = 400e9  # of the built-in model, per core. A user's model is timed instead.
 MAX_TIMED_CLIP_COUNT = 128
-STEP_CPU_S = 40e-6  # one sensor's step, apart from the arithmetic
-CONTRIBUTION_CPU_S = 3e-3  # download, upload, replication and merge
-CONTRIBUTION_CPU_S_PER_BYTE = 10e-9
-VERSION_CPU_S_PER_BYTE = 150e-9  # the server's step, the replicas' writes and the archive
-SATELLITE_TICK_CPU_S = 80e-6
-RELAY_TICK_CPU_S = 100e-6
-MULTIPROCESS_FACTOR = 2.5  # of the costs above, if the nodes have processes of their own
+STEP_CPU_S = 2.2e-05  # one sensor's step, apart from the arithmetic
+CONTRIBUTION_CPU_S = 0.0011  # download, upload, replication and merge
+CONTRIBUTION_CPU_S_PER_BYTE = 7.8e-09
+VERSION_CPU_S_PER_BYTE = 2.4e-07  # the server's step, the replicas' writes and the archive
+SATELLITE_TICK_CPU_S = 0.0001
+RELAY_TICK_CPU_S = 0.00095  # of a relay whose sensors sleep
+MULTIPROCESS_FACTOR = 4.4  # of the costs above, if the nodes have processes of their own
 SERIAL_FRACTION = 0.2  # of those costs
-START_S = 5.0
+START_S = 2.0
 PYTORCH_START_S = 10.0
 
 
@@ -136,11 +136,12 @@ def estimate_forecast(
     )
     if size.is_central:
         core_count, protocol_s = 1, 0.0
-    disk_bytes, peak_disk_bytes = estimate_workload_bytes(world, size, forecast.workload)
     memory_bytes += world.dataset.count_private_bytes()
     cpu_s, serial_s = arithmetic_s + protocol_s, min(SERIAL_FRACTION, 1) * protocol_s
     version_s = serial_s + (cpu_s - serial_s) / core_count
     start_s = PYTORCH_START_S if size.uses_pytorch else START_S
+    wall_s = start_s + version_count * version_s
+    disk_bytes, peak_disk_bytes = estimate_workload_bytes(world, size, forecast.workload, wall_s)
     return {
         "version_count": version_count,
         "simulated_time_s": to_seconds(timeline.duration_us),
@@ -153,7 +154,7 @@ def estimate_forecast(
         "cpu_time_per_version_s": round(cpu_s, 3),
         "wall_time_per_version_s": round(version_s, 3),
         "cpu_time_s": round(start_s + version_count * cpu_s, 1),
-        "wall_time_s": round(start_s + version_count * version_s, 1),
+        "wall_time_s": round(wall_s, 1),
     }
 
 
@@ -188,7 +189,7 @@ def _estimate_version_cpu_s(world: World, forecast: Forecast) -> tuple[float, fl
     clip_count += world.dataset.evaluated_clip_count / 3
     contribution_s = CONTRIBUTION_CPU_S + byte_count * CONTRIBUTION_CPU_S_PER_BYTE
     tick_s = workload.satellite_tick_count * SATELLITE_TICK_CPU_S
-    tick_s += workload.relay_tick_count * RELAY_TICK_CPU_S
+    tick_s += workload.idle_relay_tick_count * RELAY_TICK_CPU_S
     return (
         clip_count * clip_s,
         workload.step_count * STEP_CPU_S

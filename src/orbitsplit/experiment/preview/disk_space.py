@@ -1,5 +1,7 @@
 """The size of a job's run directory. benchmarks/calibrate_plan.py fits the constants."""
 
+import math
+
 from orbitsplit.contacts.blocks import BLOCK_US, PERMANENT_BLOCK_COUNT
 from orbitsplit.contacts.plan import PAST_BLOCK_COUNT
 from orbitsplit.experiment.executor import JobSize
@@ -14,8 +16,8 @@ from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.world import World
 
 SUM_COPIES_PER_VERSION = 0.6  # in audit/
-LOG_BYTES_PER_STEP = 12
-LOG_BYTES_PER_CONTRIBUTION = 400
+LOG_BYTES_PER_STEP = 8
+LOG_BYTES_PER_CONTRIBUTION = 500
 LOG_BYTES_PER_SATELLITE_TICK = 12  # of the control messages
 LOG_BYTES_PER_RELAY_TICK = 12
 CONTACT_ROW_BYTES = 45  # in contacts.csv
@@ -23,14 +25,16 @@ METRIC_BYTES_PER_CLASS = 55
 MANIFEST_BYTES_PER_CONTRIBUTION = 175  # in versions/; a disk's copy has a quarter
 
 EMPTY_DISK_BYTES = 6 * BLOCK_BYTES  # the directory, two roots and small values
-REPLICAS_PER_VERSION = 8  # Satellites enter the replica set at each handoff.
+REPLICAS_PER_VERSION = 1.0  # that a handoff adds, among all satellites
 RECORD_COPIES = 3.2  # a version, the strategy's state and a sum, until a long job releases two
 # Until the end of the job compacts it, a node's file also has the blocks of deleted values.
 # A relay's are two packed payloads, which have about the size of one version together.
 WORKING_COPIES_PER_REPLICA = 6
 WORKING_BYTES_PER_NODE = 8 * BLOCK_BYTES
-CHECKPOINT_BYTES_PER_NODE = 12_000
-CHECKPOINT_COPIES_PER_CONTRIBUTION = 0.06  # of the payloads that await their outcome
+CHECKPOINT_BYTES_PER_NODE = 8_000
+# Of the packed payloads that await their outcome: after a commit, and at any time.
+CHECKPOINT_COPIES_PER_CONTRIBUTION = 0.02
+PENDING_COPIES_PER_CONTRIBUTION = 0.5
 
 
 def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
@@ -38,7 +42,10 @@ def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tupl
     return estimate_workload_bytes(world, size, forecast_workload(world, version_count))
 
 
-def estimate_workload_bytes(world: World, size: JobSize, workload: Workload) -> tuple[int, int]:
+def estimate_workload_bytes(
+    world: World, size: JobSize, workload: Workload, wall_time_s: float = 0.0
+) -> tuple[int, int]:
+    """A job keeps its last checkpoint if `wall_time_s` exceeds their interval."""
     model_bytes, version_count = size.version_byte_count, workload.version_count
     frozen_bytes = len(world.learner.version_format.frozen_part)
     result_bytes = (version_count + 1) * (
@@ -56,9 +63,12 @@ def estimate_workload_bytes(world: World, size: JobSize, workload: Workload) -> 
     )
     checkpoint_bytes = _estimate_checkpoint_bytes(size, workload)
     span_count = version_count // compute_span_length(version_count)
-    if span_count:  # A short job saves one only after an interval of wall time.
-        final_bytes += (span_count + 1) * checkpoint_bytes
-        final_bytes += version_count * model_bytes if frozen_bytes else 0
+    final_bytes += span_count * checkpoint_bytes
+    checkpoint_bytes += PENDING_COPIES_PER_CONTRIBUTION * workload.contribution_count * model_bytes
+    has_last_checkpoint = wall_time_s > world.scenario.runtime.checkpoint_interval_s
+    final_bytes += checkpoint_bytes * has_last_checkpoint
+    if frozen_bytes and (span_count or has_last_checkpoint):
+        final_bytes += version_count * model_bytes
     running_bytes = (
         _estimate_working_bytes(size, version_count)
         + (RECENT_CHECKPOINT_COUNT + 1) * checkpoint_bytes
@@ -101,9 +111,11 @@ def _estimate_archive_bytes(size: JobSize, version_count: int, contribution_coun
     return (version_count + 1) * ARCHIVE_COPY_COUNT * block_count * BLOCK_BYTES
 
 
-def _count_replicas(size: JobSize, version_count: int) -> int:
+def _count_replicas(size: JobSize, version_count: int) -> float:
     """Return how many satellites have been a replica."""
-    return min(size.satellite_count, max(version_count, 1) * REPLICAS_PER_VERSION)
+    other_count = max(size.satellite_count - REPLICA_COUNT, 1)
+    unused_fraction = math.exp(-version_count * REPLICAS_PER_VERSION / other_count)
+    return REPLICA_COUNT + other_count * (1 - unused_fraction)
 
 
 def _estimate_replica_copies(size: JobSize, version_count: int) -> float:
@@ -113,7 +125,7 @@ def _estimate_replica_copies(size: JobSize, version_count: int) -> float:
     return count + whole_count * (RECORD_COPIES - 1)
 
 
-def _estimate_working_bytes(size: JobSize, version_count: int) -> int:
+def _estimate_working_bytes(size: JobSize, version_count: int) -> float:
     copy_count = (
         _count_replicas(size, version_count) * WORKING_COPIES_PER_REPLICA + size.relay_count
     )

@@ -15,8 +15,9 @@ class Workload(NamedTuple):
     duration_us: int
     contribution_count: float  # of one version, as are the steps
     step_count: float
-    satellite_tick_count: float  # of the whole job, over all satellites, as are the next two
+    satellite_tick_count: float  # of the whole job, over all satellites, as are the next three
     relay_tick_count: float
+    idle_relay_tick_count: float  # in rounds without a contribution
     contact_count: float
 
 
@@ -39,6 +40,7 @@ def forecast_workload(world: World, version_count: int) -> Workload:
         max(share * sensor_count, 1) * world.scenario.training.steps_per_round,
         len(node_table.routers) * tick_count,
         node_table.relay_count * tick_count,
+        (node_table.relay_count - relay_count) * tick_count,
         len(world.plan.blocks.get_block(0).contacts) * duration_us / BLOCK_US,
     )
 
