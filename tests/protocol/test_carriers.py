@@ -1,6 +1,7 @@
 """The safety rules of store and forward, for single nodes and for whole jobs."""
 
 import itertools
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -17,9 +18,11 @@ from tests.seeded import contact_plans
 from tests.seeded.promises import ViolationError, select_rows
 
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.consensus.record import Outcome
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.custody.carrier import SatelliteCarrier
+from orbitsplit.protocol.custody.handover import Handover
 from orbitsplit.protocol.custody.relay import CarriedRelay
 from orbitsplit.protocol.custody.status import StatusPublisher
 from orbitsplit.protocol.stored import read_record
@@ -235,3 +238,17 @@ def test_relays_that_wait_for_stale_refusals_do_not_delay_a_commit(tmp_path):
     ]
     contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
     run_job(scenario, 1500)
+
+
+@pytest.mark.parametrize(("delay_s", "is_replaced"), [(WINDOW_S / 2, False), (8 * WINDOW_S, True)])
+def test_receipt_far_behind_the_plan_starts_another_upload(world, delay_s, is_replaced):
+    context = create_context(world, world.node_table.relays[0])
+    header = create_header(0, PAYLOAD)
+    upload = SimpleNamespace(
+        header=header, start=len(PAYLOAD), is_stale=False, announce_contribution=lambda _: None
+    )
+    handover = Handover(context, upload, Backoff(context, SECOND_US))
+    handover.advance_upload(0)
+    arrival_us = round((WINDOW_S + delay_s) * SECOND_US)
+    handover.handle_receipt(0, m.PendingReceipt(b"", 0, len(PAYLOAD), arrival_us))
+    assert handover.advance_upload(0) == (WINDOW_S * SECOND_US if is_replaced else NEVER_US)

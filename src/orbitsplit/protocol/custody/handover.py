@@ -44,9 +44,16 @@ class Handover:
             self._context.count_branch("upload_retransmitted")
             self._restart_upload()
 
-    def handle_receipt(self, receipt: m.PendingReceipt) -> None:
+    def handle_receipt(self, satellite: int, receipt: m.PendingReceipt) -> None:
         context = self._context
         if not receipt.start <= self._stored_count < receipt.end:
+            return
+        is_late = receipt.arrival_us > self._deadline_us + context.timing.pass_window_us
+        if is_late and self._uplink and self._uplink.destination == satellite:
+            # The bytes have missed the planned departure, so another carrier may be earlier.
+            context.count_branch("late_receipt_replaced")
+            self._limits[satellite] = Limit(0, receipt.arrival_us, self._uplink.end_us)
+            self._uplink, self._is_sending, self._timeout_us = None, False, 0
             return
         horizon_us = context.now_us + context.environment.get_routes().horizon_us
         self._stored_count = receipt.end

@@ -55,7 +55,7 @@ class CarriedRelay(Relay):
             case m.UploadGrant() if handover and handover.upload.is_announced:
                 handover.handle_grant(sender, message)
             case m.PendingReceipt() if handover and handover.upload.is_announced:
-                handover.handle_receipt(message)
+                handover.handle_receipt(sender, message)
             case m.UploadDeferred() if handover:
                 handover.handle_deferral(sender, message)
         self._schedule_request(0)
