@@ -18,9 +18,21 @@ from pathlib import Path
 from inclusion import check_inclusion_waits
 from promise_checks import CHECKS, compute_digest
 from sensors import fill_unlogged_periods, is_own_log
-from timeliness import check_commit_gaps, get_stop_s, list_passes_s
+from timeliness import (
+    check_commit_gaps,
+    check_delivery,
+    check_open_rounds,
+    get_stop_s,
+    list_passes_s,
+)
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
+UNCHECKED_WITH_STATIONS = (
+    check_commit_gaps,
+    check_open_rounds,
+    check_delivery,
+    check_inclusion_waits,
+)
 
 
 def run_command(*arguments, check=True):
@@ -74,7 +86,12 @@ class RunRecords:
         self.info = json.loads((directory / "run.json").read_text())
         self.scenario["links"].setdefault("slot_ms", min(self.info.get("slot_ms", 500), 500))
         self.window_s = self.summary["pass_window_s"]
-        self.satellites = [f"satellite-{index}" for index in range(self.info["satellite_count"])]
+        self.has_stations = "station_names" in self.info
+        # With stations, the five servers take the satellites' place as replicas and holders.
+        tier, count = (
+            ("server", 5) if self.has_stations else ("satellite", self.info["satellite_count"])
+        )
+        self.satellites = [f"{tier}-{index}" for index in range(count)]
         relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])
         self.relays = [f"relay-{index}" for index in range(relay_count)]
         self.exempt_periods = []  # of faults beyond the promises that only a test knows
@@ -82,7 +99,7 @@ class RunRecords:
         self.crosslinks = {
             link: spans
             for link, spans in self.contacts.items()
-            if all(name.startswith("satellite") for name in link)
+            if all(name.startswith(tier) for name in link)
         }
 
     @cached_property
@@ -155,6 +172,8 @@ class RunRecords:
 
 def run_check(check, run):
     """Return the result and its messages. `partial` marks delays outside the availability log."""
+    if run.has_stations and check in UNCHECKED_WITH_STATIONS:
+        return "skipped", ["not checked in a job with ground stations"]
     if violations := list(check(run)):
         return "FAIL", violations
     reads_log = check in (check_commit_gaps, check_inclusion_waits)

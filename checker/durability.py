@@ -12,7 +12,7 @@ def list_losses(run):
         for row in run.fleet_events["fault_fired"]
         if row["kind"] == "crash"
         for node in row["nodes"]
-        if node.startswith("satellite")
+        if node in run.satellites
     ]
     cold_starts = run.fleet_events["cold_started"]
     return sorted(

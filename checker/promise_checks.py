@@ -153,7 +153,9 @@ def check_merge_arithmetic(run):
 
 def check_durability(run):
     """P3: `recover` finds each version on 3 separate disks, and without the likeliest pairs."""
-    satellites = sorted(path.name for path in run.directory.glob("nodes/satellite-*"))
+    satellites = sorted(
+        name for name in run.satellites if (run.directory / "nodes" / name).exists()
+    )
     recovered = dict(
         zip(satellites, run.recover_versions([[name] for name in satellites]), strict=True)
     )
@@ -212,6 +214,7 @@ def check_contribution_outcomes(run):
     merged = {(entry["id"], entry["payload_digest"]) for _, entry in run.entries}
     sent = {(row["id"], row["payload_digest"]): row for row in run.events["contribution_sent"]}
     limit, times = run.scenario["round"]["max_staleness_versions"], run.get_commit_times()
+    limit = run.info["max_staleness_versions"] if limit == "auto" else limit
     outcomes = defaultdict(list)
     for row in (row for event in CONTRIBUTION_OUTCOMES for row in run.events[event]):
         key = (row["id"], row["payload_digest"])

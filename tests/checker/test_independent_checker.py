@@ -443,3 +443,27 @@ def test_pass_window_that_is_not_the_plans_median_fails(checker, run_directory):
     run.window_s *= 1.5
     messages = importlib.import_module("timeliness").check_commit_gaps(run)
     assert "the median planned pass" in next(messages)
+
+
+def test_job_with_stations_is_judged_except_for_its_deadlines(
+    checker, repository_directory, tmp_path
+):
+    faults = [
+        {"targets": ["aggregator", "replica"], "at_s": 1500},
+        {"targets": ["satellites", "stations"], "at_s": 900, "duration_s": 60, "disk": "empty"},
+    ]
+    run = orbitsplit.run_job(
+        repository_directory / "tests/scenarios/ground.toml",
+        tmp_path / "run",
+        overrides={"record.payloads": True, "faults": faults, "mobility.mobile_fraction": 0.5},
+        process_limit=1,
+        report=False,
+    )
+    records = checker.RunRecords(run.path)
+    results = {check: checker.run_check(check, records) for check in checker.CHECKS}
+    skipped = {check for check, (result, _) in results.items() if result == "skipped"}
+    assert skipped == set(checker.UNCHECKED_WITH_STATIONS)
+    assert [item for check, item in results.items() if check not in skipped and item[1]] == []
+    for index in range(3):
+        shutil.rmtree(run.path / "nodes" / f"server-{index}")
+    assert any("is only on" in text for text in checker.run_check(checker.CHECKS[3], records)[1])
