@@ -2,7 +2,8 @@
 
 Jobs with odd seeds stay within the promises: at most two satellites are lost in any 3W. Jobs with
 even seeds also kill satellites and the coordinator at any rate, which forces cold starts. Disks
-are lost on at most two satellites in any 3W. Only descendants of the job's launcher are signalled.
+are lost on at most two satellites in any 3W. With ground stations, those limits apply to the servers.
+Only descendants of the job's launcher are signalled.
 The job's progress triggers each signal, up to its drain. A killed node must appear in the job's
 own record, unless the job has run its last slot. A replay that fails must record its cold start.
 """
@@ -83,8 +84,12 @@ class Injector:
 
     def _inject_process_fault(self, status: Status) -> None:
         generator = self._generator
-        tier = generator.choice(("satellite", "relay", "relay", "sensor", "evaluator"))
-        can_kill = tier != "satellite" or self._exceeds_promises
+        carrier_tiers = ("satellite", "station") if self._job.run.node_table.has_ground_core else ()
+        core_tier = "server" if carrier_tiers else "satellite"
+        tier = generator.choice(
+            (core_tier, "relay", "relay", "sensor", "evaluator", *carrier_tiers)
+        )
+        can_kill = tier != core_tier or self._exceeds_promises
         # A job fails, by design, after five coordinator deaths without a new version.
         is_due = status["version"] >= self._coordinator_fault_version + 3
         if self._exceeds_promises and is_due and generator.random() < 0.1:
@@ -95,14 +100,14 @@ class Injector:
         else:
             pids = {entry["nodes"][0]: entry["pid"] for entry in status["processes"]}
             names = [name for name in pids if name.startswith(tier)]
-            if tier == "satellite" and generator.random() < 0.5:
+            if tier == core_tier and generator.random() < 0.5:
                 names = [name for name in status["replicas"] if name in pids]
             if not names:
                 return
             name = generator.choice(names)
             pid = pids[name]
         if can_kill and generator.random() < 0.7:
-            if tier == "relay":
+            if tier in ("relay", *carrier_tiers):
                 self._crash_nodes(status, [name])
             elif tier in ("coordinator", "evaluator"):
                 self._send_signal(pid, signal.SIGKILL, tier)
@@ -117,6 +122,8 @@ class Injector:
         if tier == "coordinator":
             self._job.wait_for_own_status()
             self._postpone_satellite_loss()
+        if tier in carrier_tiers:
+            self._save_snapshot(name)
         if tier == "relay" or not self._snapshot_directory.exists():
             self._save_snapshot(f"relay-{generator.randrange(self._job.run.info['relay_count'])}")
 
@@ -224,7 +231,7 @@ def run_job(campaign: Campaign, seed: int, arguments: Any) -> collections.Counte
                 missed_signal_count=len(missed),
                 listed_fault_count=len(summary["unplanned_faults"]),
                 **{key: summary[key] for key in ("takeover_count", "cold_start_count")},
-                **{key: progress[key] for key in ("max_eligible_gap_s", "exempt_gap_count")},
+                **{key: progress.get(key) for key in ("max_eligible_gap_s", "exempt_gap_count")},
                 final_macro_recall=summary["final_macro_recall"],
             )
         return injector.counts

@@ -22,6 +22,13 @@ def test_promises_hold_under_signals_and_lost_disks(run_campaign):
     assert all(job["listed_fault_count"] and not job["missed_signal_count"] for job in jobs)
 
 
+def test_promises_hold_under_signals_to_carriers_and_servers(run_campaign, repository_directory):
+    scenario = f"--scenario={repository_directory / 'tests' / 'scenarios' / 'ground.toml'}"
+    options = ("--signals=30", "--versions=16", "--interval-versions=0.5", "--hang-timeout-s=2")
+    *_, total = run_campaign("kills", scenario, *options)
+    assert total["aggregator_and_replica"] and total.get("satellite", 0) + total.get("station", 0)
+
+
 def test_every_version_survives_any_two_satellites_and_repeated_losses(run_campaign):
     jobs = run_campaign("satellite_pairs", "--losses=3", "--skip-empty-disks", "--processes=4")
     assert [job["job"] for job in jobs] == ["no_faults", "archive_losses", "interrupted"]

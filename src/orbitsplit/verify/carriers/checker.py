@@ -23,6 +23,7 @@ def check_carriers(records: RunRecords, checks: dict[str, Check]) -> None:
     check_buffers(records, checks["F2"])
     check_exclusions(records, checks["F2"], waits)
     report_merge_rates(records, checks["F2"])
+    checks["P3"].title = "Versions survive the loss of two servers"
     takeover_count = sum(row.cause == "takeover" for row in records.get_rows(events.TermStarted))
     checks["F1"].applies = False
     checks["F1"].notes.append(f"a server does not set; {takeover_count} takeovers")
