@@ -1,5 +1,7 @@
 # Users' models: general kernels, frozen parameters and memory
 
+[tile-executor.md](tile-executor.md) replaced these kernels. Commit 15c6c52e has their code.
+
 ## Problem
 
 Ordinary models ran at 0.4x to 0.7x a plain PyTorch pool, in 9 to 11 GiB. A frozen ResNet-18 with 15,390

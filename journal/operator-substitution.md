@@ -1,5 +1,7 @@
 # Kernels inside a user's own module
 
+[tile-executor.md](tile-executor.md) replaced this design. Commit 15c6c52e has its code.
+
 ## Problem
 
 `torch.fx` recorded a module once, and a graph of kernels then ran in its place. The trace omitted `no_grad`, `autocast`

@@ -1,5 +1,7 @@
 # Fixed graphs, proved from a module's source
 
+[tile-executor.md](tile-executor.md) replaced this design. Commit 15c6c52e has its code.
+
 ## Problem
 
 A round of a model with custom modules ran at 0.9 to 1.3 times a plain PyTorch pool's, against 1.7 with standard layers.

@@ -276,11 +276,15 @@ class Merger:
 
     def encode_change(self, change: Array) -> Update:
         """Quantise `change`, a vector in the order of `layout`."""
-        words, defect = self._format.quantize_change(change), None
+        return self.encode_tensors(self.layout.view_tensors(change), change.dtype.type)
+
+    def encode_tensors(self, changes: Tensors, dtype: type[np.floating[Any]]) -> Update:
+        """Quantise the tensors of `layout`, which are rounded to `dtype` first."""
+        words, defect = self._format.quantize_change(changes, dtype), None
         if words is None:
-            defect = "out_of_range" if np.isfinite(change).all() else "non_finite"
+            is_finite = np.isfinite(self.layout.flatten_tensors(changes, dtype)).all()
+            defect = "out_of_range" if is_finite else "non_finite"
             words = np.zeros(self.word_count, np.int32)
-        del change  # A large model's worker would have its peak of memory here.
         payload = self.codec.encode_values(words)
         return Update(payload, defect, compute_checksums(self.codec.decode_values(payload)))
 

@@ -264,7 +264,7 @@ class BackSession:
         merger = self._setup.merger
         needs_float64 = merger.large_buffers or merger.fine_names or self._setup.model.exact_names
         dtype = np.float64 if needs_float64 else np.float32
-        return merger.encode_change(merger.layout.flatten_tensors(changes, dtype))
+        return merger.encode_tensors(changes, dtype)
 
     def _get_half(self, sensor: int | None) -> ModelHalf:
         if sensor not in self._halves:
@@ -338,12 +338,14 @@ def _check_buffers(
 def _average_change(base: Array, terms: Terms) -> Array:
     """Return the mean of `weights - base` over the (weights, clip count) `terms`."""
     total_count = max(sum(count for _, count in terms), 1)
-    change = np.zeros_like(base)
-    for start in range(0, len(base), CACHED_VALUE_COUNT):
+    is_single = [count for _, count in terms] == [total_count]
+    change = terms[0][0] - base if is_single else np.zeros_like(base)
+    for start in range(0, 0 if is_single else len(base), CACHED_VALUE_COUNT):
         part = slice(start, start + CACHED_VALUE_COUNT)
         for weights, count in terms:
             change[part] += (weights[part] - base[part]) * (count / total_count)
-    if np.isnan(change).any():  # An unchanged non-finite buffer, such as a mask, is no defect.
+    # An unchanged non-finite buffer, such as a mask, is no defect.
+    if np.isnan(change.max(initial=0)):
         is_nan = np.isnan(base)
         is_unchanged = [(weights == base) | (is_nan & np.isnan(weights)) for weights, _ in terms]
         change[np.all(is_unchanged, axis=0)] = 0

@@ -181,6 +181,7 @@ static PyMethodDef methods[] = {
     {"apply_sgd", apply_sgd, METH_VARARGS, NULL},
     {"gather_segments", gather_segments, METH_VARARGS, NULL},
     {"encode_change", encode_change, METH_VARARGS, NULL},
+    {"quantize_values", quantize_values, METH_VARARGS, NULL},
     {"allocate_bytes", allocate_bytes, METH_VARARGS, NULL},
     {"add_weighted_values", add_weighted_values, METH_VARARGS, NULL},
     {"compute_checksum", compute_checksum, METH_VARARGS, NULL},

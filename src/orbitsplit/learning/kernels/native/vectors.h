@@ -25,6 +25,21 @@ static PyObject *apply_sgd(PyObject *module, PyObject *arguments) {
     return finish_call(list, !PyErr_Occurred());
 }
 
+/* Return whether every word is in range. */
+static PyObject *quantize_values(PyObject *module, PyObject *arguments) {
+    PyObject *value_object, *word_object;
+    float scale;
+    if (!PyArg_ParseTuple(arguments, "OfO", &value_object, &scale, &word_object))
+        return NULL;
+    Acquisition *list = NULL;
+    const float *values = NULL;
+    Index count = acquire_vector(&list, value_object, "values", 0, &values);
+    Integer *words = acquire_array(&list, word_object, "words", 4 * count, PyBUF_WRITABLE);
+    bool is_valid = !PyErr_Occurred() && selected_table->quantize_values(values, count, scale, words);
+    release_buffers(list);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(is_valid);
+}
+
 static PyObject *add_weighted_values(PyObject *module, PyObject *arguments) {
     PyObject *sum_object, *value_object;
     long long weight;
