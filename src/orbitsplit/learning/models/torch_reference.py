@@ -43,6 +43,8 @@ TOLERANCE = 1e-3  # of a tensor's norm
 # A kernel's rounding moves a few values across a ReLU's threshold or a pooling window's maximum.
 # Such ties are found by a relative change of this size, in both directions, of clips and weights.
 TIE_DISTANCE = 2e-5
+TIE_SAMPLE_COUNT = 3
+MAX_GRADIENT_TIE_TOLERANCE = 0.2  # Those of an untrained MobileNetV2 change by 7%.
 MAX_TIE_TOLERANCE = 3e-2  # of a tensor's norm
 # Of the whole gradient's norm. The gradient of a bias before BatchNorm is rounding noise alone.
 GRADIENT_TOLERANCE = 1e-5
@@ -67,6 +69,7 @@ class Reference:
         self._get_halves = functools.cache(divide_module)
         self._buffer_names, self._batch_size = source.buffer_names, source.batch_size
         self._initial_state = describe_state(module)
+        self._neighbors: dict[int, list[list[_Outputs]]] = {}  # by the seed of their perturbation
         self.has_front_branch, flop_count = False, 0  # on a value, in a counted step
         with contextlib.suppress(InputError):  # The other checks know more of the cause.
             flop_count = sum(count.get_total() for count in self.flop_counts)
@@ -190,33 +193,42 @@ class Reference:
             return str(error)
         for index, (outputs, expected) in enumerate(zip(results, self._expected, strict=True)):
             name = _find_differing_output(outputs, expected, {})
-            if name and allows_ties:
-                name = _find_differing_output(outputs, expected, self._tie_errors[index])
+            # One pair of neighbors can miss the one tie that a kernel has crossed.
+            for sample in range(TIE_SAMPLE_COUNT if allows_ties else 0):
+                if name:
+                    tie_errors = self._measure_tie_errors(index, sample)
+                    name = _find_differing_output(outputs, expected, tie_errors)
             if name:
                 return f"{name} differs"
         return None
 
-    @functools.cached_property
-    def _tie_errors(self) -> list[dict[str, float]]:
-        """For each step's results, the norm of the change that ties cause in PyTorch itself."""
-        neighbors = [
-            self._compute_results([self._perturb_step(step, distance) for step in self._steps])
-            for distance in (TIE_DISTANCE, -TIE_DISTANCE)
-        ]
-        return [
-            {
-                name: min(
-                    sum(_compute_norm(results[index][name], value) for results in neighbors),
-                    MAX_TIE_TOLERANCE * _compute_norm(value),
+    def _measure_tie_errors(self, index: int, sample: int) -> dict[str, float]:
+        """For each result of a step, the norm of the change that ties cause in PyTorch itself."""
+        if sample not in self._neighbors:
+            self._neighbors[sample] = [
+                self._compute_results(
+                    [self._perturb_step(step, distance, sample) for step in self._steps]
                 )
-                for name, value in expected.items()
-            }
-            for index, expected in enumerate(self._expected)
-        ]
+                for distance in (TIE_DISTANCE, -TIE_DISTANCE)
+            ]
+        return {
+            name: min(
+                max(
+                    sum(
+                        _compute_norm(results[index][name], value)
+                        for results in self._neighbors[each]
+                    )
+                    for each in range(sample + 1)
+                ),
+                _compute_norm(value)
+                * (MAX_GRADIENT_TIE_TOLERANCE if "gradient of" in name else MAX_TIE_TOLERANCE),
+            )
+            for name, value in self._expected[index].items()
+        }
 
-    def _perturb_step(self, step: Step, distance: float) -> Step:
+    def _perturb_step(self, step: Step, distance: float, seed: int) -> Step:
         def perturb_array(value: FloatArray) -> FloatArray:
-            noise = np.random.default_rng(0).standard_normal(value.shape, np.float32)
+            noise = np.random.default_rng(seed).standard_normal(value.shape, np.float32)
             return np.asarray(value * (1 + distance * noise), np.float32)
 
         tensors = {
