@@ -43,10 +43,10 @@ def format_value(value: Any) -> str:
 
 def measure_job(scenario_path: Path, settings: list[str], interface: str) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as name:
-        run = Run(Path(name) / "run")
-        arguments = ["-c", API_PROGRAM, scenario_path, run.directory, *settings]
+        output_directory = Path(name) / "run"
+        arguments = ["-c", API_PROGRAM, scenario_path, output_directory, *settings]
         if interface == "cli":
-            arguments = ["-m", "orbitsplit", "run", scenario_path, f"--output={run.directory}"]
+            arguments = ["-m", "orbitsplit", "run", scenario_path, f"--output={output_directory}"]
             arguments += [f"--set={setting}" for setting in settings]
         before, start_s = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic()
         result = subprocess.run(
@@ -57,6 +57,7 @@ def measure_job(scenario_path: Path, settings: list[str], interface: str) -> dic
             check=False,
         )
         after, wall_s = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic() - start_s
+        run = Run(output_directory)
         if not run.summary:
             return {"error": result.stderr[-500:]}
         return {
