@@ -72,9 +72,9 @@ class CrashingBackend(InProcessBackend):
         self._choose_victim = choose_victim
         self._get_drop_fraction = get_drop_fraction
 
-    def run_slot(self, time_us, horizon_us):
+    def run_slot(self, time_us, horizon):
         runner = self.runner
-        runner.begin_slot(time_us, horizon_us)
+        runner.begin_slot(time_us, horizon)
         runner.exchanges.run_work()
         slot = runner.host.run_slot()
         report = runner.route_envelopes(replace(slot, envelopes=[]))

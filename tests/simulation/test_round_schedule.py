@@ -5,10 +5,11 @@ import dataclasses
 import itertools
 import operator
 import os
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import pytest
 from msgspec.structs import replace
+from tests.protocol.harness import create_ring_scenario, run_job
 from tests.seeded.promises import ViolationError
 from tests.seeded.scenarios import draw_specification, get_profile
 from tests.seeded.trial import Trial
@@ -254,3 +255,28 @@ def test_schedule_does_not_replace_the_gradients_of_a_relay_without_a_fault(monk
     seed = next(seed for seed in SEEDS if get_profile(seed) == "fault_free")
     with pytest.raises(ViolationError, match=r"F3: .* but did not log it"):
         Trial(seed, draw_mobile_specification).run()
+
+
+@pytest.mark.parametrize("kind", ["crash", "pause", "link_outage"])
+def test_armed_fault_of_a_relay_limits_only_its_own_cell(tmp_path, kind):
+    fault = {"kind": kind, "targets": ["relay-0"], "trigger": "training_started", "delay_s": 3}
+    fault |= {"occurrence": 4, "every_s": 250, "duration_s": 20}
+
+    def simulate_job(has_lookahead):
+        overrides = {"faults": [fault], "runtime.cell_lookahead": has_lookahead}
+        overrides |= {"sensors.rate_sigma": 0.5, "links.loss_fraction": 0.02}
+        trial = run_job(create_ring_scenario(tmp_path, overrides=overrides), 1200)
+        assert sum(isinstance(row, events.FaultFired) for row in trial.events) > 2
+        return trial
+
+    trials = trial, _ = simulate_job(True), simulate_job(False)
+    rows, stepwise_rows = (
+        sorted(map(repr, resolve_schedules(item.read_history()))) for item in trials
+    )
+    assert rows == stepwise_rows
+    whole_counts = Counter(
+        row.relay
+        for row in itertools.chain(*trial._files.logs.values())
+        if isinstance(row, events.GradientsScheduled) and len(row.steps_us) == 2
+    )
+    assert min(whole_counts[1], whole_counts[2]) > max(whole_counts[0], len(trial.versions) // 2)

@@ -4,7 +4,14 @@ from orbitsplit.backends.workers.frames import RoundResult
 from orbitsplit.protocol.messages import SatelliteMessage
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation.cell import Deliveries, Replies
-from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog, DetachedBody, Frame
+from orbitsplit.simulation.control import (
+    AnyEnvelope,
+    Command,
+    CommandLog,
+    DetachedBody,
+    Frame,
+    Horizon,
+)
 
 TOKEN_SENDER_BITS = 16
 
@@ -39,7 +46,7 @@ class CommandBatch(Frame):
 
 class Grant(Frame):
     time_us: int
-    horizon_us: int  # no fault touches a relay or sensor before this time
+    horizon: Horizon
     tokens: list[int]  # the batches that must have arrived first
 
 

@@ -17,6 +17,7 @@ from orbitsplit.simulation.control import (
     AnyEnvelope,
     Command,
     CommandLog,
+    Horizon,
     RestoreState,
     SaveBodies,
     SettleHost,
@@ -72,8 +73,8 @@ class HostRunner:
         self._trim_period_us = -(-router_count // SATELLITES_PER_TRIM_ROUND) * world.timing.round_us
         self._trim_due_us = self._trim_period_us or NEVER_US
 
-    def begin_slot(self, time_us: int, horizon_us: int) -> None:
-        self._unsettled = self.host.begin_slot(time_us, horizon_us)
+    def begin_slot(self, time_us: int, horizon: Horizon) -> None:
+        self._unsettled = self.host.begin_slot(time_us, horizon)
         for driver in self._unsettled:
             self.exchanges.schedule_cell(driver)
 

@@ -159,7 +159,7 @@ class HostedJob:
                 ):
                     return False
             received.difference_update(grant.tokens)
-            runner.begin_slot(grant.time_us, grant.horizon_us)
+            runner.begin_slot(grant.time_us, grant.horizon)
             self._has_begun = True
         if not self._has_reported:
             if self._report is None:

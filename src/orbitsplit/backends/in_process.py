@@ -10,7 +10,7 @@ from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.workers.clients import InlineClient, ResultHandler, RoundClient
 from orbitsplit.protocol.observations import Observation
-from orbitsplit.simulation.control import Command, NodeRanges
+from orbitsplit.simulation.control import Command, Horizon, NodeRanges
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
@@ -42,9 +42,9 @@ class InProcessBackend:
     def get_wake_us(self) -> int:
         return self.runner.host.get_wake_us()
 
-    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
+    def run_slot(self, time_us: int, horizon: Horizon) -> list[tuple[int, Observation]]:
         runner = self.runner
-        runner.begin_slot(time_us, horizon_us)
+        runner.begin_slot(time_us, horizon)
         runner.exchanges.run_work()
         report = runner.run_slot()
         runner.flush_slot()

@@ -25,6 +25,7 @@ from orbitsplit.backends.transport import Poller
 from orbitsplit.backends.workers.clients import PoolClient
 from orbitsplit.backends.workers.frames import RoundResult
 from orbitsplit.protocol.observations import Observation
+from orbitsplit.simulation.control import Horizon
 
 
 class PooledBackend(InProcessBackend):
@@ -49,10 +50,10 @@ class PooledBackend(InProcessBackend):
         files = RunFiles(world, run_directory, count_free_descriptors(1), request_wakeup)
         super().__init__(world, files, lambda _: client, job_id)
 
-    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
+    def run_slot(self, time_us: int, horizon: Horizon) -> list[tuple[int, Observation]]:
         runner = self.runner
         self._poller.dispatch_events(0)  # The dispatcher may wait for a version.
-        runner.begin_slot(time_us, horizon_us)
+        runner.begin_slot(time_us, horizon)
         runner.exchanges.run_work()
         self._wait_until(runner.is_ready)
         report = runner.run_slot()

@@ -21,7 +21,7 @@ from orbitsplit.backends.transport import Connection
 from orbitsplit.errors import HostDiskFullError, JobError
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation import control
-from orbitsplit.simulation.control import Command, CommandLog, NodeRanges
+from orbitsplit.simulation.control import Command, CommandLog, Horizon, NodeRanges
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.units import NEVER_US
 
@@ -72,7 +72,7 @@ class ProcessBackend:
             heapq.heappop(heap)
         return heap[0][0] if heap else NEVER_US
 
-    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
+    def run_slot(self, time_us: int, horizon: Horizon) -> list[tuple[int, Observation]]:
         self._time_us = time_us
         heap = self._wake_heap
         while heap and heap[0][0] <= time_us:
@@ -83,7 +83,7 @@ class ProcessBackend:
             if connection := self._connections.get(host):
                 tokens, self._tokens[host] = self._tokens[host], []
                 self._awaited[host] = None
-                connection.send_frame(frames.Grant(time_us, horizon_us, tokens))
+                connection.send_frame(frames.Grant(time_us, horizon, tokens))
         self._collect_reports(self._defers_reading)
         observations, self._observations = self._observations, []
         return observations

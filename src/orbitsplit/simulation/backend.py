@@ -4,15 +4,15 @@ from collections.abc import Collection
 from typing import Any, Protocol
 
 from orbitsplit.protocol.observations import Observation
-from orbitsplit.simulation.control import Command, NodeRanges
+from orbitsplit.simulation.control import Command, Horizon, NodeRanges
 
 
 class Backend(Protocol):
     def get_wake_us(self) -> int:
         """Return the earliest slot in which a node has an event."""
 
-    def run_slot(self, time_us: int, horizon_us: int) -> list[tuple[int, Observation]]:
-        """Return each observation with its node. Cells may run ahead until `horizon_us`."""
+    def run_slot(self, time_us: int, horizon: Horizon) -> list[tuple[int, Observation]]:
+        """Return each observation with its node. Cells may run ahead until `horizon`."""
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None: ...
 

@@ -34,7 +34,7 @@ def save_simulation(simulation: Simulation, files: Files, directory: str) -> lis
     """
     world, backend, now_us = simulation.world, simulation.backend, simulation.now_us
     backend.apply_commands(now_us, [control.SettleHost()])
-    backend.run_slot(now_us, now_us)
+    backend.run_slot(now_us, control.Horizon(now_us))
     backend.apply_commands(now_us, [control.SaveState(directory)])
     if simulation.replace_dead_hosts():
         return None

@@ -9,6 +9,20 @@ from orbitsplit.protocol.messages import LinkMessage, TrafficKind, Write
 NodeRanges = list[tuple[int, int]]  # half-open ranges of node numbers
 
 
+class Horizon(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Nothing outside a cell affects it before its time, so it may run ahead until then."""
+
+    time_us: int
+    relay_times_us: tuple[tuple[int, NodeRanges], ...] = ()  # earlier ones, each with its relays
+
+    def get_time_us(self, relay_node: int) -> int:
+        time_us = self.time_us
+        for earlier_us, ranges in self.relay_times_us:
+            if any(start <= relay_node < stop for start, stop in ranges):
+                time_us = min(time_us, earlier_us)
+        return time_us
+
+
 class Frame(msgspec.Struct, array_like=True, gc=False, tag=True):
     pass
 

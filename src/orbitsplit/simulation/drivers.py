@@ -26,7 +26,7 @@ from orbitsplit.records.events import (
 from orbitsplit.records.layout import HISTORY_DIRECTORY, LINK_DIRECTORY
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.conditions import Conditions
-from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
+from orbitsplit.simulation.control import AnyEnvelope, Delivery, Horizon, Undelivered, UplinkOffer
 from orbitsplit.simulation.history import close_contributions, read_battery_levels
 from orbitsplit.simulation.links import Links, SatelliteLinks
 from orbitsplit.simulation.storage import DiskLostError, Storage
@@ -87,7 +87,7 @@ class Driver:
         inbox_us = self._inbox[0][0] if self._inbox else NEVER_US
         return min(inbox_us, self.context.get_next_timer_us(), self.links.get_wake_us())
 
-    def run_slot(self, now_us: int, horizon_us: int) -> Effects:
+    def run_slot(self, now_us: int, horizon: Horizon) -> Effects:
         """Handle every event of the slot. The envelopes to send are left in `links.envelopes`."""
         self.context.now_us = now_us
         links, machine, inbox = self.links, self.machine, self._inbox
@@ -247,16 +247,16 @@ class RelayDriver(Driver):
         self._association_us = time_us
         self._restarted_sensors += sorted(sensors) if have_restarted else []
 
-    def grant_slot(self, now_us: int, horizon_us: int) -> bool:
+    def grant_slot(self, now_us: int, horizon: Horizon) -> bool:
         """Return whether the slot at `now_us` waits for the cell."""
         return now_us >= self.cell.hold_us and self.cell.grant_slot(
-            now_us, self._limit_horizon_us(horizon_us, now_us)
+            now_us, self._limit_horizon_us(horizon, now_us)
         )
 
     def has_open_work(self) -> bool:
         return bool(self.machine.upload or self._training_base)
 
-    def run_slot(self, now_us: int, horizon_us: int) -> Effects:
+    def run_slot(self, now_us: int, horizon: Horizon) -> Effects:
         if self.cell.result_us <= now_us:
             self.context.now_us = now_us
             self.cell.clear_result()
@@ -272,10 +272,10 @@ class RelayDriver(Driver):
             self.context.now_us = now_us
             self.machine.handle_association(self._restarted_sensors)
             self._association_us, self._restarted_sensors = NEVER_US, []
-        effects = super().run_slot(now_us, horizon_us)
+        effects = super().run_slot(now_us, horizon)
         if effects.training_base:
             self._training_base = effects.training_base
-            horizon_us = self._limit_horizon_us(horizon_us, now_us)
+            horizon_us = self._limit_horizon_us(horizon, now_us)
             self.cell.start_round(now_us, horizon_us, effects.training_base)
         elif effects.ends_training:
             self.cell.end_round(now_us + self.context.timing.slot_us)
@@ -303,7 +303,7 @@ class RelayDriver(Driver):
             self._depleted_sensors = depleted
             self.context.emit_observation(SensorsDepleted(self.context.now_us, sensors))
 
-    def _limit_horizon_us(self, horizon_us: int, now_us: int) -> int:
+    def _limit_horizon_us(self, horizon: Horizon, now_us: int) -> int:
         """The cell must not run ahead of a time at which the relay may end its round.
 
         Nor may an extended round run over `max_training_us` ahead, which the job has reserved.
@@ -311,7 +311,9 @@ class RelayDriver(Driver):
         version = self._training_base.info.number if self._training_base else 0
         timing = self.context.environment.get_phase(version).timing
         end_us = min(max(self.machine.abandon_us, now_us), now_us + timing.max_training_us)
-        return min(horizon_us, round_up(end_us, timing.slot_us) + timing.slot_us)
+        return min(
+            horizon.get_time_us(self.node), round_up(end_us, timing.slot_us) + timing.slot_us
+        )
 
     def advance_cell(self) -> bool:
         """Run the cell to its next exchange. Return whether its round has ended since the last call."""

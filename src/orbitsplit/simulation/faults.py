@@ -13,6 +13,7 @@ from orbitsplit.protocol.policies import create_generator, draw_sample
 from orbitsplit.records.events import FaultFired, HandoffArrived, HandoffStarted
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.control import Fault
+from orbitsplit.simulation.control import NodeRanges, pack_nodes
 from orbitsplit.simulation.fault_targets import ROLE_TARGETS, list_target_nodes
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.world import World
@@ -55,6 +56,8 @@ class FaultState:
     fault: Fault
     fixed_nodes: list[int]  # of the targets that are not roles
     is_on_ground: bool
+    # If it has a trigger and hits no sensor: its relays, whose cells alone must wait for that.
+    waiting_relays: NodeRanges
     armed_us: int
     row_index: int
     first_version: int | None  # of its span, until that version is published
@@ -146,14 +149,29 @@ class FaultSchedule:
         return min([self._pending[0].time_us if self._pending else NEVER_US, *times_us])
 
     def get_next_ground_us(self) -> int:
-        """Return the earliest time at which a fault could hit a relay or sensor."""
+        """Return the earliest time at which a fault could hit a relay or sensor.
+
+        The triggers of `list_relay_triggers` do not count.
+        """
         if self.is_empty():
             return NEVER_US
-        times_us = [state.armed_us for state in self._states if state.is_on_ground]
+        times_us = [
+            state.armed_us
+            for state in self._states
+            if state.is_on_ground and not state.waiting_relays
+        ]
         times_us += [
             entry.time_us for entry in self._pending if self._states[entry.index].is_on_ground
         ]
         return min(times_us, default=NEVER_US)
+
+    def list_relay_triggers(self, until_us: int) -> list[tuple[int, NodeRanges]]:
+        """Return the faults on relays that a trigger could fire before `until_us`, with that time."""
+        return [
+            (state.armed_us, state.waiting_relays)
+            for state in self._states
+            if state.waiting_relays and state.armed_us < until_us
+        ]
 
     def get_next_crash_us(self) -> int:
         """Return the earliest time at which a node could crash."""
@@ -226,9 +244,13 @@ class FaultSchedule:
         targets = [target for target in fault.targets if target not in ROLE_TARGETS]
         nodes = [node for target in targets for node in list_target_nodes(world, target)]
         is_on_ground = any(map(world.node_table.is_cell_node, nodes))
+        relays = list(filter(world.node_table.is_relay, nodes)) if fault.trigger else []
+        waiting = [] if any(map(world.node_table.is_sensor, nodes)) else pack_nodes(relays)
         armed_us = self._to_slot(fault.at_s)
         versions = span.first_version, span.end_version
-        return FaultState(index, fault, nodes, is_on_ground, armed_us, span.row_index, *versions)
+        return FaultState(
+            index, fault, nodes, is_on_ground, waiting, armed_us, span.row_index, *versions
+        )
 
     def _schedule_fault(self, state: FaultState, time_us: int) -> None:
         """A trigger's victims have their roles at its event; others have them after the delay."""

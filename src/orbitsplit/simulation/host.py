@@ -16,7 +16,7 @@ from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation import control
 from orbitsplit.simulation.cell import Deliveries, Replies
 from orbitsplit.simulation.conditions import RUNNING, Conditions
-from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog, NodeRanges
+from orbitsplit.simulation.control import AnyEnvelope, Command, CommandLog, Horizon, NodeRanges
 from orbitsplit.simulation.drivers import (
     CarrierDriver,
     Driver,
@@ -64,7 +64,7 @@ class Host:
         }
         self.drivers: dict[int, Driver] = {}
         self._installed: Write | None = None
-        self.now_us = self._horizon_us = 0
+        self.now_us, self._horizon = 0, Horizon(0)
         self._wake_times: dict[int, int] = {}
         self._wake_heap: list[tuple[int, int]] = []  # an entry that differs from the above is stale
         self._due: list[Driver] = []
@@ -85,9 +85,9 @@ class Host:
                 driver.add_envelope(envelope)
                 self._schedule_node(driver.node, envelope.arrival_us)
 
-    def begin_slot(self, time_us: int, horizon_us: int) -> list[RelayDriver]:
+    def begin_slot(self, time_us: int, horizon: Horizon) -> list[RelayDriver]:
         """Return the relays whose cells must be settled before `run_slot`."""
-        self.now_us, self._horizon_us = time_us, horizon_us
+        self.now_us, self._horizon = time_us, horizon
         unsettled, heap = [], self._wake_heap
         while heap and heap[0][0] <= time_us:
             wake_us, node = heapq.heappop(heap)
@@ -95,7 +95,7 @@ class Host:
                 continue
             del self._wake_times[node]
             self._due.append(driver := self.drivers[node])
-            if isinstance(driver, RelayDriver) and driver.grant_slot(time_us, horizon_us):
+            if isinstance(driver, RelayDriver) and driver.grant_slot(time_us, horizon):
                 unsettled.append(driver)
         return unsettled
 
@@ -110,7 +110,7 @@ class Host:
         now_us, result = self.now_us, SlotResult([], [], self.copy_failures)
         due, self._due, self.copy_failures = self._due, [], []
         for driver in due:
-            effects = driver.run_slot(now_us, self._horizon_us)
+            effects = driver.run_slot(now_us, self._horizon)
             result.effects.append((driver, effects))
             for observation in effects.observations:
                 result.observations.append((driver.node, observation))

@@ -151,7 +151,7 @@ class Simulation:
         self.now_us = max(min(self.backend.get_wake_us(), scheduled_us), self.now_us)
         if self.now_us >= scheduled_us:
             self._run_scheduled_actions()
-        observations = self.backend.run_slot(self.now_us, self._get_horizon_us())
+        observations = self.backend.run_slot(self.now_us, self._get_horizon())
         for _, observation in sorted(observations, key=itemgetter(0)):
             self._handle_observation(observation)
         self.replace_dead_hosts()
@@ -188,6 +188,14 @@ class Simulation:
             return NEVER_US
         return self._liveness.compute_timeout_us(self._fault_end_us, is_stopped=False)
 
+    def _get_horizon(self) -> control.Horizon:
+        horizon_us, next_slot_us = self._get_horizon_us(), self.now_us + self._timing.slot_us
+        triggers = self.faults.list_relay_triggers(horizon_us)
+        return control.Horizon(
+            horizon_us,
+            tuple([(max(time_us, next_slot_us), relays) for time_us, relays in triggers]),
+        )
+
     def _get_horizon_us(self) -> int:
         """Return a time before which nothing outside a cell can affect it, or end the job."""
         now_us, scenario = self.now_us, self.world.scenario
@@ -214,7 +222,7 @@ class Simulation:
         """Return whether `holders` read all of their copies from their disks. No time passes."""
         now_us = self.now_us
         self.backend.apply_commands(now_us, [control.ConfirmCopies(control.pack_nodes(holders))])
-        failures = self.backend.run_slot(now_us, now_us)
+        failures = self.backend.run_slot(now_us, control.Horizon(now_us))
         for _, failure in sorted(failures, key=itemgetter(0)):
             self._handle_observation(failure)
         return not self.replace_dead_hosts() and not failures
