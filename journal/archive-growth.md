@@ -52,7 +52,11 @@ The field is omitted before version 32, so short jobs keep every byte of their l
 
 ## Result
 
-RESULT
+One run of 5,000 versions in one process, on a busy machine. Its tenths took 0.366, 0.389, 0.391, 0.379, 0.402, 0.378, 0.371, 0.406 and 0.394 CPU-s a version.
+The load varied more than that, so the last tenth shared its core with the first tenth of a new job: 0.446 against 0.428, or 1.04 times.
+
+Memory rose from 266 to 310 MB, or 1.17 times, which misses the goal of 1.1. The evaluations have since been kept encoded, and one process's disks share their keys.
+By their sizes that saves about 17 of the 44 MB, but the run was not repeated.
 
 ## Left
 

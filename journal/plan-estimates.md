@@ -41,3 +41,15 @@ wildlife30 with one change each. Each cell is: measured / first estimate / prese
 The wall times above are from runs in which the cores were otherwise idle. With other programs on the same cores it was up to 4 times longer. Nothing
 was measured above 8 cores. Over 200 versions in 32 processes, memory rose from 1.36 GiB at about a sixth of
 the job to 1.59 GiB at its end.
+
+## A model of the workload
+
+Those estimates counted every relay in every version, and had one cost for each satellite and version. For 50 relays with sleeping sensors, of which ten contribute, the time was
+that of neither. `workload.py` now forecasts the contributions from the duty cycles, and counts ticks. `benchmarks/calibrate_plan.py` fits the constants by their logarithms, with a pull towards their present values.
+
+Six short jobs ran once on one core of a busy machine, so their CPU time stood for the wall time. After the fit, estimate / measurement was 0.97 to 1.17.
+`SERIAL_FRACTION` is not determined by one core, and the memory constants were left, because sweeps admit jobs by them: they were 1.05 for the default fleet, and 1.7 to 1.9 in one process or with a wide model.
+
+- The first fit diverged: the estimates are rounded to 0.1 s, so a step of 2% gave slopes of 0.
+- With a cost for every relay's tick, the fit chose 1,300 GFLOP/s for the kernels to pay for the sleeping fleet. That cost now counts only idle relays, and the kernels' rate is not fitted.
+- Eight new replicas a version overestimated a short job's disk 2.5 times. About one is new.

@@ -52,4 +52,9 @@ Wrong guess: that compressing the blobs was cheap. It was in one process. With a
 
 ## Result
 
-RESULT
+A fork of the 5,000-version job at version 4,900 took 106 s, against the job's 2,478 s, and had the same manifest. It needed 38 s to copy and restore 4,800 versions.
+Two checkpoints could then be 192 versions apart, so the worst case was about 5.5%; the span at that length is now 96.
+Listing that job's archives takes 45 ms in each checkpoint, which is the part that still grows. Its checkpoints' units were 0.80 to 0.87 MB at every length.
+
+A version of the field scenario, from its first 50 and 100: `versions/` 0.25 MB, the archive 0.70, `audit/` 0.13, logs 0.18, checkpoints 0.11 to 0.14, contacts 0.05 and other disks 0.02.
+That is about 1.46 MB. The whole week was not run for this entry.
