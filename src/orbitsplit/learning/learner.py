@@ -312,6 +312,7 @@ class Learner:
             "back_stages": stage_names[1],
             "has_probability_output": model.has_probability_output,
             "batch_norm_policy": BATCH_NORM_POLICY
+            + "; model.frozen keeps the statistics" * bool(self._scenario.model.frozen)
             if model.batch_norm_momenta
             else "no BatchNorm layer",
         }
