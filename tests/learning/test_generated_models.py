@@ -335,6 +335,7 @@ def test_dropout_draws_the_masks_of_pytorch(dropout):
     ("size", "geometry"),
     [
         ((5, 4), (3, 2, 1)),
+        ((3, 2), (1,)),
         ((1, 2), (3, 1, 1)),
         ((2, 1), (5, 1, 2)),
         ((1, 3), (5, 2, 4, 2)),

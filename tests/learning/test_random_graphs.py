@@ -121,7 +121,8 @@ def test_a_random_graph_equals_autograd(monkeypatch, seed):
     expected = take_autograd_step(reference, images.numpy(), gradient)
     monkeypatch.setattr(scheduling, "choose_tile_count", lambda *_: generator.choice([1, 2, 3, 6]))
     monkeypatch.setattr(scheduling, "MEMORY_CYCLE_COUNT", generator.choice([0, 0.5, 100]))
-    monkeypatch.setattr(program, "allocate_array", allocate_invalid_values)
+    for name in ("allocate_array", "_map_huge_pages"):
+        monkeypatch.setattr(program, name, allocate_invalid_values)
     program.block_pool.clear_blocks()
     split = split_model(model, 1, shape)
     assert are_close(take_step(split, images.numpy(), gradient, 2), expected, 2e-4), model

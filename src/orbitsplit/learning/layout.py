@@ -90,4 +90,7 @@ class Layout:
 
     def view_tensors(self, vector: Array) -> Tensors:
         """Return a view of every tensor of `vector`."""
-        return {name: self.view_tensor(vector, name) for name in self.slices}
+        return {
+            name: vector[part] if len(shape) == 1 else vector[part].reshape(shape)
+            for (name, part), shape in zip(self.slices.items(), self.shapes.values(), strict=True)
+        }

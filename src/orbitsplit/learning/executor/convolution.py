@@ -25,6 +25,7 @@ from orbitsplit.learning.executor.calls import (
 )
 from orbitsplit.learning.executor.graph import Graph
 from orbitsplit.learning.executor.pointwise import place_views
+from orbitsplit.learning.executor.products import multiply_matrices
 from orbitsplit.learning.executor.views import (
     Buffer,
     Shape,
@@ -38,6 +39,7 @@ from orbitsplit.learning.layout import Array
 from orbitsplit.units import round_up
 
 PANEL_WIDTH = 64  # A wider weight is packed in panels, each of which stays in the cache.
+MIN_LINEAR_VALUE_COUNT = 8192  # of a pointwise weight that runs as a linear layer's
 MIN_UNPADDED_CHANNEL_COUNT = 8  # With fewer inputs, one tap is too few rows for a product.
 # The costs of Winograd's method, in vector multiplications: of transforming one vector of a patch's
 # inputs, of its outputs, and a clip's share of transforming one vector of the filters
@@ -92,6 +94,11 @@ def convolve_images(
     if weight.shape[1] < MIN_UNPADDED_CHANNEL_COUNT and not is_depthwise:
         inputs, trimmed = _pad_images(graph, inputs, trimmed)
     inputs = graph.arrange_view(inputs, _IMAGE_ORDER)
+    is_pointwise = all(
+        axis == (axis.input_size, axis.input_size, 1, 1, axis.dilation, 0) for axis in trimmed
+    )
+    if is_pointwise and group_count == 1 and weight.value_count >= MIN_LINEAR_VALUE_COUNT:
+        return _multiply_pixels(graph, inputs, weight, bias)
     count = math.gcd(LANE_COUNT // weight.shape[0] or 1, trimmed[1].output_size)
     if count > 1 and group_count == trimmed[1].dilation == 1:
         return _convolve_column_groups(graph, inputs, weight, bias, trimmed, count)
@@ -99,6 +106,26 @@ def convolve_images(
         _WinogradConvolution if _is_winograd_faster(weight, trimmed, group_count) else _Convolution
     )
     return kind(graph, inputs, weight, bias, trimmed, group_count).compute_output()
+
+
+def _multiply_pixels(graph: Graph, inputs: View, weight: View, bias: View | None) -> View:
+    """A linear layer transposes its weight once in a step, and a convolution three times."""
+    pixels = graph.reshape_view(
+        inputs.permute_axes(_IMAGE_ORDER),
+        (1, inputs.value_count // inputs.shape[1], inputs.shape[1]),
+    )
+    matrix = graph.reshape_view(weight, (1, *weight.shape[:2])).swap_axes(1, 2)
+    return _view_images(
+        multiply_matrices(graph, pixels, matrix, bias),
+        (inputs.shape[0], weight.shape[0], *inputs.shape[2:]),
+    )
+
+
+def _view_images(output: View, shape: Shape) -> View:
+    """Return the whole buffer of `output` as channels-last images."""
+    return output._replace(
+        shape=shape, strides=view_buffer(output.buffer, shape, _IMAGE_ORDER).strides
+    )
 
 
 def _convolve_column_groups(
@@ -119,9 +146,8 @@ def _convolve_column_groups(
         output_size=columns.output_size // count, tap_count=tap_count, stride=columns.stride * count
     )
     output = _Convolution(graph, inputs, weight, bias, [rows, groups], 1).compute_output()
-    shape = (inputs.shape[0], channel_count, rows.output_size, columns.output_size)
-    return output._replace(
-        shape=shape, strides=view_buffer(output.buffer, shape, _IMAGE_ORDER).strides
+    return _view_images(
+        output, (inputs.shape[0], channel_count, rows.output_size, columns.output_size)
     )
 
 
