@@ -301,7 +301,7 @@ def test_jobs_at_different_times_keep_their_own_blocks_and_forced_moves(tmp_path
         early.mobility.get_attachment(0, 10**9),
     )
     attachment_block = early.mobility._blocks.get_block(10**10)
-    late.mobility.force_move(0, 10**9)
+    late.mobility.force_moves([0], 10**9)
     for index in range(10, 30):
         late.plan.blocks.get_block(index)
         late.mobility.list_attached(0, index * 10**10)

@@ -89,7 +89,7 @@ def test_generated_and_forced_moves_stay_within_the_distance_limit(overrides, ex
     mobility = Mobility(scenario, relays, build_sensors(scenario, relays))
     for sensor, region_index in enumerate(relays.region_index):
         for hour in range(1, 50):
-            mobility.force_move(sensor, hour * HOUR_US)
+            mobility.force_moves([sensor], hour * HOUR_US)
         visited = {sensor, *(relay for _, relay, _ in mobility.list_moves(sensor, 0, 50 * HOUR_US))}
         assert visited == expected_relays[region_index]
         assert mobility.is_mobile[sensor] == (len(visited) > 1)
@@ -162,7 +162,7 @@ def test_list_attached_matches_the_moves(unannounced_fraction, forced_count):
     )
     generator = np.random.default_rng(0)
     for time_us in np.sort(generator.integers(0, 3 * HOUR_US, forced_count)).tolist():
-        mobility.force_move(int(generator.integers(SENSOR_COUNT)), time_us)
+        mobility.force_moves([int(generator.integers(SENSOR_COUNT))], time_us)
     for time_us in range(0, 3 * HOUR_US, 120 * SECOND_US):
         expected = [set() for _ in range(RELAY_COUNT)]
         earliest_us = max(time_us - unannounced_fraction * 400 * SECOND_US, 0)
@@ -186,9 +186,9 @@ def test_unannounced_fraction_selects_that_share_of_moves():
 
 def test_forced_move_holds_until_the_next_scheduled_move(tmp_path):
     mobility = build_traced_mobility(tmp_path, "100,0,3\n")
-    mobility.force_move(0, 10 * SECOND_US + 1)
-    mobility.force_move(0, 10_500_000)
-    mobility.force_move(0, 100 * SECOND_US)
+    mobility.force_moves([0], 10 * SECOND_US + 1)
+    mobility.force_moves([0], 10_500_000)
+    mobility.force_moves([0], 100 * SECOND_US)
     (time_us, relay, move_count), scheduled = mobility.list_moves(0, 0, NEVER_US)
     assert (time_us, move_count) == (10_500_000, 1) and relay not in (0, 3)
     assert scheduled == (100 * SECOND_US, 3, 2)
@@ -197,7 +197,7 @@ def test_forced_move_holds_until_the_next_scheduled_move(tmp_path):
 
 def test_sensors_of_a_single_relay_never_move():
     mobility, _ = build_mobility(relay_count=1)
-    mobility.force_move(2, SECOND_US)
+    mobility.force_moves([2], SECOND_US)
     assert mobility.get_attachment(2, HOUR_US) == (0, 0, NEVER_US)
     assert mobility.list_attached(0, HOUR_US) == [0, 1, 2, 3, 4]
 

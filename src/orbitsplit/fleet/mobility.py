@@ -77,7 +77,7 @@ class Mobility:
         return mobility
 
     def copy_schedule(self, forced_moves: ForcedMoves) -> "Mobility":
-        """Return a copy for `force_move` and `get_attachment`, which uses and fills `forced_moves`."""
+        """Return a copy for `force_moves` and `get_attachment`, which uses and fills `forced_moves`."""
         mobility = copy.copy(self)
         mobility._forced_moves, mobility._forced_sensors = forced_moves, {}
         return mobility
@@ -169,12 +169,17 @@ class Mobility:
         _, relays, times_us = self.list_scheduled_moves(after_us + 1, until_us)
         return int(times_us[relays == relay].min(initial=until_us))
 
-    def force_move(self, sensor: int, time_us: int) -> None:
-        """Move `sensor` to a neighbouring relay at the first slot boundary from `time_us`.
+    def force_moves(self, sensors: list[int], time_us: int) -> None:
+        """Move `sensors` to neighbouring relays at the first slot boundary from `time_us`.
 
-        Nothing happens if the sensor already moves at that boundary, or its relay has no neighbour.
+        Nothing happens to one that already moves at that boundary, or whose relay has no neighbour.
         """
         time_us = max(round_up(time_us, self._slot_us), self._slot_us)
+        draws = self._forced_stream.draw_uniform(np.array(sensors), np.full(len(sensors), time_us))
+        for sensor, draw in zip(sensors, draws.tolist(), strict=True):
+            self._force_move(sensor, time_us, draw)
+
+    def _force_move(self, sensor: int, time_us: int, draw: float) -> None:
         relay, _, next_move_us = self.get_attachment(sensor, time_us - 1)
         candidates = [other for other in self._neighbors[relay].tolist() if other != NO_RELAY]
         if next_move_us == time_us or not candidates:
@@ -182,7 +187,7 @@ class Mobility:
         if next_move_us != NEVER_US:
             next_relay, _, _ = self.get_attachment(sensor, next_move_us)
             candidates = [other for other in candidates if other != next_relay] or candidates
-        choice = int(self._forced_stream.draw_one(sensor, time_us) * len(candidates))
+        choice = int(draw * len(candidates))
         _, scheduled_count, _ = self._get_scheduled_attachment(sensor, time_us)
         move = (time_us, candidates[choice], scheduled_count)
         insort(self._forced_moves.setdefault(sensor, []), move)

@@ -75,8 +75,9 @@ class AvailabilityRecorder:
 
     def _force_moves(self, time_us: int, nodes: Iterable[int]) -> None:
         mobility = self._world.mobility.copy_schedule(self._forced_moves)
-        for sensor in map(self._world.node_table.get_sensor_index, nodes):
-            mobility.force_move(sensor, time_us)
+        sensors = list(map(self._world.node_table.get_sensor_index, nodes))
+        mobility.force_moves(sensors, time_us)
+        for sensor in sensors:
             # A resumed job repeats the moves from before its start.
             relay, _, _ = mobility.get_attachment(
                 sensor, max(self._time_us, self._world.timing.slot_us)

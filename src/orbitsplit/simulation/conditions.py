@@ -47,9 +47,10 @@ class Conditions:
             case SetLinkFault():
                 self._link_faults.pop(command.key, None)
             case MoveSensors():
-                for node in unpack_nodes(command.nodes):
-                    sensor = self._node_table.get_sensor_index(node)
-                    self._world.mobility.force_move(sensor, time_us)
+                sensors = self._node_table.get_sensor_index(
+                    np.array([*unpack_nodes(command.nodes)])
+                )
+                self._world.mobility.force_moves(sensors.tolist(), time_us)
             case StopTraining():
                 self.is_training_stopped = True
             case RestoreState():

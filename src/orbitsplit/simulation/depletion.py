@@ -49,6 +49,6 @@ class DepletionMonitor:
             return False
         mobility = self._world.mobility.copy_schedule({})  # Only a host has the forced moves.
         for time_us in self._move_times_us.get(node, ()):
-            mobility.force_move(sensor, time_us)
+            mobility.force_moves([sensor], time_us)
         relay, _, next_move_us = mobility.get_attachment(sensor, now_us)
         return node_table.get_relay_node(relay) in self._lost_nodes and next_move_us == NEVER_US
