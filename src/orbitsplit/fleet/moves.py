@@ -37,9 +37,6 @@ class KeyedStream:
             state ^= state >> np.uint64(31)
         return ((state >> np.uint64(12)) + 0.5) * 2.0**-52
 
-    def draw_one(self, sensor: int, counter: int) -> float:
-        return float(self.draw_uniform(np.array([sensor]), np.array([counter]))[0])
-
 
 class MoveSource(Protocol):
     """`move_counts` is the number of moves that each sensor has already made."""

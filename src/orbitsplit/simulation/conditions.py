@@ -20,7 +20,9 @@ RUNNING, PAUSED, DOWN = 0, 1, 2
 
 
 class Conditions:
-    def __init__(self, world: World) -> None:
+    def __init__(self, world: World, applies_moves: bool = True) -> None:
+        """Without `applies_moves`, `world.mobility` lacks the forced moves. Only cells read them."""
+        self._applies_moves = applies_moves
         self._world = world
         self._node_table = world.node_table
         self.states = bytearray([DOWN]) * world.node_table.node_limit
@@ -46,7 +48,7 @@ class Conditions:
                 self._link_faults[command.key] = (command.kind, victims, command.rate_factor)
             case SetLinkFault():
                 self._link_faults.pop(command.key, None)
-            case MoveSensors():
+            case MoveSensors() if self._applies_moves:
                 sensors = self._node_table.get_sensor_index(
                     np.array([*unpack_nodes(command.nodes)])
                 )

@@ -54,7 +54,8 @@ class Host:
         self._placement = placement
         self._storage = storage
         self._slot_us = world.timing.slot_us
-        self.conditions = Conditions(world)
+        has_relays = any(map(world.node_table.is_relay, placement.list_nodes(index)))
+        self.conditions = Conditions(world, has_relays or bool(placement.list_groups(index)))
         for time_us, command in command_log:
             self.conditions.apply_command(time_us, command)
         self._nodes = placement.list_nodes(index)
