@@ -58,3 +58,8 @@ Listing that job's archives takes 45 ms in each checkpoint, which is the part th
 
 A version of the field scenario, from its first 50 and 100: `versions/` 0.25 MB, the archive 0.70, `audit/` 0.13, logs 0.18, checkpoints 0.11 to 0.14, contacts 0.05 and other disks 0.02.
 That is about 1.46 MB. The whole week was not run for this entry.
+
+`season.toml` was killed at version 2,100 of 2,160. Its resume had the versions, metrics and contacts of a fork that ran on from version 2,020. It took 190 s of the job's 1,500:
+about 70 s for 97 versions, and most of the rest probably for a verification that began again at version 0. The job's PSS rose from 276 to 377 MB, mostly in the verifier's process.
+`plan` gave 20 minutes against 25, 421 MB of memory, and 716 MB of disk against 740.
+A first form of that scenario, with 24 satellites, half-hour rounds and daily outages, was stopped at about day 42, because it needed an hour.
