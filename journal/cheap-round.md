@@ -1,5 +1,7 @@
 # A cheap round
 
+The formula and the stages below were later replaced by a [predicted timeline](field-rounds.md). The three appends remain.
+
 ## Problem
 
 Relays and their sensors' hosts took 27% of a sweep's CPU, about 12 ms a round, although they compute no tensor. The same
