@@ -16,6 +16,8 @@ from tests.protocol.harness import (
 )
 from tests.seeded import contact_plans
 from tests.seeded.promises import ViolationError, select_rows
+from tests.seeded.scenarios import FIRST_GROUND_SEED
+from tests.seeded.trial import Trial
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.backoff import Backoff
@@ -252,3 +254,39 @@ def test_receipt_far_behind_the_plan_starts_another_upload(world, delay_s, is_re
     arrival_us = round((WINDOW_S + delay_s) * SECOND_US)
     handover.handle_receipt(0, m.PendingReceipt(b"", 0, len(PAYLOAD), arrival_us))
     assert handover.advance_upload(0) == (WINDOW_S * SECOND_US if is_replaced else NEVER_US)
+
+
+def test_carrier_repeats_a_lost_request_for_a_version(world):
+    carrier = Node(world, 0, SatelliteCarrier, WINDOW_S)
+    state, station = create_first_write(world).record.round, world.node_table.stations[0]
+    offer = m.StatusOffer(m.RoundStatus(0, state.versions[0], 0, state.outcomes, (), ()), 0)
+    (request,) = carrier.deliver_message(station, offer, m.DownloadRequest)
+    carrier.program.handle_undelivered(station, request)
+    assert carrier.run_for(WINDOW_S / 12, m.DownloadRequest) == [request]
+
+
+def test_carrier_takes_the_silent_stations_from_a_relays_newer_status(world):
+    carrier, stations = Node(world, 0, SatelliteCarrier), tuple(world.node_table.stations[:1])
+    for status_us, silent in ((1, stations), (0, ())):
+        request = m.CustodyRequest(0, create_header(0, PAYLOAD), 0, 0, 0, status_us, silent)
+        (reply,) = carrier.deliver_message(world.node_table.relays[0], request)
+        assert reply.arrival_us > 3 * WINDOW_S * SECOND_US  # at station 1
+
+
+@pytest.mark.parametrize(("rest_s", "expected_version"), [(60, 1), (0.1, 0)])
+def test_later_version_replaces_a_partial_one_if_it_fits_the_pass(world, rest_s, expected_version):
+    carrier, first = Node(world, 0, SatelliteCarrier), create_first_write(world)
+    (info,) = first.record.round.versions
+    file = first.blobs[info.digest]
+    for number in range(2):
+        carrier.deliver_message(1, m.VersionPart(number, info, len(file), 0, file, 0))
+    offer_status(carrier, 0, version=1)
+    carrier.run_for(0.75 * WINDOW_S - rest_s)
+    request = m.DownloadRequest(0, 0, 0, len(file) - 10)
+    (part,) = carrier.deliver_message(world.node_table.relays[0], request, m.VersionPart)
+    assert part.version == expected_version
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="Buffer space is not reserved.")
+def test_buffers_of_one_payload_starve_no_relay():
+    Trial(FIRST_GROUND_SEED + 1939).run()

@@ -127,8 +127,16 @@ class NodeContext:
         self.now_us = boot_us
         self.device = device
         self.effects = Effects()
-        self.silent_stations: tuple[int, ...] = ()  # as in the newest status that it has seen
+        self.silent_stations: tuple[int, ...] = ()
+        self.status_us = -1  # of the newest status that it knows of, which names those
         self._timers: dict[Callable[[], None], int] = {}
+
+    def record_silent_stations(self, status_us: int, stations: tuple[int, ...]) -> bool:
+        """Take `stations` if their status is the newest. Return whether they have changed."""
+        if status_us <= self.status_us:
+            return False
+        previous, self.silent_stations, self.status_us = self.silent_stations, stations, status_us
+        return previous != stations
 
     def get_upward_routes(self) -> CarrierRoutes:
         return self.environment.get_routes().exclude_stations(self.silent_stations)

@@ -456,6 +456,8 @@ class StatusReply(Message, frozen=True):
 
 class CustodyRequest(UploadRequest, frozen=True):
     deadline_us: int  # for the arrival at a station; another carrier can meet it too
+    status_us: int = -1  # of the relay's newest status, which can be newer than the carrier's
+    silent_stations: tuple[int, ...] = ()  # in that status
 
 
 class UploadDeferred(Message, frozen=True):

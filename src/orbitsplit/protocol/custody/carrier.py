@@ -50,8 +50,10 @@ class Carrier(ABC):
         context = self._context
         if context.environment.plan.get_contact(context.node, destination, context.now_us):
             self._neighbors.backoff.record_timeout(destination)
-        if isinstance(message, m.StatusOffer | m.DownloadRequest):
-            self._distributor.forget_neighbor(destination)
+        if isinstance(message, m.StatusOffer):
+            self._distributor.repeat_offer(destination)
+        elif isinstance(message, m.DownloadRequest):
+            self._distributor.repeat_request(destination)
 
     def finish_slot(self) -> None:
         self._context.run_timers()
@@ -112,10 +114,7 @@ class SatelliteCarrier(Carrier):
     def _handle_status(self, reader: StatusReader) -> None:
         self._buffer.apply_status(reader)
         self._gateway.handle_status()
-        if self._context.silent_stations != reader.status.silent_stations:
-            self._context.count_branch("routes_changed_by_status")
-            self._context.silent_stations = reader.status.silent_stations
-            self._schedule_forwarding()
+        self._forwarder.update_routes(reader.status.confirmed_us, reader.status.silent_stations)
 
 
 class Station(Carrier):

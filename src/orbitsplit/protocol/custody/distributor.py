@@ -50,9 +50,17 @@ class Distributor:
             self._context.send(link.destination, m.StatusQuery(None, 0, 0))
 
     def forget_neighbor(self, neighbor: int) -> None:
-        """`neighbor` has restarted, or has not received a message."""
-        self._holdings.pop(neighbor, None)
+        """`neighbor` has restarted."""
         self._offers.pop(neighbor, None)
+        self.repeat_offer(neighbor)
+        self.repeat_request(neighbor)
+
+    def repeat_offer(self, neighbor: int) -> None:
+        self._holdings.pop(neighbor, None)
+        self._schedule_update()
+
+    def repeat_request(self, neighbor: int) -> None:
+        """The neighbor's offer still holds, and it sends no other before its next status."""
         if neighbor == self._source:
             self._timeout_us = 0
         self._schedule_update()
@@ -144,10 +152,11 @@ class Distributor:
             for link in self._neighbors.list_open_links()
             if self._offers.get(link.destination, -1) >= minimum
         ]
-        if not links:
-            return NEVER_US
+        backoff = self._neighbors.backoff
+        if all(backoff.is_delayed(link.destination) for link in links):
+            return min((backoff.get_retry_us(link.destination) for link in links), default=NEVER_US)
         link = max(
-            links,
+            (link for link in links if not backoff.is_delayed(link.destination)),
             key=lambda item: (self._offers[item.destination], item.destination != self._source),
         )
         self._source, environment = link.destination, context.environment

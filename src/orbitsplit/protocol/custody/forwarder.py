@@ -35,6 +35,11 @@ class Forwarder:
     def schedule_forwarding(self) -> None:
         self._context.set_timer(self._forward_bundles, self._context.now_us)
 
+    def update_routes(self, status_us: int, silent_stations: tuple[int, ...]) -> None:
+        if self._context.record_silent_stations(status_us, silent_stations):
+            self._context.count_branch("routes_changed_by_status")
+            self.schedule_forwarding()
+
     def handle_receipt(self, neighbor: int, receipt: m.CustodyReceipt) -> None:
         for key in receipt.keys:
             self._transfers.pop(key, None)

@@ -6,6 +6,8 @@ space in the buffer, and with volume on the outgoing contacts that brings it to 
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.budget import Budget, WaitingRelay, rank_relay
 from orbitsplit.protocol.access.download_server import PART_HEADER_BYTE_COUNT
@@ -40,6 +42,7 @@ class CarrierGateway:
             case m.DownloadRequest() if not self._context.device.is_transmitting(node):
                 self._add_request(self._downlink, node, message)
             case m.CustodyRequest():
+                self._forwarder.update_routes(message.status_us, message.silent_stations)
                 self._add_request(self._uplink, node, message)
             case m.CancelRequest():
                 self._uplink.waiting.pop(node, None)
@@ -130,6 +133,11 @@ class CarrierGateway:
     def _start_download(self, relay: WaitingRelay[m.DownloadRequest]) -> None:
         if (part := self._distributor.create_part(relay.request)) is None:
             return
+        latest = self._distributor.create_part(replace(relay.request, partial_version=-1))
+        if latest and latest.version > part.version:  # It replaces a partial one if it fits.
+            byte_count = len(latest.data) + PART_HEADER_BYTE_COUNT
+            booking = self._downlink.plan_transfer(relay, latest.version, byte_count, False)
+            part = latest if booking.byte_count == byte_count else part
         del self._downlink.waiting[relay.node]
         byte_count = len(part.data) + PART_HEADER_BYTE_COUNT
         booking = self._downlink.plan_transfer(relay, part.version, byte_count, is_urgent=False)

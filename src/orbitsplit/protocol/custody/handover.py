@@ -113,7 +113,13 @@ class Handover:
         upload.announce_contribution(uplink.destination)
         if needs_payload:
             request = m.CustodyRequest(
-                last_served_us, header, self._stored_count, 0, self._deadline_us
+                last_served_us,
+                header,
+                self._stored_count,
+                0,
+                self._deadline_us,
+                context.status_us,
+                context.silent_stations,
             )
             context.send(uplink.destination, request)
             repeat_us = context.now_us + context.timing.request_timeout_us

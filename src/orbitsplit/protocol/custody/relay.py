@@ -28,7 +28,6 @@ class CarriedRelay(Relay):
         self._retraining_us = 0  # when it trains on the version that it holds
         self._offered_version = -1  # with its last outcome
         self._base_end_us = 0  # no version after its last base is scheduled before this time
-        self._status_us = -1  # of the newest status that it has seen
         self._queries: dict[int, tuple[m.StatusQuery, int]] = {}  # by satellite, with their expiry
         self._offers: dict[int, tuple[int, Contact]] = {}  # by satellite: its version and downlink
         self._source, self._download_timeout_us = -1, 0
@@ -107,8 +106,7 @@ class CarriedRelay(Relay):
     def _receive_status(self, satellite: int, reply: m.StatusReply) -> None:
         context, environment = self._context, self._context.environment
         self._queries.pop(satellite, None)
-        if reply.confirmed_us > self._status_us:
-            self._status_us, context.silent_stations = reply.confirmed_us, reply.silent_stations
+        context.record_silent_stations(reply.confirmed_us, reply.silent_stations)
         byte_count = environment.learner.version_byte_count
         if downlink := self._plan.get_pass(satellite, context.node, context.now_us, byte_count):
             self._offers[satellite] = (reply.version, downlink)
