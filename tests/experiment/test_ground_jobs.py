@@ -54,6 +54,10 @@ def test_every_relay_contributes_despite_the_faults(reference):
     assert all(reference.node_table.is_server(row.satellite) for row in terms)
 
 
+def test_map_has_the_stations(reference):
+    assert (reference.path / "figures/map.csv").read_text().count("station-") == 3
+
+
 def test_lost_servers_are_replaced_by_empty_ones(reference):
     faults = [row for row in reference.read_events() if isinstance(row, FaultFired)]
     (loss,) = [row for row in faults if row.fault_index == 0]

@@ -64,6 +64,8 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             f"{node_table.satellite_count:,} satellites. Server optimiser: "
             f"{_describe_optimizer(run)}."
         )
+        if node_table.has_ground_core:
+            facts["Ground stations"] = format_number(len(node_table.stations))
         facts |= {
             "With the drain": format_number(end_s if has_stopped else None, "{:,.2f} h", HOUR_S),
             "Pass window": format_number(run.info["pass_window_s"], "{:,.0f} s"),
@@ -73,7 +75,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
         }
         tables = [
             _build_region_table(measures["regions"]),
-            _build_traffic_table(measures),
+            _build_traffic_table(measures, node_table.has_ground_core),
             _build_work_table(measures),
             _build_energy_table(run, measures["sensor_energy"]),
         ]
@@ -178,7 +180,7 @@ def _build_region_table(regions: list[dict[str, Any]]) -> Table:
     return Table("regions", "Regions", caption, rows)
 
 
-def _build_traffic_table(measures: dict[str, Any]) -> Table:
+def _build_traffic_table(measures: dict[str, Any], has_stations: bool) -> Table:
     by_kind = measures["bytes_by_kind"]
     kinds = dict.fromkeys(kind for counts in by_kind.values() for kind in counts)
     rows = [
@@ -187,6 +189,7 @@ def _build_traffic_table(measures: dict[str, Any]) -> Table:
         for tier, label in TIER_LABELS.items()
     ]
     caption = "Megabytes by kind of message. Crosslinks count every hop."
+    caption += " They include the links of stations and servers." * has_stations
     return Table("traffic", "Bytes per tier", caption, rows)
 
 

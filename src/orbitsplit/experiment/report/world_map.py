@@ -67,6 +67,7 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
     if settings.kind == "contact_plan":
         caption += "A contact plan has no orbits, so there are no ground tracks."
     else:
+        rows += _draw_stations(axes, run.info, entries)
         try:
             rows += _draw_satellites(axes, settings, entries)
             caption += f"Tracks are the first orbit of one satellite in each of up to {MAX_TRACK_COUNT} planes."
@@ -119,6 +120,21 @@ def _draw_graticule(axes: Axes) -> None:
     axes.spines[:].set(visible=True, color=GRAY)
     axes.tick_params(length=0)
     axes.grid()
+
+
+def _draw_stations(
+    axes: Axes, info: dict[str, Any], entries: list[tuple[Artist, str]]
+) -> list[dict[str, Any]]:
+    """Draw the ground stations, if any, add them to the legend `entries`, and return rows."""
+    if not (latitudes := info.get("station_latitudes_deg")):
+        return []
+    longitudes = wrap_longitude(np.array(info["station_longitudes_deg"]))
+    markers = axes.scatter(longitudes, latitudes, 28, "black", marker="^", lw=0, zorder=4)
+    entries.append((markers, "Ground stations"))
+    return [
+        _create_row(f"station-{index}", "", 0.0, *position)
+        for index, position in enumerate(zip(latitudes, longitudes, strict=True))
+    ]
 
 
 def _draw_satellites(
