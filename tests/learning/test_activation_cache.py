@@ -12,6 +12,7 @@ from orbitsplit.learning.models.stages import Chain
 
 FROZEN = describe_model("ResNet", "layer1") | {"model.frozen": ["stem", "layer1"]}
 ROW_BYTE_COUNT = 4 * 4 * 5 * 4 + 1
+CLIP_NORM = "InstanceNorm2d(2, eps=1e-12)"  # It undoes any scale of a clip.
 LAYERS = """
 class Function(Module):
     def __init__(self, function):
@@ -68,6 +69,12 @@ def test_memory_is_bounded(create_learner, monkeypatch, row_count, expected):
         ("torch.jit.trace(Tanh(), torch.ones(1))", True),
         ("BatchNorm2d(2, affine=False)", False),
         ("BatchNorm2d(2, affine=False, track_running_stats=False)", False),
+        (
+            f"Sequential({CLIP_NORM}, ReLU(), BatchNorm2d(2, affine=False, track_running_stats=False))",
+            False,
+        ),
+        (f"Sequential({CLIP_NORM}, Function(lambda x: x - x.mean(0)))", False),
+        (CLIP_NORM, True),
         ("Dropout(0.001)", False),
         ("Function(lambda x: x / x.max())", False),
         ("Function(lambda x: torch.where(x.max() > 100, 0, x))", False),
@@ -78,6 +85,12 @@ def test_memory_is_bounded(create_learner, monkeypatch, row_count, expected):
 def test_only_a_function_of_the_clip_is_cached(create_layer_learner, layer, is_cached):
     learner = create_layer_learner(layer, {"model.frozen": ["0"]})
     assert bool(learner.activation_cache) == is_cached
+
+
+@pytest.mark.parametrize("layer", ["x - x.mean(0)", "x / len(x)"])
+def test_front_is_judged_on_the_pooled_batch_of_central_training(create_layer_learner, layer):
+    settings = {"model.frozen": ["0"], "training.scheme": "central", "training.batch_size": 1}
+    assert not create_layer_learner(f"Function(lambda x: {layer})", settings).activation_cache
 
 
 def test_augmented_clips_are_not_cached(create_learner, train_version, write_factory, monkeypatch):

@@ -108,6 +108,9 @@ class _ModelCheck:
         self._plain_model = traced.split(Division())
         self._source = StepSource(self._plain_model, training, images, class_count)
         self._custom_layers = traced.list_custom_layers()
+        self._pools_batches = (
+            training.scheme == "central"
+        )  # Its front gets over `batch_size` clips.
 
     def load_findings(self, seed: int, create_module: Callable[[], nn.Module]) -> _Findings:
         """Compute them, unless another task has. Either way, the model is left in the same state."""
@@ -117,6 +120,7 @@ class _ModelCheck:
         structure = (
             self._settings,
             self._source.describe_sizes(),
+            self._pools_batches,
             [(name, type(each).__qualname__) for name, each in module.named_modules()],
             [(name, each.shape, each.dtype.str) for name, each in model.initial_tensors.items()],
             model.buffer_names,
@@ -204,21 +208,27 @@ class _ModelCheck:
         model, clips = self._traced.split(division), self._source.clips[: self._batch_size]
         initial = {name: value.astype(np.float32) for name, value in model.initial_tensors.items()}
         tensors = initial | {name: initial[name].copy() for name in model.front.layout.slices}
+        # Each half of the batch also runs beside other clips, since a layer may undo their scale.
         kept_count = (len(clips) + 1) // 2
-        moved_clips = np.concatenate([clips[kept_count:] * _OUTLIER_SCALE, clips[:kept_count]])
+        other_count = len(clips) - kept_count + self._pools_batches
+        others = self._source.clips[len(clips) :][:other_count] * _OUTLIER_SCALE
+        batches = [clips], [others, clips[:kept_count]], [clips[-kept_count:], others]
         seed_generators(0)
         digest = digest_generators()
         try:
-            expected, actual = (
+            expected, first, last = (
                 model.front.forward(each.transpose(0, 2, 3, 1).copy(), tensors, 0)[0]
-                for each in (clips, moved_clips)
+                for each in map(np.concatenate, batches)
             )
         except JobError:  # It accepts no outlier.
             return False
-        if digest_generators() != digest:
-            return False
-        return is_close(actual[-kept_count:], expected[:kept_count], _CACHE_TOLERANCE, 0) and all(
-            np.array_equal(tensors[name], initial[name]) for name in model.front.layout.slices
+        return (
+            digest_generators() == digest
+            and is_close(first[-kept_count:], expected[:kept_count], _CACHE_TOLERANCE, 0)
+            and is_close(last[:kept_count], expected[-kept_count:], _CACHE_TOLERANCE, 0)
+            and all(
+                np.array_equal(tensors[name], initial[name]) for name in model.front.layout.slices
+            )
         )
 
     def _select_division(self, reference: Reference) -> Division:
