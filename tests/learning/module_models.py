@@ -2,6 +2,7 @@
 
 import collections
 import random
+from types import SimpleNamespace
 
 import torch
 from torch import nn
@@ -104,6 +105,28 @@ class Flagged(Scripted):
         is_loud = bool(x.max() > 100)
         x = self.first(x)
         return self.classify(x / 100 if is_loud else x)
+
+
+class AttributeFlagged(Scripted):
+    def forward(self, x):
+        self.head.is_loud = bool(x.max() > 100)
+        return self.classify(self.first(x)) / (1 + self.head.is_loud)
+
+
+class Selecting(Scripted):
+    """`code` uses `choice`, which is the second of `options` only for a loud clip."""
+
+    def __init__(self, input_shape, class_count, code, options):
+        super().__init__(input_shape, class_count, "0")
+        self.other_head, self.other_gain = nn.Linear(3, class_count), nn.Parameter(-torch.ones(()))
+        source = (
+            "def forward(self, x):\n"
+            "    level = float(x.max())\n"
+            f"    choice = [{options}][level > 100]\n"
+            f"    return {code}"
+        )
+        exec(source, {"torch": torch, "SimpleNamespace": SimpleNamespace}, names := {})
+        self.function = names["forward"]
 
 
 _GLUE = [

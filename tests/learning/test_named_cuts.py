@@ -187,7 +187,8 @@ def test_invalid_cut_is_refused(create_learner, name, cut, message):
         ("self.gain * self.classify(self.first(self.gain * x))", "the tensor gain crosses"),
         ("self.classify(self.first(x)) + self.first.bias.sum()", "the tensor first.bias crosses"),
         ("torch.rand(()) * self.classify(self.first(x))", "the result of rand .* crosses"),
-        ("float(x.mean()) + self.classify(self.first(x))", "does not train as it does in PyTorch"),
+        ("float(x.mean()) + self.classify(self.first(x))", "a value that .* crosses"),
+        ("(1 + bool(x.max() > 100)) * self.classify(self.first(x))", "a value that .* crosses"),
         ("(self.classify(self.first(x)),) * 2", "must return one float32 tensor"),
         ("self.classify(self.first(x[0])[None].expand(len(x), -1, -1, -1))", "along the first"),
     ],
@@ -201,6 +202,7 @@ def test_other_value_that_crosses_is_refused(create_learner, code, message):
     ("name", "code", "message"),
     [
         ("Flagged", "0", "the variable 'is_loud' of Flagged.forward.* crosses"),
+        ("AttributeFlagged", "0", "the attribute 'head.is_loud' crosses"),
         (
             "Scripted",
             "self.classify((y := self.first(x)) + (x.mean() if y.max() > 100 else 0))",
@@ -214,3 +216,42 @@ def test_value_that_crosses_only_later_ends_the_job(create_learner, name, code, 
     model.compute_logits(tensors, clips)
     with pytest.raises(JobError, match=message):
         model.compute_logits(tensors, clips * 1e4)
+
+
+@pytest.mark.parametrize(
+    ("options", "code"),
+    [
+        ("1, 2", "choice * self.classify(self.first(x))"),
+        ("1, 2", "torch.mul(\n other=choice,\n input=self.classify(self.first(x)))"),
+        ("self.head, self.other_head", "choice(self.first(x).mean((2, 3)))"),
+        ("torch.tanh, torch.relu", "(y := self.classify(self.first(x))) + choice(y)"),
+        ("lambda y: y, lambda y: -y", "choice(self.classify(self.first(x)))"),
+        ("*[(lambda g: lambda: g)(level > 100)] * 2", "self.classify(self.first(x)) + choice()"),
+        ("SimpleNamespace(gain=level > 100)," * 2, "self.classify(self.first(x)) + choice.gain"),
+        ("self.gain, self.other_gain", "self.classify(self.first(x)) * choice"),
+        ("torch.tensor(1.0), torch.tensor(2.0)", "self.classify(self.first(x)) * choice"),
+    ],
+)
+def test_choice_of_a_rare_branch_before_the_cut_ends_the_job(create_learner, options, code):
+    model = create_learner(describe_model("Selecting", "first", code=code, options=options))
+    tensors, clips = model.parse_initial_tensors(), model.dataset.test_images[:4]
+    model.compute_logits(tensors, clips)
+    with pytest.raises(JobError, match=r"the variable 'choice' .* crosses"):
+        model.compute_logits(tensors, clips * 1e4)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "2 * self.classify(self.first(choice * x / (1 + level)))",
+        "self.classify(self.first(choice * x / (1 + level))) * (level := 2) * level",
+    ],
+)
+def test_variable_that_only_the_front_reads_does_not_cross(create_learner, code):
+    model = create_learner(describe_model("Selecting", "first", code=code, options="1, 2"))
+    clips = model.dataset.test_images[:4] * 1e4
+    module = module_models.Selecting(SHAPE, CLASS_COUNT, code, "1, 2")
+    tensors = model.parse_initial_tensors()
+    module.load_state_dict({name: torch.tensor(value) for name, value in tensors.items()})
+    expected = module(torch.tensor(clips)).detach()
+    np.testing.assert_allclose(model.compute_logits(tensors, clips), expected, atol=1e-5)

@@ -1,57 +1,89 @@
 """Reads the Python values that a `forward` holds at the cut, and will use after it."""
 
-import dis
-import functools
+import gc
 import sys
-from types import CodeType, FrameType
+from collections.abc import Container
+from types import FrameType
 from typing import Any
 
 import numpy as np
+import torch
+from torch import nn
 from torch.utils import _pytree as pytree
 
+from orbitsplit.learning.models.liveness import analyze_call
+from orbitsplit.learning.models.torch_bindings import join_names
+from orbitsplit.learning.models.torch_placeholders import Placeholder
 from orbitsplit.learning.models.torch_state import SCALAR_TYPES, is_library
 
-Variables = dict[str, object]  # comparable values, by their description
+Variables = dict[str, list[Any]]  # the leaves of each value, by its description
+_VALUE_TYPES = (*SCALAR_TYPES, np.generic)
 
 
-def read_variables(outer_frame: FrameType, output: Any) -> Variables:
-    """Return the scalars of `output`, and of the user's frames that `outer_frame` has called."""
-    variables: Variables = {"a Python value in the submodule's output": _list_scalars(output)}
+def read_variables(model: nn.Module, outer_frame: FrameType, output: Any) -> Variables:
+    """Return those of `model`, of `output`, and of the user's frames that `outer_frame` has called."""
+    variables = {"a Python value in the submodule's output": _list_leaves(output)}
+    for prefix, module in model.named_modules():
+        for key, value in vars(module).items():
+            if isinstance(value, _VALUE_TYPES):
+                variables[f"the attribute {join_names(prefix, key)!r}"] = _list_leaves(value)
     frame: FrameType | None = sys._getframe()
     while frame and frame is not outer_frame:
         if not is_library(frame.f_globals.get("__name__", "")):
             code, values = frame.f_code, frame.f_locals
             function = f"{code.co_qualname}, line {frame.f_lineno}"
-            variables[f"the branch that leads to {function}"] = frame.f_lasti
-            for name in sorted(_list_live_names(code, frame.f_lasti) & values.keys()):
-                variables[f"the variable {name!r} of {function}"] = _list_scalars(values[name])
+            live_names, operand_offsets = analyze_call(code, frame.f_lasti)
+            variables[f"the branch that leads to {function}"] = [frame.f_lasti]
+            variables[f"a value that is read from a tensor in {function}"] = [
+                any((code, offset) in Placeholder.read_sites for offset in operand_offsets)
+            ]
+            for name in sorted(live_names & values.keys()):
+                variables[f"the variable {name!r} of {function}"] = _list_leaves(values[name])
         frame = frame.f_back
     return variables
 
 
-def find_difference(first: Variables, second: Variables) -> str | None:
-    return next((key for key in first | second if first.get(key) != second.get(key)), None)
+def find_difference(actual: Variables, expected: Variables, back_ids: Container[int]) -> str | None:
+    """`expected` is from a pass on a placeholder. `back_ids` identify those of the back's tensors."""
+
+    def is_same(first: Any, second: Any) -> bool:
+        if first is second or id(second) in back_ids:
+            return first is second
+        if isinstance(second, Placeholder):  # Its use after the cut fails by itself.
+            return isinstance(first, torch.Tensor)
+        return _is_equal(first, second)
+
+    for key in actual | expected:
+        first, second = actual.get(key, []), expected.get(key, [])
+        if len(first) != len(second) or not all(map(is_same, first, second)):
+            return key
+    return None
 
 
-@functools.cache
-def _list_live_names(code: CodeType, offset: int) -> set[str]:
-    """Return the local variables that can be read after `offset`, also in an enclosing loop."""
-    instructions = list(dis.get_instructions(code))
-    for instruction in instructions:
-        if instruction.offset >= offset and "JUMP_BACKWARD" in instruction.opname:
-            offset = min(offset, instruction.argval)
-    return {
-        name
-        for each in instructions
-        if each.offset >= offset and each.opcode in (*dis.haslocal, *dis.hasfree)
-        if "LOAD" in each.opname
-        for name in (each.argval if isinstance(each.argval, tuple) else [each.argval])
-    }
-
-
-def _list_scalars(value: Any) -> list[object]:
+def _list_leaves(value: Any) -> list[Any]:
+    """Add the scalars that a leaf holds, as its attributes or in its closure."""
+    leaves = pytree.tree_leaves(value)
+    for leaf in [each for each in leaves if not isinstance(each, nn.Module | torch.Tensor)]:
+        members = [*getattr(leaf, "__dict__", {}).values()]
+        members += gc.get_referents(*getattr(leaf, "__closure__", None) or ())
+        leaves += [member for member in members if isinstance(member, _VALUE_TYPES)]
     return [
-        np.asarray(leaf).tobytes() if isinstance(leaf, np.ndarray | np.generic) else repr(leaf)
-        for leaf in pytree.tree_leaves(value)
-        if isinstance(leaf, (*SCALAR_TYPES, np.ndarray, np.generic))
+        each.tobytes() if isinstance(each, np.ndarray | np.generic) else each for each in leaves
     ]
+
+
+def _is_equal(first: Any, second: Any) -> bool:
+    """Return whether two objects, which each pass may have created anew, act alike."""
+    if type(first) is not type(second):
+        return False
+    if isinstance(first, torch.Tensor):
+        return (first.shape, first.dtype) == (second.shape, second.dtype) and torch.allclose(
+            first.to_dense(), second.to_dense(), 0, 0, equal_nan=True
+        )
+    if isinstance(first, nn.Module):
+        return not first.state_dict() and repr(first) == repr(second)
+    if isinstance(first, SCALAR_TYPES):
+        return repr(first) == repr(second)
+    return all(
+        getattr(first, key, None) == getattr(second, key, None) for key in ("__name__", "__code__")
+    )

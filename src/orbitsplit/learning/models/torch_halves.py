@@ -103,11 +103,12 @@ class ModuleCut:
     def run_front(self, clips: torch.Tensor) -> torch.Tensor:
         with _replace_entries(self._placeholders[False]):
             reached = self._run_until_cut(lambda: self._model(clips))
-        if self._has_variable_scalars:
-            with self._omit_front(len(clips), None) as placeholder:
-                expected = self._run_until_cut(lambda: self._model(placeholder))
-            if variable := find_difference(reached.variables, expected.variables):
-                raise CrossingError(f"{variable} crosses model.cut")
+            if self._has_variable_scalars:
+                back_ids = {id(each) for _, _, each in self._placeholders[False]}
+                with self._omit_front(len(clips), None) as placeholder:
+                    expected = self._run_until_cut(lambda: self._model(placeholder))
+                    if variable := find_difference(reached.variables, expected.variables, back_ids):
+                        raise CrossingError(f"{variable} crosses model.cut")
         return list_tensors(reached.output)[0]
 
     def _run_until_cut(self, run_model: Callable[[], object]) -> _CutReached:
@@ -115,8 +116,9 @@ class ModuleCut:
 
         def end_pass(call: Any, /, *arguments: Any, **keywords: Any) -> Any:
             output = call(*arguments, **keywords)
-            is_read = self._has_variable_scalars
-            raise _CutReached(output, read_variables(outer_frame, output) if is_read else {})
+            if not self._has_variable_scalars:
+                raise _CutReached(output, {})
+            raise _CutReached(output, read_variables(self._model, outer_frame, output))
 
         try:
             with intercept_calls([(self._module, end_pass)]):

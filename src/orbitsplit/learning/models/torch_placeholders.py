@@ -1,8 +1,11 @@
 """Tensors without values, which stand for what the other half of a model holds or computes."""
 
 import contextlib
+import sys
+import traceback
 from collections.abc import Iterator, Sequence
-from typing import Any
+from types import CodeType
+from typing import Any, ClassVar
 
 import torch
 from torch.utils import _pytree as pytree
@@ -23,6 +26,8 @@ class Placeholder(torch.Tensor):
     """
 
     is_allowed = False
+    # The code and offset of each frame, whenever Python has read a value while they were allowed
+    read_sites: ClassVar[set[tuple[CodeType, int]]] = set()
     origin: str
     value: Any
 
@@ -53,6 +58,9 @@ class Placeholder(torch.Tensor):
         origin = next(leaf.origin for leaf in leaves if isinstance(leaf, Placeholder))
         if not (cls.is_allowed or reads_only_metadata(function)):
             raise CrossingError(f"{origin} crosses model.cut")
+        if torch.Tag.data_dependent_output in function.tags:
+            frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+            cls.read_sites.update((frame.f_code, frame.f_lasti) for frame in frames)
         if function._schema.is_mutable and torch.Tag.inplace_view not in function.tags:
             return arguments[0]
         if reads_only_metadata(function):
@@ -75,6 +83,7 @@ def allow_placeholders() -> Iterator[None]:
             yield
     finally:
         Placeholder.is_allowed = was_allowed
+        Placeholder.read_sites.clear()
 
 
 def reads_only_metadata(operator: Any) -> bool:
