@@ -2,8 +2,9 @@
 
 import shutil
 
+import numpy as np
 import pytest
-from tests.data.array_studies import write_arrays, write_factory_study
+from tests.data.array_studies import ARRAYS, write_arrays, write_factory_study
 from tests.experiment.studies import (
     extend_study,
     get_digest,
@@ -17,6 +18,34 @@ from tests.experiment.studies import (
 from orbitsplit import InputError, evaluate_run, verify_run
 
 pytest.importorskip("torch")
+
+CLIP_FILE_FACTORY = """
+import os
+import numpy as np
+
+class Clips:
+    def __init__(self, indices):
+        self.indices = indices
+
+    def __len__(self):
+        return len(self.indices)
+
+    def __getitem__(self, position):
+        clip = np.load(f"clips/{{self.indices[position]}}.npy")
+        return clip * float(os.environ.get("GAIN", 1)), position % 4
+
+ORDER = {top_level}
+
+def create():
+    order = {order}
+    return {{"train": Clips(order[:280]), "test": Clips(order[280:])}}
+"""
+
+
+def write_clip_file_study(directory, top_level="np.arange(320)", order="ORDER"):
+    write_arrays(directory / "clips", dict(enumerate(ARRAYS["train_images"])))
+    files = {"clips.py": CLIP_FILE_FACTORY.format(top_level=top_level, order=order)}
+    return write_study(directory, 'data.factory = "clips.py:create"\n', files)
 
 
 def test_data_set_equals_its_arrays(tmp_path):
@@ -79,3 +108,41 @@ def test_sweep_converts_the_data_of_each_argument(tmp_path):
 def test_invalid_data_set_is_refused(tmp_path, changes, message):
     with pytest.raises(InputError, match=message):
         run_study(write_factory_study(tmp_path, **changes))
+
+
+def test_files_of_a_shared_conversion_are_inputs_of_each_job(tmp_path):
+    study = write_clip_file_study(tmp_path)
+    grid = 'base = "scenario.toml"\n[grid]\nseed = [1, 2]\n'
+    sweep_study(write_files(study, {"sweep.toml": grid}), process_limit=None)
+    np.save(study / "clips/1.npy", ARRAYS["train_images"][2])
+    for job in ("seed-1", "seed-2"):
+        assert len(list_input_names(study / "out/jobs" / job)) == 320 + 1
+        assert evaluate_run(study / "out/jobs" / job, split="train")["clip_count"] == 280
+    with pytest.raises(InputError, match=r"1\.npy"):
+        sweep_study(study, overrides={"stop.max_versions": 3})
+
+
+@pytest.mark.parametrize("name", ["top_level", "order"])
+def test_unseeded_split_is_refused(tmp_path, name):
+    # With one chunk, the process that converts the items also compares them.
+    expression = "np.random.default_rng().permutation(320)"
+    study = write_clip_file_study(tmp_path, **{name: expression})
+    source = (study / "clips.py").read_text()
+    (study / "clips.py").write_text(source.replace("280", "200"))
+    with pytest.raises(InputError, match="differs between two reads"):
+        run_study(study)
+
+
+def test_later_use_needs_the_same_splits(tmp_path, monkeypatch):
+    """The variable stands for the order of a set or of a directory's listing."""
+    study = write_clip_file_study(tmp_path, order="np.roll(ORDER, int(os.environ['SHIFT']))")
+    monkeypatch.setenv("SHIFT", "0")
+    run = run_study(study)
+    monkeypatch.setenv("SHIFT", "40")
+    for use_run in (lambda: evaluate_run(run), lambda: extend_study(study)):
+        with pytest.raises(InputError, match="other clips than at the job's start"):
+            use_run()
+    monkeypatch.setenv("SHIFT", "0")
+    monkeypatch.setenv("GAIN", "1.000001")  # as another CPU rounds
+    assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
+    get_digest(extend_study(study))

@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.data.clip_settings import ClipOrigin
-from orbitsplit.data.datasets import Labels, StoredSplit, check_scale, read_split
+from orbitsplit.data.datasets import Labels, Split, StoredSplit, check_scale, read_split
+from orbitsplit.data.split_samples import check_samples, sample_split
 from orbitsplit.errors import InputError
 from orbitsplit.inference.loading import Classifier, find_data_settings, load_classifier
 from orbitsplit.learning.metrics import compute_evaluation
@@ -48,6 +49,10 @@ def evaluate_run(
         else read_split(source, split, is_strict)
     )
     images, labels, _ = stored
+    if settings.factory:
+        mean, deviation = classifier.preprocessing.mean, classifier.preprocessing.standard_deviation
+        inputs = dataclasses.replace(images, mean=mean, deviation=deviation)
+        check_samples({split: sample_split(Split(inputs, labels))}, run.info)
     try:
         if is_strict or split != "test":
             _check_clips(classifier, split, stored, origin)

@@ -74,6 +74,7 @@ class Workspace:
         self.root = str(self.directory / artifacts.ROOT_NAME)
         self.policy: ReadPolicy | None = None  # for the paths outside it
         self.destination = ""  # of its artifacts
+        self.input_names: set[str] = set()  # of the opened files that this process has recorded
         # A continuation can add external paths, and stored inputs under an omitted directory.
         parents = map(Path, set(map(os.path.dirname, snapshot.files)))
         ancestors = {str(path) for parent in parents for path in (parent, *parent.parents)}
@@ -172,11 +173,15 @@ class Workspace:
                 reason = self._omitted.get(name) or self._omitted.get(f"{name}/")
                 if reason and not self._is_replaced_output(name):
                     self._store_denial(name, reason)
-            self._record_inputs(
-                {name: self._stamps[name][1] for name in self._stamps.keys() & names}
-            )
+            self.add_inputs(names)
         if self._denial[0]:
             raise InputError(self.denial)
+
+    def add_inputs(self, names: Iterable[str]) -> None:
+        """Record those of the launcher's paths that are files of the snapshot."""
+        inputs = {name: self._stamps[name][1] for name in self._stamps.keys() & names}
+        self.input_names.update(inputs)
+        self._record_inputs(inputs)
 
     def close(self) -> None:
         """After an error, the directory stays until `remove_orphaned_workspaces` has saved it."""

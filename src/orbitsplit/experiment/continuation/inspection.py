@@ -4,6 +4,7 @@ import itertools
 from pathlib import Path
 
 from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.data.split_samples import check_samples, sample_splits
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
@@ -24,6 +25,7 @@ from orbitsplit.simulation.world import World
 
 
 def inspect_job(world: World, run_directory: Path) -> Inspection:
+    check_factory_splits(world, run_directory)
     return Inspection(
         model_difference=find_model_difference(world, run_directory),
         migration_obstacle=find_migration_obstacle(world, Run(run_directory)),
@@ -32,6 +34,11 @@ def inspect_job(world: World, run_directory: Path) -> Inspection:
         or _has_record(run_directory)
         or count_copied_versions(run_directory) > 0,
     )
+
+
+def check_factory_splits(world: World, run_directory: Path) -> None:
+    if world.scenario.data.factory and (run_directory / RUN_FILE).exists():
+        check_samples(sample_splits(world.dataset), Run(run_directory).info)
 
 
 def find_model_difference(world: World, run_directory: Path) -> str:

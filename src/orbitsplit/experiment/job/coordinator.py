@@ -36,7 +36,10 @@ from orbitsplit.errors import (
     RestartError,
 )
 from orbitsplit.experiment.continuation.backup import release_rewound_records
-from orbitsplit.experiment.continuation.inspection import find_model_difference
+from orbitsplit.experiment.continuation.inspection import (
+    check_factory_splits,
+    find_model_difference,
+)
 from orbitsplit.experiment.continuation.replay import (
     ForkError,
     StartPoint,
@@ -125,6 +128,8 @@ def execute_job(
     started = (time.monotonic(), sum(os.times()[:4]))
     world, directory = build_isolated_world(scenario, cache_directory), run_directory.absolute()
     process_limit = choose_process_limit(world)
+    if resume:  # The launcher's check may have run on another machine.
+        check_factory_splits(world, directory)
     if resume and (difference := find_model_difference(world, directory)):  # since the launch
         raise InputError(f"the model has changed: {difference}")
     _create_directories(world, directory)

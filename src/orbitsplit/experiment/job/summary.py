@@ -13,6 +13,7 @@ from orbitsplit.backends.descriptions import format_ranges
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.data.preprocessing import describe_preprocessing
 from orbitsplit.data.skew import list_class_holders
+from orbitsplit.data.split_samples import sample_splits
 from orbitsplit.data.targets import get_stop_split
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.training_period import (
@@ -85,6 +86,9 @@ def describe_run(world: World) -> dict[str, Any]:
         "class_names": list(world.dataset.class_names),
         "class_holders": list_class_holders(world.dataset, world.partition, relays, world.sensors),
         "preprocessing": msgspec.to_builtins(describe_preprocessing(world.dataset)),
+        "split_samples": msgspec.to_builtins(
+            sample_splits(world.dataset) if world.scenario.data.factory else {}
+        ),
         "stop_split": get_stop_split(world.dataset),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "slot_ms": world.scenario.links.slot_ms,

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import hashlib
 import importlib
+import json
 import os
 import shutil
 import tempfile
@@ -31,6 +32,8 @@ from orbitsplit.user_code.workspace import get_workspace, watch_call
 
 CHUNK_ITEM_COUNT = 256
 COMPARED_ITEM_COUNT = 32  # of each split, in each task
+_INPUT_LIST_FILE = "inputs.json"  # the snapshot's files that the conversion has read
+_Result = tuple[NDArray[Any], set[str]]
 
 
 def load_job_dataset(scenario: Scenario, cache_directory: Path | None) -> Dataset:
@@ -56,20 +59,24 @@ def convert_datasets(
                 fcntl.lockf(lock, fcntl.LOCK_EX)  # Unlike `flock`, a forked child does not hold it.
                 if not directory.exists():
                     _write_arrays(source, splits, directory)
+                    source = _Source(settings, 1)  # It draws any unseeded split anew.
+            if workspace := get_workspace():
+                workspace.add_inputs(json.loads((directory / _INPUT_LIST_FILE).read_text()))
             for split in source.open_datasets().keys() & splits:
                 _compare_items(source, split, directory)
         yield directory
 
 
 class _Source:
-    def __init__(self, settings: Data) -> None:
+    def __init__(self, settings: Data, copy_index: int = 0) -> None:
+        """Each `copy_index` has its own copies of the user's modules."""
         self._roots = [Path(settings.root_path)] if settings.root_path else []
         if (workspace := get_workspace()) and workspace.policy:
             for root in self._roots:
                 workspace.policy.permit_paths(map(str, [root, *list_link_targets(root)]))
         seed_generators(CONSTRUCTION_SEED)
         self.factory = Factory(
-            "data.factory", str(settings.factory), settings.arguments, len(self._roots)
+            "data.factory", str(settings.factory), settings.arguments, len(self._roots), copy_index
         )
         digests = sorted(self.factory.modules.sources.digests.items())
         identity = repr((settings.factory, settings.arguments, self._roots, digests))
@@ -136,16 +143,19 @@ def _write_arrays(source: _Source, splits: Sequence[str], directory: Path) -> No
     staging = directory.with_suffix(".partial")
     shutil.rmtree(staging, ignore_errors=True)  # Its writer was killed.
     staging.mkdir()
+    input_names: set[str] = set()
     for split in sorted(source.open_datasets().keys() & splits):
-        labels = _write_clips(source, split, staging / f"{split}_images.npy")
+        labels, names = _write_clips(source, split, staging / f"{split}_images.npy")
         np.save(staging / f"{split}_labels.npy", labels)
+        input_names |= names
+    (staging / _INPUT_LIST_FILE).write_text(json.dumps(sorted(input_names)))
     if source.class_names is not None:
         np.save(staging / "class_names.npy", source.class_names)
     staging.rename(directory)
 
 
-def _write_clips(source: _Source, split: str, path: Path) -> NDArray[Any]:
-    """Return their labels."""
+def _write_clips(source: _Source, split: str, path: Path) -> _Result:
+    """Return their labels, and the inputs that the reading processes have recorded."""
     item_count = len(source.open_datasets()[split])
     first_clip, first_label = source.read_item(split, 0)
     if item_count * first_clip.nbytes > shutil.disk_usage(path.parent).free:
@@ -156,7 +166,7 @@ def _write_clips(source: _Source, split: str, path: Path) -> NDArray[Any]:
     shape = (item_count, *first_clip.shape)
     offset = np.lib.format.open_memmap(path, "w+", first_clip.dtype, shape).offset
 
-    def write_chunk(start: int) -> NDArray[Any]:
+    def write_chunk(start: int) -> _Result:
         labels = []
         with path.open("r+b") as stream:
             stream.seek(offset + start * first_clip.nbytes)
@@ -169,13 +179,18 @@ def _write_clips(source: _Source, split: str, path: Path) -> NDArray[Any]:
                     )
                 stream.write(clip.tobytes())
                 labels.append(label)
-        return np.array(labels)
+        workspace = get_workspace()
+        return np.array(labels), workspace.input_names if workspace else set()
 
     expected, starts = (
         _describe_item(first_clip, first_label),
         range(0, item_count, CHUNK_ITEM_COUNT),
     )
-    return np.concatenate(list(map_in_pool(write_chunk, starts, min(count_workers(), len(starts)))))
+    chunk_labels, input_names = [], set()
+    for labels, names in map_in_pool(write_chunk, starts, min(count_workers(), len(starts))):
+        chunk_labels.append(labels)
+        input_names |= names
+    return np.concatenate(chunk_labels), input_names
 
 
 def _describe_item(clip: NDArray[Any], label: NDArray[Any]) -> str:
@@ -183,7 +198,6 @@ def _describe_item(clip: NDArray[Any], label: NDArray[Any]) -> str:
 
 
 def _compare_items(source: _Source, split: str, directory: Path) -> None:
-    """Read some items again, which also records the files that they need as the job's inputs."""
     clips, labels = (
         np.load(directory / f"{split}_{name}.npy", "r") for name in ("images", "labels")
     )
@@ -198,5 +212,5 @@ def _compare_items(source: _Source, split: str, directory: Path) -> None:
             raise InputError(
                 f"{source.factory.description}: item {index} of {split!r} differs between two "
                 "reads. Each item is stored once, so move random transforms to augment_batch of "
-                "training.algorithm_factory"
+                "training.algorithm_factory, and draw a split from the global generators"
             )
