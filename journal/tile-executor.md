@@ -71,15 +71,16 @@ A ViT's matrix products run at 3.2 too, so for such models the ratio to the pool
 
 | Change | Gain |
 |---|---|
-| A cost model for the tile, in place of one limit on its largest buffer | Two LSTM layers: 0.8 to 1.2 or 1.5 times the pool. Their tiles had one row. Its first version stopped penalising a tile beyond the L3 cache, and so chose whole batches. |
-| Dropout's masks from a vectorised copy of PyTorch's generator, which takes 5.7 ns a value | A small transformer, with its softmax moved too: 1.43 to 2.74 times the pool |
+| A cost model for the tile, in place of one limit on its largest buffer | Two LSTM layers: from 0.80 to 1.16 times the pool. Their tiles had one row. The model's first version stopped penalising a tile beyond the L3 cache, and so chose whole batches. |
+| Dropout's masks from a vectorised copy of PyTorch's generator, which takes 5.7 ns a value, and a kernel for attention's softmax | A small transformer: from 1.43 to 2.74 times the pool |
 | Winograd's F(2x2, 5x5), on the same patches | 1.38 for three 5x5 layers |
-| Adjacent outputs as one pixel, below 16 output channels | A first layer of 8 channels fell from 29% of a step's tiled kernels to 4% of all |
-| A linear layer's gradient in the weight's own layout, without zeroing it again | With the row above, 1.45 to 1.78 times the pool for 2 million weights |
-| Convolutions recorded on two clips, with oneDNN | EfficientNet-B0's plan: 2 s to 0.34 s |
-| Each tensor quantised by itself, natively, instead of through a float64 vector | PENDING |
+| Adjacent outputs as one pixel below 16 output channels, and a linear layer's gradient in its weight's layout | Together, from 1.45 to 1.78 times the pool for a first layer of 8 channels before 2 million weights. They were not timed apart. |
+| Huge pages for the activations and the tiles | ResNet-8 1.17, CRNN at 64x128 1.12, MobileNetV3 1.06, ResNet-18 1.03. With a stage for each layer they had gained nothing. |
+| A large pointwise convolution as a linear layer, which transposes its weight once | timm's MobileNetV3 1.09, EfficientNet-B0 1.04 |
+| Convolutions recorded on two clips, with oneDNN | EfficientNet-B0's plan: from 2 s to 0.34 s |
+| Each tensor quantised by itself, natively, instead of through a float64 vector | QUANT |
 
-No gain, each within 4%: groups of 8 Winograd patches, patches stored contiguously (kept, because its strides are constants), longer bursts of prefetches, and halving or doubling any constant of the cost model.
+No gain, each within 4%: groups of 8 Winograd patches, patches stored contiguously (kept, because its strides are constants), longer bursts of prefetches, elementwise results in the memory of their input (1% to 3%), and halving or doubling any constant of the cost model.
 
 ## Code without a fixed graph
 
@@ -96,6 +97,39 @@ A probe operator that tested for checkpointing was counted by the checkpoint its
 
 ## Accuracy
 
-ACCURACY
+The error of the whole gradient against float64, relative to its norm, on five batches of 80 real clips:
+
+| Model | Median, ours | Median, PyTorch's float32 | Largest, ours | Largest, PyTorch's |
+|---|---|---|---|---|
+| ResNet-8 | 1.0e-3 | 2.0e-4 | 1.6e-3 | 1.3e-3 |
+| MobileNetV3 | 2.8e-6 | 2.2e-5 | 1.7e-5 | 1.1e-4 |
+| CRNN | 1.3e-6 | 6.2e-5 | 8.3e-5 | 9.3e-5 |
+| Three 5x5 layers | 4.9e-6 | 3.5e-5 | 2.5e-3 | 2.2e-3 |
+| ResNet-18 | 1.8e-6 | 4.6e-5 | 1.4e-2 | 1.4e-2 |
+
+The large errors are ties: a value crosses a ReLU's threshold. One Winograd convolution has an error of 9e-7, against 1.5e-7 for a direct one, so ResNet-8 crosses more of them than PyTorch does.
+The points 0, ±5/8 and ±3/2 would halve that, but constant patches would then lose their exactly equal outputs. They were not adopted.
+
+Ties also made the check reject the kernels for 1 of 5 seeds of a VGG and 2 of 4 of MobileNetV2, which then trained in PyTorch. One pair of perturbations had missed the tie in the first. In the second, PyTorch's own
+gradients moved by more than the limit of 3%. With up to three pairs, and a limit of 20% for gradients, none of 71 seeds of five models was rejected. A kernel with an error of 1% still is.
 
 2,500 random graphs, under random tiles and recomputation and in memory full of NaN, equal autograd in float64.
+
+## Whole jobs
+
+One run each on 4 vCPUs, with the fleet of `lab.toml`. The rate is that of versions 2 and 3, and the pool trained 32 relays directly afterwards. Nothing was tuned to these jobs, although the steps of the 32x32 models had been profiled.
+
+| Model | Clips a second | Times the pool | With start-up and verification, for 3 versions |
+|---|---|---|---|
+| VGG-like, 32x32 | 4,122 | 2.52 | 1.96 |
+| Transformer, 64x128 | 4,816 | 2.22 | 1.68 |
+| Transformer, 32x32 | 18,280 | 1.56 | 0.73 |
+| Conv1d, 64x128 | 9,745 | 1.56 | 0.98 |
+| timm's MobileNetV3, 32x32 (version 2 alone, before huge pages) | 5,676 | 1.38 | 0.63 for 2 versions |
+| Conv1d, 32x32 | 24,444 | 1.09 | 0.46 |
+| Two LSTM layers, 32x32 | 9,267 | 1.02 | 0.62 |
+
+The target of 2 is missed wherever the pool needs less than about 1 ms a clip, and by a model with a large payload. Outside the kernels a job costs about 90 us a clip, where the pool's whole Conv1d step takes 178.
+The LSTM's products alone take 225 us a clip at 3.6 multiplications a nanosecond, and oneDNN's fused cell is nearly as fast. With timm's MobileNetV3 the kernels were a quarter of the job's CPU time, and Linux 29%.
+
+SWEEP

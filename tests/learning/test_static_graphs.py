@@ -142,7 +142,7 @@ STATIC_BODIES = [
     "return self.norm(self.conv(self.norm(x)))",
     "return self.hooked(self.conv(x))",
     "return torch.cat([x, self.conv(x)], 2)",
-    "return torch.add(x, self.conv(x), alpha=2)",
+    "return torch.add(x, self.conv(x), alpha=2) + torch.mul(2, x) - torch.sub(1, x)",
     "return self.conv(x).mean((1, 2))",
     "return self.conv(x).mean(1).unsqueeze(1)",
     "return x - self.conv(x).mean(0, keepdim=True) + self.conv(x).sum() / 100",

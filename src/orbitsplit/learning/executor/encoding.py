@@ -26,7 +26,7 @@ from orbitsplit.units import round_up
 _GAP_VALUE_COUNT = 80  # Buffers that are a multiple of 4 KiB apart would share cache sets.
 _POINTER_VALUE_COUNT = 2  # A region of clips is addressed as float32 values too.
 _MAX_PREFETCH_RANGE_COUNT = 16
-_PREFETCH_RATE = 2048
+_PREFETCH_RATE = 2048  # so that the next tile has been requested after about half of this one
 
 _Address = tuple[Region, int, int]  # with the offset, and the step from one tile to the next
 

@@ -115,6 +115,7 @@ class Graph:
             return
         axes = merge_axes([view, term], term.list_axes())
         is_aligned = all(first == second for _, (first, second) in axes)
+        is_aligned &= view.buffer.is_batched == term.buffer.is_batched
         is_transposed = bool(axes) and max(axes[-1][1]) > 1
         if view.is_broadcast():
             self.emit_sum(self.get_accumulator(view), term, factor)

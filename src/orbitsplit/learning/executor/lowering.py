@@ -154,13 +154,10 @@ class _Lowering:
             return self._lower_counter(node, names)
         if (
             node.operator == aten.bernoulli_.float
-            and is_native(mask := node.outputs[0])
+            and is_native(node.outputs[0])
             and equals_pytorch()
         ):
-            view = self.views[mask] = create_recorded_view(mask, True)
-            return self.graph.instructions.append(
-                create_bernoulli(view.buffer, node.arguments["p"], self._order)
-            )
+            return self._lower_mask(node.outputs[0], node.arguments["p"])
         views = {}
         for value in node.list_inputs():
             if is_native(value) or value.name:
@@ -173,6 +170,10 @@ class _Lowering:
         views = {value: view for value, view in views.items() if value.constant is None}
         self.views |= TorchOperation(self.graph, node, views, self._order).compute_outputs()
         self.torch_operators.append(node.operator.overloadpacket.__name__)
+
+    def _lower_mask(self, mask: Value, probability: float) -> None:
+        view = self.views[mask] = create_recorded_view(mask, True)
+        self.graph.instructions.append(create_bernoulli(view.buffer, probability, self._order))
 
     def _lower_counter(self, node: Node, names: list[str]) -> None:
         value, *operands = node.arguments.values()

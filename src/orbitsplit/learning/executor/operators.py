@@ -149,7 +149,8 @@ def _subtract_from(graph: Graph, shapes: Shapes, left: View, right: Term, alpha:
 
 
 @_translate("mul", "neg")
-def _multiply(graph: Graph, shapes: Shapes, left: View, right: Term = -1.0) -> Outputs:
+def _multiply(graph: Graph, shapes: Shapes, left: Any, right: Any = -1.0) -> Outputs:
+    left, right = (left, right) if isinstance(left, View) else (right, left)
     return apply_affine(graph, left, right, 0.0)
 
 

@@ -99,13 +99,18 @@ def _build_builtin_model(
     if kernels.is_available():
         model = split_builtin_model(children, tensors, cut, frozen_names, buffer_names)
     else:
-        from orbitsplit.learning.models.torch_model import TracedModel, create_builtin_module
+        from orbitsplit.learning.models.torch_model import (
+            TracedModel,
+            create_builtin_module,
+            keep_channels_last,
+        )
 
         module = create_builtin_module(children, tensors)
         for name in names:
             module.get_parameter(name).requires_grad = False
         traced = TracedModel(module, cut, input_shape, class_count)
         model = traced.split(Division(frozen_names=tuple(frozen_names)))
+        keep_channels_last(model)
     return dataclasses.replace(model, flop_counts=count_builtin_flops(children, cut, names))
 
 

@@ -62,6 +62,13 @@ def create_builtin_module(children: Sequence[Child], tensors: Tensors) -> nn.Seq
     return model
 
 
+def keep_channels_last(model: SplitModel) -> None:
+    """That is faster in PyTorch, but only the built-in model is known to accept it."""
+    for stage in model.front.stages + model.back.stages:
+        if isinstance(stage, TorchStage):
+            stage.copy_batch = torch.Tensor.clone
+
+
 def create_user_module(
     settings: Model, input_shape: tuple[int, ...], class_count: int, seed: int
 ) -> nn.Module:

@@ -61,6 +61,7 @@ class TorchStage:
         frozen_names: Collection[str],
     ) -> None:
         self.needs_input_gradient = True
+        self.copy_batch: Callable[[torch.Tensor], torch.Tensor] = copy_to_default_layout
         # Seeding at each pass makes dropout independent of how sessions interleave. A chain's
         # other stages continue the stream, so it is independent of the division into stages too.
         self.seeds_forward = self.seeds_backward = True
@@ -153,7 +154,7 @@ class TorchStage:
         if context.root is not None:
             output_gradient = _convert_to_torch(gradient, self._output_shape)
             try:
-                propagate_gradient((context.root, copy_to_default_layout(output_gradient)))
+                propagate_gradient((context.root, self.copy_batch(output_gradient)))
             except (Exception, SystemExit) as error:
                 raise JobError(
                     f"the model's backward pass failed: {format_user_error(error)}"
@@ -179,7 +180,7 @@ class TorchStage:
                 self.enclose_training_pass if torch.is_grad_enabled() else contextlib.nullcontext
             )
             with enclose_pass(len(inputs)):
-                return self.call_layers(copy_to_default_layout(inputs))
+                return self.call_layers(self.copy_batch(inputs))
 
     def _call_layers(self, values: Any) -> Any:
         for layer in self.layers:
