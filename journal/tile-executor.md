@@ -78,7 +78,7 @@ A ViT's matrix products run at 3.2 too, so for such models the ratio to the pool
 | Huge pages for the activations and the tiles | ResNet-8 1.17, CRNN at 64x128 1.12, MobileNetV3 1.06, ResNet-18 1.03. With a stage for each layer they had gained nothing. |
 | A large pointwise convolution as a linear layer, which transposes its weight once | timm's MobileNetV3 1.09, EfficientNet-B0 1.04 |
 | Convolutions recorded on two clips, with oneDNN | EfficientNet-B0's plan: from 2 s to 0.34 s |
-| Each tensor quantised by itself, natively, instead of through a float64 vector | QUANT |
+| Each tensor quantised by itself, natively, instead of through a float64 vector | From 27 to 4.6 ms a round for 11 million values, with the same words |
 
 No gain, each within 4%: groups of 8 Winograd patches, patches stored contiguously (kept, because its strides are constants), longer bursts of prefetches, elementwise results in the memory of their input (1% to 3%), and halving or doubling any constant of the cost model.
 
@@ -117,7 +117,8 @@ gradients moved by more than the limit of 3%. With up to three pairs, and a limi
 
 ## Whole jobs
 
-One run each on 4 vCPUs, with the fleet of `lab.toml`. The rate is that of versions 2 and 3, and the pool trained 32 relays directly afterwards. Nothing was tuned to these jobs, although the steps of the 32x32 models had been profiled.
+One run each on 4 vCPUs, with the fleet of `lab.toml`. The rate is that of versions 2 and 3, and the pool trained 32 relays directly afterwards. The transformer, the LSTM and MobileNetV3 each prompted one change above.
+Nothing was tuned to the others.
 
 | Model | Clips a second | Times the pool | With start-up and verification, for 3 versions |
 |---|---|---|---|
@@ -132,4 +133,9 @@ One run each on 4 vCPUs, with the fleet of `lab.toml`. The rate is that of versi
 The target of 2 is missed wherever the pool needs less than about 1 ms a clip, and by a model with a large payload. Outside the kernels a job costs about 90 us a clip, where the pool's whole Conv1d step takes 178.
 The LSTM's products alone take 225 us a clip at 3.6 multiplications a nanosecond, and oneDNN's fused cell is nearly as fast. With timm's MobileNetV3 the kernels were a quarter of the job's CPU time, and Linux 29%.
 
-SWEEP
+The sweep of the three models, with and without masking, cut to one seed and 3 versions, from a cold start on 4 vCPUs. Other work on hosts, checks and plug-ins is in the new figures too.
+
+| Commit | Wall time, s | CPU time, s |
+|---|---|---|
+| 15c6c52e | 355 | 1,012 |
+| 74118cd6, before huge pages | 139 | 523 |
