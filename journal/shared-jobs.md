@@ -23,7 +23,7 @@ the disk. The job's object in the host survives, with the frames in transit and 
 longer turns detached bodies off. Victims are killed in turn, so a job needs one further process.
 
 Failed contacts still turn them off, because a packet can then be duplicated. Keeping such a body until its last copy arrives has
-no bound, since a paused hop can hold a copy for any time. Bulk frames are 8.4 of the satellites' 61 CPU-s in four field jobs, and about 4 without failed contacts. That
+no bound, since a paused hop can hold a copy for any time. Bulk frames are 8.4 of the satellites' 61 CPU-s in four field jobs, of which detached bodies might save half. That
 is 1.5% of the sweep, and was left.
 
 ## Plug-ins
@@ -44,7 +44,8 @@ a frame is only queued when it is read, and handled outside the poller. Otherwis
 The price is that a call which began earlier returns only after a later one. A job below a blocked one may so be preempted with it, which costs an attempt and no result.
 
 Hosts now get only a learner's numbers, and a merger without the user's code. They build no world, need no data set, and refuse to
-construct a factory. So they start sooner, and jobs with any models share them. The parent's disposable child for the first job's model is gone.
+construct a factory. So they start sooner, and jobs with any models share them. If one model is large enough for shared blobs, the hosts use that kind of connection for all: twelve jobs of three models
+had needed two sets of hosts, which do not fit 1,000 processes together with their pools. The parent's disposable child for the first job's model is gone.
 
 ## The pools of such jobs
 
@@ -79,6 +80,20 @@ jobs: twenty jobs of ten relays had ten workers for 32 cores.
 
 The peak PSS of the field sweep to 4,800 s, with 20 jobs at once on 32 vCPUs, was 9.3 GiB and 0.3 GiB of page tables, sampled every 14 s. The run was stopped
 in its second wave. A job's live objects grow by about 10 KB a version, from version 50 to 250 with ten relays. A whole week was not measured.
+
+## Result
+
+One run each, one after the other on 6 vCPUs. The later commit also has other work on rounds, plug-ins and models, and no gain here is of one change alone.
+On so few cores the process limit hardly binds, so the gain in idle time on 32 is missing.
+
+| Wall s, and CPU s | 15c6c52e | Now |
+|---|---|---|
+| Four field jobs to 4,800 s | 78, 416 | 53, 253 |
+| Three lab jobs of two versions | | 10, 47 |
+| Those with `examples/mixup.py` | 31, 139 | 19, 82 |
+| Those with three policies and a strategy instead, under a profiler | | 15, 66 |
+| Eight lab jobs with `--processes 1`, against 220 CPU-s for the release's default | | 28, 146 |
+| Twelve jobs of users' models, of one version | | 80, 432: 9% idle |
 
 ## Evidence
 

@@ -134,4 +134,5 @@ partition, and 15 to import `numpy.ma`, which the fork server now does once.
 A plug-in that imports PyTorch made each job's check, coordinator and verification import it, for 1.8 s each. The fork server now does so once.
 
 A fleet of 20,000 relays spent 7.3 s in its coordinator before the first slot: 3.4 for the plan's first hours, 0.9 for the nodes' directories and 0.6 for `run.json`.
-Those hours are now computed in parallel. Its 80 satellites had three of 24 processes, and did half of the work. They now get a third of the processes.
+Those hours are now computed in parallel, in 1.0 s. Version 0 comes after 6.4 and 7.2 s, against 7.6 for release 15c6c52e; directories are now the largest part, and one
+directory's entries cannot be created in parallel. The fleet's 80 satellites had three of 24 processes, and did half of the work. With a third of the processes, one job took 179 s instead of 272.

@@ -609,6 +609,30 @@ def test_jobs_of_one_process_share_a_pool_and_give_their_own_results(tmp_path):
         assert export_history(job.directory) == export_history(directory)
 
 
+@pytest.mark.parametrize("process_limit", [1, 16])
+def test_large_and_small_models_share_one_set_of_hosts(tmp_path, monkeypatch, process_limit):
+    def start_task(executor, task, start=LocalExecutor.start_task):
+        tasks.append(task)
+        start(executor, task)
+
+    tasks, path = [], tmp_path / "sweep.toml"
+    selector = write_plugins(tmp_path, "Selector")[0]
+    path.write_text(
+        f'base = "{TINY_SCENARIO_PATH}"\nstop.max_versions = 2\n[variants.small]\n'
+        f"[variants.own_pool]\n{selector}\n[variants.large]\nmodel.hidden_units = [4096]\n"
+    )
+    monkeypatch.setattr(LocalExecutor, "start_task", start_task)
+    sweep = orbitsplit.run_sweep(
+        path, tmp_path / "sweep", process_limit=process_limit, report=False
+    )
+    keys = [task.hosts_key for task in tasks if task.kind == "job" and task.hosts_key]
+    assert keys == keys[:1] * (2 if process_limit == 1 else 3)
+    assert [job.size.shares_blobs for job in sweep.jobs] == [False, False, True]
+    for job in sweep.jobs:
+        alone = orbitsplit.run_job(job.scenario, tmp_path / job.name, process_limit=1, report=False)
+        assert job.summary["final_digest"] == alone.summary["final_digest"]
+
+
 def test_every_kind_of_input_file_reaches_standing_hosts(runner, tmp_path):
     scenario = load_scenario([])
     build_world(scenario).plan.export_contacts(tmp_path / "plan.csv", "csv", 4 * 3600 * SECOND_US)

@@ -117,7 +117,7 @@ class BlobConnection(Connection):
 
 
 def can_share_blobs(world: World) -> bool:
-    """Return whether the job gains from `BlobConnection`. Jobs on the same hosts must agree."""
+    """Return whether the job gains from `BlobConnection`."""
     is_large = world.learner.version_byte_count >= MIN_SHARED_BYTE_COUNT
     return is_large and world.scenario.runtime.shared_memory
 

@@ -15,7 +15,17 @@ FLAGS_NAME = "open-hosts"
 RELEASE_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.01
 _PREFIX = "job-"
+_BLOB_SHARING_NAME = "shares-blobs"
 _PID_BITS = 24  # Linux's pids have at most 22.
+
+
+def record_blob_sharing(hosts_directory: Path) -> None:
+    """Tell the jobs that these hosts and their pool use `BlobConnection`, whatever a job's size."""
+    (hosts_directory / _BLOB_SHARING_NAME).touch()
+
+
+def has_blob_sharing(hosts_directory: Path) -> bool:
+    return (hosts_directory / _BLOB_SHARING_NAME).exists()
 
 
 def create_job_directory(hosts_directory: Path) -> int:

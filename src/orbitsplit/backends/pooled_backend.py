@@ -9,7 +9,6 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 from orbitsplit.backends.assignment import Assignment, write_assignment
-from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
@@ -17,6 +16,7 @@ from orbitsplit.backends.job_directories import (
     ASSIGNMENT_NAME,
     create_job_directory,
     get_job_directory,
+    has_blob_sharing,
 )
 from orbitsplit.backends.process_backend import IDLE_INTERVAL_S
 from orbitsplit.backends.socket_directory import open_short_path
@@ -36,7 +36,9 @@ class PooledBackend(InProcessBackend):
         world, _, run_directory = assignment
         self._handle_idle = handle_idle
         self._resources = ExitStack()
-        self._poller = self._resources.enter_context(closing(Poller(can_share_blobs(world))))
+        self._poller = self._resources.enter_context(
+            closing(Poller(has_blob_sharing(hosts_directory)))
+        )
         self.pool_cpu_time_s = 0.0
         with require_hosts_directory():
             job_id = create_job_directory(hosts_directory)

@@ -22,7 +22,6 @@ from orbitsplit.backends.assignment import (
     LearnerReader,
     write_assignment,
 )
-from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
@@ -34,6 +33,7 @@ from orbitsplit.backends.job_directories import (
     ASSIGNMENT_NAME,
     create_job_directory,
     get_job_directory,
+    has_blob_sharing,
     has_open_host,
     list_job_ids,
     set_host_flags,
@@ -60,21 +60,20 @@ class StandingSettings(NamedTuple):
     directory: Path  # for the sockets and the jobs' assignments
     host_count: int
     pool_size: PoolSize
-    shares_blobs: bool
     is_pool_lazy: bool  # A job with the user's code has workers of its own, so none may be needed.
 
 
 def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> None:
     """Start the hosts, and a pool for the jobs that train on `dataset`. Return when one exits."""
     forbid_factories()
-    directory, host_count, pool_size, shares_blobs, is_lazy = settings
+    directory, host_count, pool_size, is_lazy = settings
     pool = dataset and WorkerPool(
         PoolSettings(
             directory,
             pool_size,
             LearnerReader(directory, dataset).get_learner,
             None,
-            shares_blobs,
+            has_blob_sharing(directory),
             is_lazy,
         ),
         Poller(),
@@ -102,7 +101,7 @@ def _serve_jobs(settings: StandingSettings, index: int, stream: socket.socket) -
     stream.close()
     # Other jobs have work for every core, so a message need not preempt a step of training.
     lower_priority(idle_core=None)
-    poller = Poller(settings.shares_blobs)
+    poller = Poller(has_blob_sharing(settings.directory))
     request_wakeup = watch_syncs(poller)
     with open_short_path(settings.directory) as directory:
         create_peers = partial(UnixPeers, directory, index, poller, descriptor_count)
@@ -195,7 +194,9 @@ class StandingSpawner:
         world, placement, _ = self._assignment
         directory = self._job_directory
         size = choose_pool_size(count_cores(), placement.host_count, world.node_table.relay_count)
-        settings = PoolSettings(directory, size, world.get_learner, None, can_share_blobs(world))
+        settings = PoolSettings(
+            directory, size, world.get_learner, None, has_blob_sharing(self._directory)
+        )
         settings = settings._replace(count_allowed_workers=self._count_allowed_workers)
         pool = WorkerPool(settings, self.poller)
         with open_short_path(directory) as short_directory:

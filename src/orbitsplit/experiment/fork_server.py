@@ -24,7 +24,7 @@ import msgspec
 from msgspec.structs import replace
 
 from orbitsplit.backends.forking import fork_child
-from orbitsplit.backends.job_directories import release_job
+from orbitsplit.backends.job_directories import record_blob_sharing, release_job
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
 from orbitsplit.backends.socket_directory import SocketDirectory, remove_orphaned_socket_directories
 from orbitsplit.backends.step_progress import StepTimes
@@ -152,6 +152,8 @@ class ForkServer:
         """Return the standing hosts of `task`, which start if necessary."""
         if task.hosts_key not in self._hosts:
             directory, host_count = SocketDirectory(), count_standing_hosts(task, self._machine)
+            if task.size and task.size.shares_blobs:
+                record_blob_sharing(directory.path)
             pid, stream = self._fork_group(
                 lambda _: self._tasks.run_hosts(task, self._machine, directory.path)
             )

@@ -102,6 +102,7 @@ class Scheduler:
     _input_monitors: dict[str, InputMonitor] = field(default_factory=dict)
     _verification_counts: dict[str, int] = field(default_factory=dict)
     _has_current_figures: bool = False
+    _has_large_model: bool = False  # in any job that was checked before the first one started
     _verification_error: str = ""  # of the machine, so it is no violation
 
     def __post_init__(self) -> None:
@@ -150,6 +151,7 @@ class Scheduler:
         The report's figures of `sweep_directory` are drawn while the last jobs are verified. The
         remaining `checks` run beside the jobs, and raise InputError for an invalid one.
         """
+        self._has_large_model = any(job.size and job.size.shares_blobs for job in self.jobs)
         order = JobOrder({job.name: job.settings for job in self.jobs})
         key_indices: dict[str, int] = {}  # by `hosts_key`, in order of appearance
         hosts_indices: dict[str, int] = {}  # by job
@@ -230,6 +232,10 @@ class Scheduler:
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
         pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
+        hosts_key = self._get_hosts_key(job) if is_job and self.is_sweep else ""
+        size = job.size if is_job else None
+        if size and hosts_key:
+            size = msgspec.structs.replace(size, shares_blobs=self._shares_blobs(job))
         return Task(
             kind=kind,
             directory=str(directory),
@@ -246,8 +252,8 @@ class Scheduler:
             has_current_figures=kind == "report" and self._has_current_figures,
             has_current_verdicts=kind == "report"
             and all(other.verdict and other.verdict.passed for other in self.jobs),
-            size=job.size if is_job else None,
-            hosts_key=self._get_hosts_key(job) if is_job and self.is_sweep else "",
+            size=size,
+            hosts_key=hosts_key,
             # The user's code may block. A job that is only slow loses at most one attempt.
             is_preemptible=kind in ("check", "job")
             and len(self.jobs) > 1
@@ -302,7 +308,7 @@ class Scheduler:
             return ""
         # The workers inherit one data set, and PyTorch if the fork server has imported it.
         values = (
-            (size.satellite_count, size.relay_count, size.shares_blobs, size.uses_pytorch),
+            (size.satellite_count, size.relay_count, self._shares_blobs(job), size.uses_pytorch),
             (
                 job.inputs.get("sha256(data.path)"),
                 data.synthetic,
@@ -312,6 +318,11 @@ class Scheduler:
             scenario.model.get_initial_moments(),
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
+
+    def _shares_blobs(self, job: ScheduledJob) -> bool:
+        """Hosts that pass a large model's blobs as descriptors can serve the smaller models too."""
+        is_large = self._has_large_model or bool(job.size and job.size.shares_blobs)
+        return is_large and job.scenario.runtime.shared_memory
 
     def _can_share_processes(self, size: JobSize) -> bool:
         """A job of one process shares only the workers, which run none of the user's code."""

@@ -120,9 +120,7 @@ def run_hosts(task: Task, machine: Resources, directory: Path) -> None:
             choose_standing_pool(task, machine),
         )
         run_standing_hosts(
-            StandingSettings(
-                directory, host_count, pool_size, size.shares_blobs, size.runs_user_code
-            ),
+            StandingSettings(directory, host_count, pool_size, size.runs_user_code),
             dataset,
         )
 
