@@ -27,6 +27,7 @@ import orbitsplit
 from orbitsplit.backends import process_backend
 from orbitsplit.backends.assignment import Assignment, AssignmentReader, write_assignment
 from orbitsplit.backends.host_process import JOBS_PER_COLLECTION
+from orbitsplit.backends.job_directories import has_open_host
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.local_executor import LocalExecutor
@@ -664,3 +665,9 @@ def test_every_kind_of_input_file_reaches_standing_hosts(runner, tmp_path):
         assert summary["final_digest"] == run_separate_job(
             variants[index], tmp_path / f"alone-{index}"
         )
+
+
+def test_flags_that_vanish_during_their_check_show_no_open_host(tmp_path, monkeypatch):
+    """The fork server deletes the directory of lost hosts while their jobs close."""
+    monkeypatch.setattr(Path, "exists", lambda _: True)
+    assert not has_open_host(tmp_path / "deleted")

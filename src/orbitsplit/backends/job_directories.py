@@ -53,8 +53,10 @@ def clear_host_flag(job_directory: Path, host: int) -> None:
 
 
 def has_open_host(job_directory: Path) -> bool:
-    path = job_directory / FLAGS_NAME
-    return path.exists() and any(path.read_bytes())
+    try:
+        return any((job_directory / FLAGS_NAME).read_bytes())
+    except FileNotFoundError:  # No host has seen the job, or all have been killed.
+        return False
 
 
 def release_job(hosts_directory: Path, coordinator_pid: int, was_killed: bool) -> bool:
