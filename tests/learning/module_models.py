@@ -113,6 +113,10 @@ class AttributeFlagged(Scripted):
         return self.classify(self.first(x)) / (1 + self.head.is_loud)
 
 
+class Settings(dict):
+    __getattr__ = dict.__getitem__  # An absent attribute raises KeyError.
+
+
 class Selecting(Scripted):
     """`code` uses `choice`, which is the second of `options` only for a loud clip."""
 
@@ -125,7 +129,7 @@ class Selecting(Scripted):
             f"    choice = [{options}][level > 100]\n"
             f"    return {code}"
         )
-        exec(source, {"torch": torch, "SimpleNamespace": SimpleNamespace}, names := {})
+        exec(source, globals() | {"SimpleNamespace": SimpleNamespace}, names := {})
         self.function = names["forward"]
 
 

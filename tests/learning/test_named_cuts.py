@@ -255,3 +255,9 @@ def test_variable_that_only_the_front_reads_does_not_cross(create_learner, code)
     module.load_state_dict({name: torch.tensor(value) for name, value in tensors.items()})
     expected = module(torch.tensor(clips)).detach()
     np.testing.assert_allclose(model.compute_logits(tensors, clips), expected, atol=1e-5)
+
+
+def test_settings_with_their_own_attribute_lookup_do_not_cross(create_learner):
+    code, options = "self.classify(self.first(x)) * choice.gain", "*[Settings(gain=2)] * 2"
+    model = create_learner(describe_model("Selecting", "first", code=code, options=options))
+    assert model.compute_logits(model.parse_initial_tensors(), model.dataset.test_images[:4]).all()

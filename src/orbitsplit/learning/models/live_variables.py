@@ -1,9 +1,10 @@
 """Reads the Python values that a `forward` holds at the cut, and will use after it."""
 
 import gc
+import inspect
 import sys
 from collections.abc import Container
-from types import FrameType
+from types import FrameType, FunctionType
 from typing import Any
 
 import numpy as np
@@ -64,8 +65,9 @@ def _list_leaves(value: Any) -> list[Any]:
     """Add the scalars that a leaf holds, as its attributes or in its closure."""
     leaves = pytree.tree_leaves(value)
     for leaf in [each for each in leaves if not isinstance(each, nn.Module | torch.Tensor)]:
-        members = [*getattr(leaf, "__dict__", {}).values()]
-        members += gc.get_referents(*getattr(leaf, "__closure__", None) or ())
+        members = [*vars(leaf).values()] if type(leaf).__dictoffset__ else []
+        if isinstance(leaf, FunctionType):
+            members += gc.get_referents(*leaf.__closure__ or ())
         leaves += [member for member in members if isinstance(member, _VALUE_TYPES)]
     return [
         each.tobytes() if isinstance(each, np.ndarray | np.generic) else each for each in leaves
@@ -84,6 +86,6 @@ def _is_equal(first: Any, second: Any) -> bool:
         return not first.state_dict() and repr(first) == repr(second)
     if isinstance(first, SCALAR_TYPES):
         return repr(first) == repr(second)
-    return all(
+    return not (inspect.isroutine(first) or inspect.isclass(first)) or all(
         getattr(first, key, None) == getattr(second, key, None) for key in ("__name__", "__code__")
     )
