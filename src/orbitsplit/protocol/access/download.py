@@ -6,7 +6,7 @@ from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import VersionPart
 
 # A file and its digest. The relays of one process get the same immutable object.
-_last_hashed = [b"", b""]
+_last_hashed: list[bytes | None] = [None, None]
 
 
 class Download:
@@ -33,9 +33,9 @@ class Download:
         if part is None or part.info is None or len(file) < part.byte_count:
             return None
         self.version, self._parts = -1, Parts()
-        if file is not _last_hashed[0]:
-            _last_hashed[:] = file if type(file) is bytes else b"", compute_digest(file)
-        check_invariant(
-            _last_hashed[1] == part.info.digest, "a downloaded version differs from its digest"
-        )
+        hashed_file, digest = _last_hashed
+        if file is not hashed_file:
+            digest = compute_digest(file)
+            _last_hashed[:] = (file, digest) if type(file) is bytes else (None, None)
+        check_invariant(digest == part.info.digest, "a downloaded version differs from its digest")
         return part.info, file, self._next_version_us
