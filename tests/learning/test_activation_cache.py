@@ -41,13 +41,15 @@ def front_clip_counts(monkeypatch):
     return counts
 
 
-@pytest.mark.parametrize("scheme", ["merged", "splitfed_v1"])
+@pytest.mark.parametrize(
+    "settings", [{"training.scheme": "splitfed_v1"}, {"training.steps_per_round": 6}]
+)
 def test_cache_changes_no_bit(
-    create_learner, train_version, monkeypatch, front_clip_counts, scheme
+    create_learner, train_version, monkeypatch, front_clip_counts, settings
 ):
-    cached = create_learner(FROZEN | {"training.scheme": scheme})
+    cached = create_learner(FROZEN | settings)
     monkeypatch.setattr(activation_cache, "MAX_BYTE_COUNT", 0)
-    plain = create_learner(FROZEN | {"training.scheme": scheme})
+    plain = create_learner(FROZEN | settings)
     file, update = train_version(plain)
     expected = bytes(update.payload), plain.evaluate(file).loss
     for _ in range(2):

@@ -17,6 +17,7 @@ from orbitsplit.learning.layout import Array, FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, Chain, SplitModel, concatenate_batch
 
 MAX_BYTE_COUNT = 1 << 30  # of one job on one machine
+DENSE_BLOCK_SIZE = 64  # An evaluation needs the memory of as many clips.
 _MAX_CLIP_COUNT = 1 << 24  # Float32 holds each smaller index.
 
 
@@ -66,8 +67,10 @@ class ActivationCache:
     ) -> None:
         """`train_images` are in the front's order, or None if a sensor augments them."""
         self._front, self._train_images = model.front, train_images
-        self._tensors = model.front.layout.view_tensors(
-            model.front.layout.flatten_tensors(initial_tensors)
+        vector = model.front.layout.flatten_tensors(initial_tensors)
+        self._tensors, self._initial_bytes = (
+            model.front.layout.view_tensors(vector),
+            vector.tobytes(),
         )
         self._rows: dict[int, _SharedRows] = {}  # by the `id` of a set of images
         self._image_sets = [*evaluation_sets, *([] if train_images is None else [train_images])]
@@ -78,11 +81,19 @@ class ActivationCache:
                 self._rows[id(images)] = _SharedRows(len(images), value_count)
                 self.byte_count += byte_count
 
-    def create_training_front(self, batch_size: int) -> tuple[Chain, Images] | None:
-        """Return a front that takes the clips' indices, and those as its images, if they fit."""
+    def create_training_front(
+        self, batch_size: int, version_clip_count: int
+    ) -> tuple[Chain, Images] | None:
+        """Return a front that takes the clips' indices, and those as its images, if they fit.
+
+        Large blocks read the weights less often, but waste work if a version trains on few clips.
+        """
         if self._train_images is None or not (rows := self._rows.get(id(self._train_images))):
             return None
-        stage = _CachedStage(self._front, self._train_images, rows, batch_size, self._is_initial)
+        # One version would then compute most of the small blocks anyway.
+        is_dense = version_clip_count * batch_size >= len(self._train_images)
+        block_size = max(batch_size, DENSE_BLOCK_SIZE) if is_dense else batch_size
+        stage = _CachedStage(self._front, self._train_images, rows, block_size, self._is_initial)
         indices = np.arange(len(self._train_images), dtype=np.float32).reshape(-1, 1, 1, 1)
         return Chain([stage], self._tensors, self._tensors, frozen_stage_count=1), indices
 
@@ -103,6 +114,9 @@ class ActivationCache:
 
     def _is_initial(self, tensors: Tensors) -> bool:
         """No step changes the front's buffers, but a merge could."""
+        vector = next((tensors[name].base for name in self._tensors), None)  # that of a session
+        if isinstance(vector, np.ndarray) and vector.nbytes == len(self._initial_bytes):
+            return vector.tobytes() == self._initial_bytes
         return all(
             tensors[name].tobytes() == each.tobytes() for name, each in self._tensors.items()
         )

@@ -259,7 +259,9 @@ class Learner:
     def setup(self) -> TrainingSetup:
         training, strategy, dataset = self._scenario.training, self._scenario.strategy, self.dataset
         model, (images, labels), cache = self._model, self.train_clips, self.activation_cache
-        if cache and (cached := cache.create_training_front(training.batch_size)):
+        clip_count = self._relay_count * training.sensors_per_round * training.batch_size
+        clip_count *= training.steps_per_round
+        if cache and (cached := cache.create_training_front(training.batch_size, clip_count)):
             model, images = dataclasses.replace(model, front=cached[0]), cached[1]
         return TrainingSetup(
             training,
@@ -368,7 +370,7 @@ class Learner:
     def compute_logits(
         self, tensors: Tensors, images: Images, map_batches: BatchMapper = map
     ) -> FloatArray:
-        tensors = add_remainders(tensors, self._model.exact_names)
+        tensors = add_remainders(self.version_format.omit_frozen(tensors), self._model.exact_names)
         tensors = {name: np.asarray(value, np.float32) for name, value in tensors.items()}
         front, back = self._model.front, self._model.back
 

@@ -51,10 +51,10 @@ class VersionFormat:
 
     def parse_version(self, file: Buffer) -> Tensors:
         """Return the tensors that are not frozen, of a whole or a partial version."""
-        return self._omit_frozen(parse_tensors(file))
+        return self.omit_frozen(parse_tensors(file))
 
     def format_version(self, tensors: Tensors) -> bytes:
-        file = format_tensors(self._omit_frozen(tensors))
+        file = format_tensors(self.omit_frozen(tensors))
         if not self.frozen_names:
             return file
         whole_hash = self._frozen_hash.copy()
@@ -65,13 +65,13 @@ class VersionFormat:
     def _frozen_hash(self) -> Any:
         return hashlib.sha256(self.frozen_part.data)
 
-    def _omit_frozen(self, tensors: Tensors) -> Tensors:
+    def omit_frozen(self, tensors: Tensors) -> Tensors:
         return {name: value for name, value in tensors.items() if name not in self._entries}
 
     def _format_header(self, tensors: Tensors) -> bytes:
         """Return the start of a whole file, padded so that the other tensors are aligned."""
         frozen_byte_count = self._frozen_byte_count
-        entries = json.loads(bytes(split_file(format_tensors(self._omit_frozen(tensors)))[0]))
+        entries = json.loads(bytes(split_file(format_tensors(self.omit_frozen(tensors)))[0]))
         for entry in entries.values():
             entry["data_offsets"] = [frozen_byte_count + offset for offset in entry["data_offsets"]]
         header = json.dumps(entries | self._entries, separators=(",", ":")).encode()
