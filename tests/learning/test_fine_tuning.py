@@ -171,3 +171,16 @@ def test_plan_lists_the_cuts_with_the_costs_of_their_jobs(frozen):
     memory = [entry["sensor_memory_bytes"] for entry in plan["cuts"]]
     assert memory == sorted(memory)
     assert '"layer1" ' in format_preview(plan)
+
+
+def test_plan_warns_if_the_trace_fails(write_model):
+    definitions = """
+        class Even(Module):
+            def forward(self, x):
+                assert len(x) % 2 == 0
+                return x.flatten(1)
+        """
+    factory = write_model("Sequential(Even(), Linear(144, 4))", definitions)
+    plan = orbitsplit.plan_job(TINY_SCENARIO, overrides={"model.factory": factory})
+    assert plan["cuts"] == []
+    assert "the valid cuts cannot be listed" in format_preview(plan)

@@ -153,6 +153,12 @@ def test_name_of_a_child_equals_its_number(create_learner, train_version, write_
     assert files[0] == files[1] == files[2]
 
 
+def test_address_of_a_replaced_buffer_is_not_mistaken_for_it():
+    model = module_models.Transformer(SHAPE, CLASS_COUNT)
+    for _ in range(10):
+        assert {"patches", "layers.0", "head"} <= set(trace_model(model, SHAPE).list_valid_cuts())
+
+
 def test_tensors_of_the_outer_module_go_to_the_half_that_uses_them(create_learner):
     model = create_learner(describe_model("Transformer", "layers.0"))._model
     assert {"token", "level", "layers.0.norm.bias"} <= model.front.layout.slices.keys()

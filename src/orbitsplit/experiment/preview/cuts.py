@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from orbitsplit.errors import InputError
 from orbitsplit.learning.codecs import create_activation_codec
 from orbitsplit.learning.models.building import list_cut_costs
 from orbitsplit.learning.models.cut_costs import CutCost
@@ -10,17 +11,21 @@ from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.simulation.world import World
 
 
-def describe_cuts(world: World) -> list[dict[str, Any]]:
+def describe_cuts(world: World) -> tuple[list[dict[str, Any]], list[str]]:
+    """Also return warnings. A cut between the children of an `nn.Sequential` needs no such trace."""
     scenario, dataset = world.scenario, world.dataset
-    costs = list_cut_costs(
-        scenario.model,
-        dataset.train_images,
-        dataset.class_count,
-        scenario.seed,
-        scenario.training.batch_size,
-        world.learner.version_format.frozen_names,
-    )
-    return [_describe_cut(world, cost) for cost in costs]
+    try:
+        costs = list_cut_costs(
+            scenario.model,
+            dataset.train_images,
+            dataset.class_count,
+            scenario.seed,
+            scenario.training.batch_size,
+            world.learner.version_format.frozen_names,
+        )
+    except InputError as error:
+        return [], [f"the valid cuts cannot be listed: {error}"]
+    return [_describe_cut(world, cost) for cost in costs], []
 
 
 def _describe_cut(world: World, cost: CutCost) -> dict[str, Any]:

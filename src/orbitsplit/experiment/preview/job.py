@@ -56,6 +56,7 @@ def preview_scenario(
     crosslinks["cut_off"] = summarize_cut_off_relays(world, contacts, horizon_us)
     is_on_ground = world.node_table.has_ground_core
     ground = summarize_carriers(world, contacts, horizon_us) if is_on_ground else None
+    cuts, cut_warnings = describe_cuts(world)
     preview = {
         "satellite_count": world.node_table.satellite_count,
         "relay_count": world.node_table.relay_count,
@@ -73,7 +74,7 @@ def preview_scenario(
         **({"ground": ground} if ground else {}),
         "skew": summarize_skew(world.dataset, world.partition, world.relays, world.sensors),
         "model": world.learner.describe_model(),
-        "cuts": describe_cuts(world),
+        "cuts": cuts,
         "bytes": estimate_traffic(world),
         "waits": _summarize_waits(world, cycles),
         "wait_bound": None if ground else _summarize_wait_bound(world, contacts, horizon_us),
@@ -81,7 +82,7 @@ def preview_scenario(
         "three_window_promise": _assess_promise(world, cycles, crosslinks, ground),
     }
     capacity_warnings = list_capacity_warnings(world, process_limit, machine)
-    return preview | {"warnings": capacity_warnings + _list_warnings(world, preview)}
+    return preview | {"warnings": capacity_warnings + _list_warnings(world, preview) + cut_warnings}
 
 
 def _summarize_regions(world: World, cycles: RelayCycles) -> list[dict[str, Any]]:
