@@ -302,6 +302,13 @@ def test_static_submodules_of_other_code_run_on_kernels(
     assert (len(calls) - front_count) / 2 == call_count  # The guard repeats the step of seed 0.
 
 
+def test_only_an_evaluation_without_a_plan_may_modify_tensors(create_model):
+    body = "if len(x) == 3:\n    self.average += 1\nreturn self.conv(x)"
+    back = split_model(create_model(body), 1, SHAPE).back
+    assert back.list_mutable_names([4, 5]) == []
+    assert "1.average" in back.list_mutable_names([4, 3])
+
+
 def test_a_mask_is_drawn_natively_and_a_profiler_changes_no_plan(create_model):
     with cProfile.Profile():
         split = split_model(create_model("return self.dropout(self.conv(x))"), 1, SHAPE)

@@ -374,7 +374,11 @@ class Learner:
         tensors = {name: np.asarray(value, np.float32) for name, value in tensors.items()}
         front, back = self._model.front, self._model.back
 
-        mutable_names = tensors.keys() & {*front.exposed_names, *back.exposed_names}
+        batches = list_batches(len(images), EVALUATION_BATCH_SIZE)
+        clip_counts = {batch.stop - batch.start for batch in batches}
+        mutable_names = tensors.keys() & {
+            name for half in (front, back) for name in half.list_mutable_names(clip_counts)
+        }
 
         def copy_tensors() -> Tensors:
             return tensors | {name: tensors[name].copy() for name in mutable_names}
@@ -395,7 +399,6 @@ class Learner:
             )
             return logits[:0] if has_change else logits
 
-        batches = list_batches(len(images), EVALUATION_BATCH_SIZE)
         logits = list(map_batches(compute_independent_logits, batches))
         if not all(map(len, logits)):
             logits = list(map(functools.partial(compute_logits, copy_tensors()), batches))

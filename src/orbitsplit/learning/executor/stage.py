@@ -79,8 +79,8 @@ class TiledStage:
                 self.plans[key] = str(error)
         return self.plans[key]
 
-    def has_plan(self, clip_count: int) -> bool:
-        return not isinstance(self.get_plan(clip_count, True), str)
+    def has_plan(self, clip_count: int, is_training: bool = True) -> bool:
+        return not isinstance(self.get_plan(clip_count, is_training), str)
 
     def record_streams(self) -> None:
         self.fallback.record_streams()

@@ -288,6 +288,18 @@ class Chain:
             unused_names |= gradients.keys() - gradients.fetched_names
         return parameter_gradient, result
 
+    def list_mutable_names(self, clip_counts: Collection[int]) -> list[str]:
+        """Return the tensors that `evaluate` may modify, on batches of those sizes."""
+        return [
+            name
+            for stage in self.stages
+            if not (
+                hasattr(stage, "has_plan")
+                and all(stage.has_plan(count, False) for count in clip_counts)
+            )
+            for name in getattr(stage, "exposed_names", ())
+        ]
+
     def evaluate(self, inputs: FloatArray, tensors: Tensors) -> FloatArray:
         """Return the output in evaluation mode."""
         tensors = tensors | self._frozen_tensors
