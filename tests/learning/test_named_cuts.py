@@ -234,6 +234,13 @@ def test_value_that_crosses_only_later_ends_the_job(create_learner, name, code, 
         ("lambda y: y, lambda y: -y", "choice(self.classify(self.first(x)))"),
         ("*[(lambda g: lambda: g)(level > 100)] * 2", "self.classify(self.first(x)) + choice()"),
         ("SimpleNamespace(gain=level > 100)," * 2, "self.classify(self.first(x)) + choice.gain"),
+        pytest.param(
+            "SimpleNamespace(gains=[1]), SimpleNamespace(gains=[2])",
+            "self.classify(self.first(x)) * choice.gains[0]",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="only scalar attributes count"
+            ),
+        ),
         ("self.gain, self.other_gain", "self.classify(self.first(x)) * choice"),
         ("torch.tensor(1.0), torch.tensor(2.0)", "self.classify(self.first(x)) * choice"),
     ],
