@@ -95,6 +95,9 @@ On so few cores the process limit hardly binds, so the gain in idle time on 32 i
 | Eight lab jobs with `--processes 1`, against 220 CPU-s for the release's default | | 28, 146 |
 | Twelve jobs of users' models, of one version | | 80, 432: 9% idle |
 
+The whole field sweep to 4,800 s was stopped after 179 s on 32 vCPUs that other programs shared, with 39 of its 40 jobs finished. It had used 2,390 CPU-s. The
+release's four jobs above would make 4,160 for forty. No idle machine was measured.
+
 ## Evidence
 
 `sweep_kills.py` sent 20 signals to sweeps with crashes and loss, and 20 to sweeps with a crash, all three policies, a strategy and a codec. Every
