@@ -41,6 +41,9 @@ CPU seconds on a busy machine, for 410 versions of the field job in format 4.
 `report` with a saved verdict fell from 62 s and 1,063 MiB to 24 s and 295 MiB, with an identical `measures.json`. The digest that shows
 that the files are unchanged takes 1 s of that. The follower takes 2% of its job's CPU time.
 
+A whole week took 485 MiB in `verify`, against 364 MiB for a third of it. Its follower had a PSS of 190 MiB at the last version, and a peak RSS of 490 MiB
+for the passes at the end. On 4 busy cores those passes took 14 s and the report another 14, so the target of 15 s for both is missed there.
+
 ## Wrong guesses
 
 - The second reading was expected to cost most. The cost was in objects: 170 ns a row to decode, 86 to group, and 60 for each field.
