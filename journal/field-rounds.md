@@ -22,6 +22,13 @@ The roofline is the clean job, 2.1 ms a contribution with 1.2 exchanges. Loss ad
 
 The clean job has 1.0 exchanges now, and the same time and history. In 312 processes, an exchange also costs two wake-ups of about 0.25 ms each.
 
+Two jobs of the field scenario, with cuts 1 and 2, ran as a sweep on four cores of a busy machine, alternately with 15c6c52e. These include all other changes of the period.
+
+| | 15c6c52e | After |
+|---|---|---|
+| Wall, s | 57.2, 55.3, 56.5 | 39.6, 35.3, 39.0 |
+| CPU, s | 213, 206, 210 | 137, 124, 131 |
+
 ## The draw
 
 60% of the time went to drawing losses: a generator seeded from a string for each of a round's 100 messages, a draw and a division for each frame,
@@ -59,7 +66,8 @@ The three appends and their commit point are those of the cheap round. If a grou
 | Both paths on the seeds below 260, with faults, kills, loss, duplicates, late messages, duty cycles, batteries, timeouts, moves and injected refusals (`test_round_schedule.py`) | The same rows, events and versions |
 | The logs after every append, also with several schedules a round (`test_log_order.py`) | They agree |
 | `interrupted_rounds.py`: 12 kills between the appends on clean links, and 9 with loss, duty cycles, batteries and recurring pauses | No finding of either checker |
-| 300 seeds from 45010000, and 200 of the new field seeds from 4045010000 | No violation |
+| 300 seeds from 45010000, 100 from 45020000, and 200 of the new field seeds from 4045010000 | No violation |
+| 250 field seeds from 4045020000 | 4045020148 misses P4 and F2, because its relays wait a `round.step_timeout_s` of 60 s for each sensor that falls asleep. 4045020231, with lost disks, misses F1 by 2.5 s, and was not examined. |
 
 The differential test found one race in the first version. If an invited sensor left in the next slot, the hold was the current slot, so the clock did not wait
 for the exchange before another sensor's move. Such a sensor gets no message, and no longer counts.

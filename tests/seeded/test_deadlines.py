@@ -100,6 +100,11 @@ def test_upload_after_a_fetch_through_a_returning_gateway_commits_in_time():
     Trial(19010079).run()
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="each sleep costs the whole timeout")
+def test_long_step_timeout_with_sleeping_sensors_misses_no_deadline():
+    Trial(4_045_020_148).run()
+
+
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="several satellites fail at once")
 def test_replica_that_restarts_after_an_outage_of_four_misses_no_deadline():
     Trial(19009637).run()
