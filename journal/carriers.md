@@ -32,7 +32,7 @@ Any router's fault starts every relay's bound again, which is coarser than a fau
 
 | Guess | Result |
 |---|---|
-| A relay may take any carrier within W/4 of the best. | The bound has only W/8 to spare. Two of about 400 seeds missed rule 1, one without a fault. |
+| A relay may take any carrier within W/4 of the best. | The bound has only W/8 to spare, less the tick that a late round waits. Three seeds missed rule 1, one without a fault. |
 | A grant needs room for the upload alone. | The carrier collects it at its next poll, so an upload lost its station pass by a fraction of a second. |
 | A payload crosses a link as one bundle does. | Its second bundle missed the pass, and waited 50 minutes. |
 | Two timeouts mean that a neighbor is down. | With 10% loss, a bundle took a detour that barred its return for W. |

@@ -57,8 +57,9 @@ def choose_carrier(
     earliest_us = min(item.arrival_us for item in options)
     if deadline_us < earliest_us:
         loaded_us = min(item.loaded_arrival_us for item in options)
-        # The bound allows W/16 for the last hop, and W/16 for the terrestrial one.
-        deadline_us = (earliest_us if loaded_us == NEVER_US else loaded_us) + window_us // 8
+        # The bound allows W/16 for each of the last two hops, and a late round takes a tick of it.
+        slack_us = max(window_us // 8 - context.timing.tick_us, 0)
+        deadline_us = (earliest_us if loaded_us == NEVER_US else loaded_us) + slack_us
     options = [item for item in options if item.arrival_us <= deadline_us]
     open_options = [item for item in options if item.start_us == now_us]
     later = [item for item in options if item.start_us > now_us]
