@@ -7,8 +7,9 @@ from msgspec.structs import astuple, replace
 
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
-from orbitsplit.records.packed_steps import PACKED_TYPES, pack_steps, unpack_frames
+from orbitsplit.records.packed_steps import PACKED_TYPES, pack_steps
 from orbitsplit.records.row_tables import RowGroups
+from orbitsplit.records.step_columns import unpack_frames
 
 NUMBERS = st.integers(0, 3) | st.integers(-(2**40), 2**40)
 ROWS = st.one_of(

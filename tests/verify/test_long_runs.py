@@ -17,9 +17,9 @@ from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records import events, export, readers, time_partition
 from orbitsplit.records.log import LogWriter, encode_frame, read_frames, read_rows
-from orbitsplit.records.packed_steps import unpack_frames
 from orbitsplit.records.round_sums import decode_round_sum, encode_round_sum
 from orbitsplit.records.run import load_run
+from orbitsplit.records.step_columns import unpack_frames
 from orbitsplit.verify import audit, run_records, verify_run, window_plan
 from orbitsplit.verify.follower import Follower
 

@@ -214,7 +214,7 @@ class GradientRefused(StepRow, tag=26):
 
 
 class PackedSteps(Row, tag=39):
-    """The last row of a frame, in place of its steps. `packed_steps.py` restores them for readers.
+    """The last row of a frame, in place of its steps. `step_columns.py` restores them for readers.
 
     `codes` has the type of each row of the frame, or 0 for one that is stored as it is. The first
     column has by how many `unit_us` each step precedes the next, or else `time_us`, which is the latest.

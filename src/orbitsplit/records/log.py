@@ -32,7 +32,7 @@ from orbitsplit.records.log_compression import (
     FrameDecompressor,
     find_segment_start,
 )
-from orbitsplit.records.packed_steps import pack_steps, unpack_frames
+from orbitsplit.records.packed_steps import pack_steps
 
 
 class FrameBatch(NamedTuple):
@@ -228,6 +228,8 @@ def merge_batches(batches: Iterable[FrameBatch]) -> Iterator[list[Row]]:
 
 
 def chain_rows(batches: Iterable[FrameBatch]) -> Iterator[Row]:
+    from orbitsplit.records.step_columns import unpack_frames  # The launcher starts without NumPy.
+
     frames = itertools.chain.from_iterable(unpack_frames(batch.frames) for batch in batches)
     return itertools.chain.from_iterable(frames)
 

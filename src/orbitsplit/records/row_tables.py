@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
 from orbitsplit.records.log import ROW_TYPES
-from orbitsplit.records.packed_steps import tabulate_steps
+from orbitsplit.records.step_columns import tabulate_steps
 
 RowType = TypeVar("RowType", bound=Row)
 
