@@ -135,7 +135,12 @@ The LSTM's products alone take 225 us a clip at 3.6 multiplications a nanosecond
 
 The sweep of the three models, with and without masking, cut to one seed and 3 versions, from a cold start on 4 vCPUs. Other work on hosts, checks and plug-ins is in the new figures too.
 
-| Commit | Wall time, s | CPU time, s |
+| Commit, in the order of the runs | Wall time, s | CPU time, s |
 |---|---|---|
-| 15c6c52e | 355 | 1,012 |
 | 74118cd6, before huge pages | 139 | 523 |
+| 15c6c52e | 355 | 1,012 |
+| 1217c3c7 | 127 | 480 |
+| 15c6c52e | 257 | 985 |
+| 1217c3c7 | 129 | 492 |
+
+Both runs of 1217c3c7 had the same digests. The ratio of 2.0 leaves no margin: with 6 versions start-up weighs less, and on 32 cores idle time weighs more. Neither was measured.
