@@ -39,9 +39,12 @@ The payloads of 100 rounds had the same SHA-256 in the first three.
 |---|---|---|
 | Frozen MobileNetV3 | 29.7, 32.3, 30.0 | 60.7, 58.2, 54.6 |
 | Frozen ResNet-18, with blocks of 8 clips | 56.0, 54.2 | 187, 194 |
-| The same with blocks of 64, and no copies in the evaluation | 36.8 | |
+| The same with blocks of 64, and no copies in the evaluation | 36.8, 38.1, 39.0 | 182, 185 |
 
 Two changes lie between the last rows. By a profile, the evaluator had spent 10 CPU-s on copies of the frozen tensors, and filling the cache had taken 30 CPU-s, because each block of 8 read 45 MB of weights.
 
 The rounds run at 8 to 10 times the pool's rate, but the MobileNet's whole job at only 1.8 to 2.0 times. About three quarters of its CPU time are outside the rounds: the start, and 312 processes that carry and store payloads of 400 kB.
-For ResNet-18 the coordinator also reads five copies of the frozen tensors in each pass window.
+ResNet-18 reaches 4.7 to 4.8 times, or 3.7 to 3.8 with the command's imports, verification and report. Its coordinator also reads five copies of the frozen tensors in each pass window.
+
+Blocks cost most in a short job whose sensors hold few of the clips: it can compute up to 8 times the clips that it draws, though never more than the data set once.
+A frozen DINOv2 on 6 relays, for 3 versions, still fell from 129 s to 71 s, since the test set passes its front only once. Those are single runs, and the first also compiled its imports.
