@@ -61,10 +61,13 @@ The first cycle weighs on a short job: over 8 h, "Spire, 2" reached only 77% / 6
 
 | Job | Clips a second | Clips a CPU second |
 |---|---|---|
-| Satellite aggregator, two runs | 46,300 and 40,800 | 12,300 and 12,400 |
+| Satellite aggregator, three runs | 40,800 to 49,600 | 12,100 to 12,400 |
 | The nine cases as one sweep, with their verification | 39,100 | 9,100 |
-| "Walker, 6" alone, 5,000 contributions | 30,800 | 10,000 |
-| "Spire, 2" alone, 5,000 contributions | 23,500 | 8,400 |
+| "Walker, 6" alone, 5,000 contributions | 32,700 | 10,100 |
+| "Rings, 6" alone, 5,000 contributions | 29,600 | 9,600 |
+| "Spire, 2" alone, 5,000 contributions | 24,100 | 9,100 |
 
 A single job is slower because its relays act at different times. "Spire, 2" needs five slots for each contribution, of which the
 core's heartbeats take over a quarter, and the workers idle meanwhile. A longer tick for the servers was not tried.
+
+About 3,000 seeds ran across the fixes above, and none violated P1, P2, P5, F2 or F3. Of the last 778, seed 3000003220 missed P4's rule 4, without a fault. That is not fixed.
