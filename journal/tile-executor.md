@@ -111,7 +111,8 @@ The large errors are ties: a value crosses a ReLU's threshold. One Winograd conv
 The points 0, ±5/8 and ±3/2 would halve that, but constant patches would then lose their exactly equal outputs. They were not adopted.
 
 Ties also made the check reject the kernels for 1 of 5 seeds of a VGG and 2 of 4 of MobileNetV2, which then trained in PyTorch. One pair of perturbations had missed the tie in the first. In the second, PyTorch's own
-gradients moved by more than the limit of 3%. With up to three pairs, and a limit of 20% for gradients, none of 71 seeds of five models was rejected. A kernel with an error of 1% still is.
+gradients moved by more than the limit of 3%. With up to three pairs, and a limit of 20% for gradients, none of 71 seeds of five models was rejected.
+That also [hid small defects](bugs/tie-samples.md), so such an error must now vanish at a perturbed step.
 
 2,500 random graphs, under random tiles and recomputation and in memory full of NaN, equal autograd in float64.
 

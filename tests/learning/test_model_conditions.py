@@ -10,6 +10,7 @@ from torch.nn import functional
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.layout import format_tensors, parse_tensors
+from orbitsplit.learning.models import torch_reference
 from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.user_code.factories import load_factory
@@ -240,6 +241,28 @@ def test_check_refuses_a_kernel_with_an_error_of_1_percent(create_layer_learner,
         lambda stage, context, gradient, *rest: backward(stage, context, gradient * 1.01, *rest),
     )
     assert not create_layer_learner("Tanh()").setup.model.division.uses_kernels
+
+
+@pytest.mark.parametrize(
+    ("factor", "is_persistent", "is_accepted"),
+    [(1.05, False, True), (1.05, True, False), (1.25, False, False)],
+)
+def test_check_accepts_a_large_tie_only_if_it_vanishes_at_a_neighbor(
+    create_layer_learner, monkeypatch, factor, is_persistent, is_accepted
+):
+    train_interleaved, factors = torch_reference._train_interleaved, [factor]
+
+    def train_with_error(model, steps):
+        results = train_interleaved(model, steps)
+        if model.division.uses_kernels and factors:
+            scale = factor if is_persistent else factors.pop()
+            for outputs in results:
+                outputs["the gradient of 4.weight"] *= scale
+        return results
+
+    monkeypatch.setattr(torch_reference, "TIE_DISTANCE", 0.3)  # Tie errors reach their limits.
+    monkeypatch.setattr(torch_reference, "_train_interleaved", train_with_error)
+    assert create_layer_learner("Tanh()").setup.model.division.uses_kernels == is_accepted
 
 
 @pytest.mark.parametrize("layer", ["Dropping(), False", "Dropout(0.001), True"])

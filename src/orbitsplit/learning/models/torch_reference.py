@@ -69,7 +69,7 @@ class Reference:
         self._get_halves = functools.cache(divide_module)
         self._buffer_names, self._batch_size = source.buffer_names, source.batch_size
         self._initial_state = describe_state(module)
-        self._neighbors: dict[int, list[list[_Outputs]]] = {}  # by the seed of their perturbation
+        self._neighbors: dict[int, dict[float, list[_Outputs]]] = {}
         self.has_front_branch, flop_count = False, 0  # on a value, in a counted step
         with contextlib.suppress(InputError):  # The other checks know more of the cause.
             flop_count = sum(count.get_total() for count in self.flop_counts)
@@ -188,40 +188,69 @@ class Reference:
     def find_difference(self, model: SplitModel, allows_ties: bool) -> str | None:
         """Return the first result of `model` that differs from the reference's, if there is one."""
         try:
-            results = _train_interleaved(model, self._steps)
+            for index, outputs in enumerate(_train_interleaved(model, self._steps)):
+                name = _find_differing_output(outputs, self._expected[index], {})
+                if name and allows_ties:
+                    name = self._find_output_beyond_ties(model, index, outputs)
+                if name:
+                    return f"{name} differs"
         except JobError as error:
             return str(error)
-        for index, (outputs, expected) in enumerate(zip(results, self._expected, strict=True)):
-            name = _find_differing_output(outputs, expected, {})
-            # One pair of neighbors can miss the one tie that a kernel has crossed.
-            for sample in range(TIE_SAMPLE_COUNT if allows_ties else 0):
-                if name:
-                    tie_errors = self._measure_tie_errors(index, sample)
-                    name = _find_differing_output(outputs, expected, tie_errors)
-            if name:
-                return f"{name} differs"
         return None
 
-    def _measure_tie_errors(self, index: int, sample: int) -> dict[str, float]:
-        """For each result of a step, the norm of the change that ties cause in PyTorch itself."""
+    def _find_output_beyond_ties(
+        self, model: SplitModel, index: int, outputs: _Outputs
+    ) -> str | None:
+        """Return the first of the `outputs` of step `index` whose error ties do not explain.
+
+        The first sample can miss a tie that a kernel has crossed, and a tie can exceed
+        `MAX_TIE_TOLERANCE`. Such an error vanishes at a neighbor, while a defect's persists.
+        """
+        expected, samples = self._expected[index], range(TIE_SAMPLE_COUNT)
+        tie_errors = self._measure_tie_errors(index, 0, MAX_TIE_TOLERANCE)
+        name = _find_differing_output(outputs, expected, tie_errors)
+        loose_errors = (
+            self._measure_tie_errors(index, sample, MAX_GRADIENT_TIE_TOLERANCE)
+            for sample in samples
+        )
+        if not name or all(
+            _find_differing_output(outputs, expected, errors) for errors in loose_errors
+        ):
+            return name
+        for sample in samples:
+            for distance, results in self._get_neighbors(sample).items():
+                steps = [self._perturb_step(step, distance, sample) for step in self._steps]
+                actual = _train_interleaved(model, steps)[index]
+                if not _find_differing_output(actual, results[index], tie_errors):
+                    return None
+        return name
+
+    def _get_neighbors(self, sample: int) -> dict[float, list[_Outputs]]:
+        """Return the results of the steps that seed `sample` perturbs, by the signed distance."""
         if sample not in self._neighbors:
-            self._neighbors[sample] = [
-                self._compute_results(
+            self._neighbors[sample] = {
+                distance: self._compute_results(
                     [self._perturb_step(step, distance, sample) for step in self._steps]
                 )
                 for distance in (TIE_DISTANCE, -TIE_DISTANCE)
-            ]
+            }
+        return self._neighbors[sample]
+
+    def _measure_tie_errors(
+        self, index: int, sample: int, max_gradient_tolerance: float
+    ) -> dict[str, float]:
+        """For each result of a step, the norm of the change that ties cause in PyTorch itself."""
         return {
             name: min(
                 max(
                     sum(
                         _compute_norm(results[index][name], value)
-                        for results in self._neighbors[each]
+                        for results in self._get_neighbors(each).values()
                     )
                     for each in range(sample + 1)
                 ),
                 _compute_norm(value)
-                * (MAX_GRADIENT_TIE_TOLERANCE if "gradient of" in name else MAX_TIE_TOLERANCE),
+                * (max_gradient_tolerance if "gradient of" in name else MAX_TIE_TOLERANCE),
             )
             for name, value in self._expected[index].items()
         }

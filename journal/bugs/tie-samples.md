@@ -1,0 +1,35 @@
+# More tie samples let wrong gradients pass the check
+
+## Found by
+
+Defects planted in a review of commit ca79391e.
+
+## Symptom
+
+Each parameter's gradient from the kernels was scaled in turn, for the three models of `benchmarks/scenarios/field_models.py` with seeds 1 to 6 and the batches of `lab.toml`.
+Gradients below 1e-4 of the whole gradient's norm were omitted.
+
+| | Before ca79391e | With it | With the fix |
+|---|---|---|---|
+| Factor 1.02, missed of 1,080 | 253 | 362 | 254 |
+| Factor 1.05, missed of 1,080 | 3 | 8 | 3 |
+| Factor 1.1, missed of 1,080 | 0 | 0 | 0 |
+| Valid kernels, rejected of 377 | 16 | 0 | 0 |
+
+The valid cases are seeds of those models and of VGG, ResNet-18 and MobileNetV2 variants. All 16 rejections were of MobileNetV2.
+A zeroed gradient, a missing border tap in a direct convolution's input gradient, and BatchNorm's variance term scaled by 1.05 or 0 were caught both before and with that commit.
+
+## Cause
+
+The tolerance was the largest change in three pairs of perturbations, up to 20%, whether or not the kernels had crossed a tie.
+
+## Fix
+
+An error above the first pair's tolerance, which is at most 3%, must also vanish at one of the six perturbed steps. The kernels run that step, and must agree with PyTorch's within the first pair's tolerance.
+Valid kernels needed at most three such steps. The limit of 20% still applies to the original step, because a perturbation separates exactly equal values.
+
+An error of 2% in one tensor still passes in a quarter of the cases, because ties can explain as much.
+
+## Test
+
+`test_check_accepts_a_large_tie_only_if_it_vanishes_at_a_neighbor` in `tests/learning/test_model_conditions.py`.
