@@ -122,3 +122,8 @@ def test_both_checkers_report_a_known_miss(seed):
     with pytest.raises(ViolationError, match="P4") as error:
         Trial(seed).run(compares_checkers=True)
     assert "disagreement" not in str(error.value)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no takeover until the outage ends")
+def test_outage_of_a_new_aggregator_and_both_neighbors_delays_no_commit():
+    Trial(46020091).run()
