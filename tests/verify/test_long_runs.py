@@ -20,6 +20,7 @@ from orbitsplit.records.log import LogWriter, encode_frame, read_frames, read_ro
 from orbitsplit.records.round_sums import decode_round_sum, encode_round_sum
 from orbitsplit.records.run import load_run
 from orbitsplit.records.step_columns import unpack_frames
+from orbitsplit.units import to_microseconds
 from orbitsplit.verify import audit, run_records, verify_run, window_plan
 from orbitsplit.verify.follower import Follower
 
@@ -195,6 +196,29 @@ def test_follower_hides_no_violation(directory, change_run, is_changed_first):
     expected = verify_run(directory)
     assert not expected.passed
     assert follower.create_verdict() == expected
+
+
+def test_follower_finds_an_overload_by_a_transmission_of_an_earlier_step(directory):
+    """The follower's first step ends at version 31, and the next window starts at version 32."""
+    run, watermark_path = load_run(directory), directory / "final-watermark.json"
+    watermark = json.loads(watermark_path.read_text())
+    byte_count_per_s = 0.6 * 125 * run.settings["links"]["crosslink_kbit_s"]
+    start_s, edge_s = (run.manifests[number]["time_s"] for number in (31, 32))
+    for name, first_s, last_s in (
+        ("links/long.log", start_s - 1, edge_s + 2),
+        ("links/short.log", edge_s + 1, edge_s + 2),
+    ):
+        assert verify_run(directory).passed
+        times_us = to_microseconds(first_s), to_microseconds(last_s)
+        byte_count = byte_count_per_s * (last_s - first_s)
+        row = events.Transmission(*times_us, 26, 27, byte_count, "control")  # an idle crosslink
+        watermark["byte_counts"][name] = (directory / name).write_bytes(encode_frame([row]))
+        watermark_path.write_text(json.dumps(watermark))
+    expected = verify_run(directory)
+    assert "satellite-26 to satellite-27 exceeded" in expected.get_check("F2").violations[0]
+    actual = follow_run(directory).create_verdict()
+    assert not actual.passed
+    assert actual == expected
 
 
 def test_job_that_can_be_long_needs_no_verification_after_its_end(tmp_path, monkeypatch):

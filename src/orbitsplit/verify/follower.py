@@ -172,7 +172,7 @@ class _LiveRecords(RunRecords):
         scan = progress.scans.setdefault(name, LogScan(name))
         start = scan.end
         for batch in read_frame_range(path, start):
-            is_later = (any(row.time_us >= until_us for row in rows) for rows in batch.frames)
+            is_later = (_reaches_time(rows, until_us) for rows in batch.frames)
             count = next((index for index, flag in enumerate(is_later) if flag), len(batch.frames))
             if count:
                 scan.add_batch(FrameBatch(batch.frames[:count], batch.ends[:count]), context)
@@ -247,6 +247,14 @@ class _EndedRecords(RunRecords):
             )
 
         return all(map(has_prefix, progress.scans))
+
+
+def _reaches_time(rows: list[events.Row], until_us: int) -> bool:
+    """A transmission that ends after `until_us` can load a window that the plan does not have yet."""
+    return any(
+        row.time_us >= until_us or (type(row) is events.Transmission and row.end_us >= until_us)
+        for row in rows
+    )
 
 
 def _has_fault_rows(records: RunRecords, progress: _Progress) -> bool:
