@@ -186,3 +186,55 @@ class RandomModel(nn.Module):
         for stage in self.body.values():
             x = stage(x)
         return self.wrap(self.head(x.mean((2, 3))))
+
+
+class Slotted:
+    __slots__ = ("gains",)
+
+    def __init__(self, gains):
+        self.gains = gains
+
+
+CONTEXT = SimpleNamespace()
+
+
+class Storing(Scripted):
+    """It runs `statement` before `first`, and multiplies the logits by `code` after it."""
+
+    def __init__(self, input_shape, class_count, statement, code):
+        super().__init__(input_shape, class_count, "0")
+        self.gains, self.outputs, self.scale = [1], [], torch.ones(())
+        source = (
+            "def forward(self, x):\n"
+            "    gain = 1 + bool(x.max() > 100)\n"
+            f"    {statement}\n"
+            f"    return self.classify(self.first(x)) * {code}"
+        )
+        exec(source, globals(), names := {})
+        self.function = names["forward"]
+
+    def get_gain(self):
+        return self.stored[0]
+
+
+class Gate(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.gains = [1]
+
+    def get_gain(self):
+        return self.gains[0]
+
+    def forward(self, x):
+        self.gains = [1 + bool(x.max() > 100)]
+        return x.tanh() * self.gains[0]
+
+
+class Gated(Scripted):
+    """The relay omits `gate` and calls `back_gate`. It multiplies the logits by `code`."""
+
+    def __init__(self, input_shape, class_count, code):
+        code = f"self.classify(self.back_gate(self.first(self.gate(x)))) * {code}"
+        super().__init__(input_shape, class_count, code)
+        self.gate, self.back_gate = Gate(), Gate()
+        self.first = nn.utils.spectral_norm(self.first)

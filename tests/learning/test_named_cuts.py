@@ -234,12 +234,9 @@ def test_value_that_crosses_only_later_ends_the_job(create_learner, name, code, 
         ("lambda y: y, lambda y: -y", "choice(self.classify(self.first(x)))"),
         ("*[(lambda g: lambda: g)(level > 100)] * 2", "self.classify(self.first(x)) + choice()"),
         ("SimpleNamespace(gain=level > 100)," * 2, "self.classify(self.first(x)) + choice.gain"),
-        pytest.param(
+        (
             "SimpleNamespace(gains=[1]), SimpleNamespace(gains=[2])",
             "self.classify(self.first(x)) * choice.gains[0]",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="only scalar attributes count"
-            ),
         ),
         ("self.gain, self.other_gain", "self.classify(self.first(x)) * choice"),
         ("torch.tensor(1.0), torch.tensor(2.0)", "self.classify(self.first(x)) * choice"),
@@ -274,3 +271,56 @@ def test_settings_with_their_own_attribute_lookup_do_not_cross(create_learner):
     code, options = "self.classify(self.first(x)) * choice.gain", "*[Settings(gain=2)] * 2"
     model = create_learner(describe_model("Selecting", "first", code=code, options=options))
     assert model.compute_logits(model.parse_initial_tensors(), model.dataset.test_images[:4]).all()
+
+
+@pytest.mark.parametrize(
+    ("statement", "code", "name"),
+    [
+        ("self.gains = [gain]", "self.gains[0]", "gains"),
+        ("if gain > 1: self.gains = [2]", "self.gains[0]", "gains"),
+        ("self.gains[0] = gain", "self.gains[0]", "gains"),
+        ("self.stored = [gain]", "self.get_gain()", "stored"),
+        ("self.head.table = {'a': (gain,)}", "getattr(self.head, 'table')['a'][0]", "head.table"),
+        ("self.scale = torch.tensor(gain)", "self.scale", "scale"),
+        ("self.scale.fill_(gain)", "self.scale", "scale"),
+        ("self.box = SimpleNamespace(inner=Slotted([gain]))", "self.box.inner.gains[0]", "box"),
+        ("self.pick = [min, max][gain - 1]", "self.pick(1, 2)", "pick"),
+        ("CONTEXT.gains = [gain]", "CONTEXT.gains[0]", "CONTEXT"),
+    ],
+)
+def test_attribute_that_a_rare_branch_stores_ends_the_job(create_learner, statement, code, name):
+    model = create_learner(describe_model("Storing", "first", statement=statement, code=code))
+    tensors, clips = model.parse_initial_tensors(), model.dataset.test_images[:4]
+    model.compute_logits(tensors, clips)
+    with pytest.raises(JobError, match=f"'{name}' .*crosses"):
+        model.compute_logits(tensors, clips * 1e4)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "self.outputs = []; self.outputs.append(gain)",
+        "self.outputs = {}; self.outputs[0] = gain",
+        "self.outputs = [x, gain]",
+    ],
+)
+def test_attribute_that_is_only_written_does_not_cross(create_learner, statement):
+    arguments = {"statement": statement, "code": "self.gains[0]"}
+    model = create_learner(describe_model("Storing", "first", **arguments))
+    clips = model.dataset.test_images[:4] * 1e4
+    assert model.compute_logits(model.parse_initial_tensors(), clips).all()
+
+
+@pytest.mark.parametrize("code", ["self.gate.gains[0]", "self.gate.get_gain()"])
+def test_attribute_that_an_omitted_submodule_stores_ends_the_job(create_learner, code):
+    model = create_learner(describe_model("Gated", "first", code=code))
+    tensors, clips = model.parse_initial_tensors(), model.dataset.test_images[:4]
+    model.compute_logits(tensors, clips)
+    with pytest.raises(JobError, match=r"the attribute 'gate\.gains' crosses"):
+        model.compute_logits(tensors, clips * 1e4)
+
+
+def test_attribute_that_only_its_submodule_loads_does_not_cross(create_learner):
+    model = create_learner(describe_model("Gated", "first", code="1"))
+    clips = model.dataset.test_images[:4] * 1e4
+    assert model.compute_logits(model.parse_initial_tensors(), clips).all()

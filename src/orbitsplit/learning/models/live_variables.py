@@ -1,33 +1,28 @@
 """Reads the Python values that a `forward` holds at the cut, and will use after it."""
 
-import gc
 import inspect
 import sys
 from collections.abc import Container
-from types import FrameType, FunctionType
+from types import FrameType
 from typing import Any
 
-import numpy as np
 import torch
 from torch import nn
-from torch.utils import _pytree as pytree
 
 from orbitsplit.learning.models.liveness import analyze_call
-from orbitsplit.learning.models.torch_bindings import join_names
+from orbitsplit.learning.models.loaded_attributes import LoadedAttributes
 from orbitsplit.learning.models.torch_placeholders import Placeholder
 from orbitsplit.learning.models.torch_state import SCALAR_TYPES, is_library
 
 Variables = dict[str, list[Any]]  # the leaves of each value, by its description
-_VALUE_TYPES = (*SCALAR_TYPES, np.generic)
 
 
-def read_variables(model: nn.Module, outer_frame: FrameType, output: Any) -> Variables:
+def read_variables(
+    model: nn.Module, attributes: LoadedAttributes, outer_frame: FrameType, output: Any
+) -> Variables:
     """Return those of `model`, of `output`, and of the user's frames that `outer_frame` has called."""
-    variables = {"a Python value in the submodule's output": _list_leaves(output)}
-    for prefix, module in model.named_modules():
-        for key, value in vars(module).items():
-            if isinstance(value, _VALUE_TYPES):
-                variables[f"the attribute {join_names(prefix, key)!r}"] = _list_leaves(value)
+    roots = {"a Python value in the submodule's output": output}
+    variables: Variables = {}
     frame: FrameType | None = sys._getframe()
     while frame and frame is not outer_frame:
         if not is_library(frame.f_globals.get("__name__", "")):
@@ -39,9 +34,9 @@ def read_variables(model: nn.Module, outer_frame: FrameType, output: Any) -> Var
                 any((code, offset) in Placeholder.read_sites for offset in operand_offsets)
             ]
             for name in sorted(live_names & values.keys()):
-                variables[f"the variable {name!r} of {function}"] = _list_leaves(values[name])
+                roots[f"the variable {name!r} of {function}"] = values[name]
         frame = frame.f_back
-    return variables
+    return variables | attributes.read_values(model, roots)
 
 
 def find_difference(actual: Variables, expected: Variables, back_ids: Container[int]) -> str | None:
@@ -59,19 +54,6 @@ def find_difference(actual: Variables, expected: Variables, back_ids: Container[
         if len(first) != len(second) or not all(map(is_same, first, second)):
             return key
     return None
-
-
-def _list_leaves(value: Any) -> list[Any]:
-    """Add the scalars that a leaf holds, as its attributes or in its closure."""
-    leaves = pytree.tree_leaves(value)
-    for leaf in [each for each in leaves if not isinstance(each, nn.Module | torch.Tensor)]:
-        members = [*vars(leaf).values()] if type(leaf).__dictoffset__ else []
-        if isinstance(leaf, FunctionType):
-            members += gc.get_referents(*leaf.__closure__ or ())
-        leaves += [member for member in members if isinstance(member, _VALUE_TYPES)]
-    return [
-        each.tobytes() if isinstance(each, np.ndarray | np.generic) else each for each in leaves
-    ]
 
 
 def _is_equal(first: Any, second: Any) -> bool:

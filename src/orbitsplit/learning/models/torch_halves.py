@@ -15,6 +15,7 @@ import torch
 from torch import nn
 
 from orbitsplit.learning.models.live_variables import Variables, find_difference, read_variables
+from orbitsplit.learning.models.loaded_attributes import LoadedAttributes
 from orbitsplit.learning.models.torch_calls import (
     get_logits,
     intercept_calls,
@@ -47,7 +48,7 @@ class ModuleCut:
         self, model: nn.Module, name: str, trace: ModelTrace, input_shape: tuple[int, ...]
     ) -> None:
         self._model, self._module = model, model.get_submodule(name)
-        self._input_shape, self._has_variable_scalars = input_shape, trace.has_variable_scalars
+        self._input_shape = input_shape
         self._called_before, self._called_after = trace.divide_modules(name)
         self._front_names = find_front_names(model, name, trace)
         self._state_names = set(model.state_dict())
@@ -59,6 +60,9 @@ class ModuleCut:
             for prefix, inner in reversed(list(self.front.named_modules(remove_duplicate=False)))
             if not isinstance(inner, _Part) and prefix not in self._called_after
         } | {self._module: name}
+        self._attributes = (
+            LoadedAttributes(model, omitted_modules) if trace.has_variable_scalars else None
+        )
         self._templates = {
             is_training: [
                 (inner, prefix, templates)
@@ -102,10 +106,14 @@ class ModuleCut:
 
     def run_front(self, clips: torch.Tensor) -> torch.Tensor:
         with _replace_entries(self._placeholders[False]):
+            state = self._attributes.save_state() if self._attributes else {}
             reached = self._run_until_cut(lambda: self._model(clips))
-            if self._has_variable_scalars:
+            if self._attributes is not None:
                 back_ids = {id(each) for _, _, each in self._placeholders[False]}
-                with self._omit_front(len(clips), None) as placeholder:
+                with (
+                    self._attributes.use_state(state),
+                    self._omit_front(len(clips), None) as placeholder,
+                ):
                     expected = self._run_until_cut(lambda: self._model(placeholder))
                     if variable := find_difference(reached.variables, expected.variables, back_ids):
                         raise CrossingError(f"{variable} crosses model.cut")
@@ -116,9 +124,10 @@ class ModuleCut:
 
         def end_pass(call: Any, /, *arguments: Any, **keywords: Any) -> Any:
             output = call(*arguments, **keywords)
-            if not self._has_variable_scalars:
+            if self._attributes is None:
                 raise _CutReached(output, {})
-            raise _CutReached(output, read_variables(self._model, outer_frame, output))
+            variables = read_variables(self._model, self._attributes, outer_frame, output)
+            raise _CutReached(output, variables)
 
         try:
             with intercept_calls([(self._module, end_pass)]):
