@@ -16,12 +16,14 @@ from orbitsplit.experiment.measures import compute_measures
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records import events, export, readers, time_partition
+from orbitsplit.records.format_history import FormatHistory
+from orbitsplit.records.layout import MIGRATED_SUM_FILE
 from orbitsplit.records.log import LogWriter, encode_frame, read_frames, read_rows
 from orbitsplit.records.round_sums import decode_round_sum, encode_round_sum
 from orbitsplit.records.run import load_run
 from orbitsplit.records.step_columns import unpack_frames
 from orbitsplit.units import to_microseconds
-from orbitsplit.verify import audit, run_records, verify_run, window_plan
+from orbitsplit.verify import audit, run_index, run_records, verify_run, window_plan
 from orbitsplit.verify.follower import Follower
 
 TINY_SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "tiny.toml"
@@ -217,6 +219,19 @@ def test_follower_finds_an_overload_by_a_transmission_of_an_earlier_step(directo
     expected = verify_run(directory)
     assert "satellite-26 to satellite-27 exceeded" in expected.get_check("F2").violations[0]
     actual = follow_run(directory).create_verdict()
+    assert not actual.passed
+    assert actual == expected
+
+
+def test_follower_finds_a_migrated_sum_that_was_damaged_later(directory, monkeypatch):
+    history = FormatHistory(first_current_version=7)
+    monkeypatch.setattr(run_index, "read_format_history", lambda _: history)
+    path = Path(shutil.copy(directory / "audit/000007.safetensors", directory / MIGRATED_SUM_FILE))
+    follower = follow_run(directory)
+    path.write_bytes(b"invalid")
+    expected = verify_run(directory)
+    assert MIGRATED_SUM_FILE in expected.get_check("P2").violations[0]
+    actual = follower.create_verdict()
     assert not actual.passed
     assert actual == expected
 

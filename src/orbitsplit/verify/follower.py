@@ -21,6 +21,7 @@ from orbitsplit.records.generation import Generation, read_generation
 from orbitsplit.records.layout import (
     BACKUP_DIRECTORY,
     HISTORY_LOG_PATTERN,
+    MIGRATED_SUM_FILE,
     RUN_FILE,
     SUMMARY_FILE,
 )
@@ -288,7 +289,11 @@ def _find_sensor_ends(window: Window) -> tuple[IntArray, IntArray]:
 
 
 def _hash_sums(records: RunRecords, numbers: list[int]) -> list[str]:
-    return [hash_file(records.run.path / format_sum_name(number)) for number in numbers]
+    paths = [records.run.path / format_sum_name(number) for number in numbers]
+    migrated_path = records.run.path / MIGRATED_SUM_FILE
+    if records.format_history.first_current_version in numbers and migrated_path.exists():
+        paths.append(migrated_path)
+    return list(map(hash_file, paths))
 
 
 def _compute_checksum(path: Path, start: int, end: int, checksum: int = 0) -> int:
