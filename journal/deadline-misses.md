@@ -185,6 +185,10 @@ An independent reading of 14f4e42 found no unsafe schedule: the superseding reco
 - `has_restarted` is checked on `record.members`, but during a readmission the restarted incarnation is in `old_members`. So a commit superseded a
   readmission in 5 of 10 seeded cases, which delays it by a bulk transfer. `record.list_voters()` may be the fix, and was not tried.
 
+## Two seeds that no longer show their misses
+
+19007830 and 19009211 pass since sensor links [draw their losses differently](field-rounds.md). Their causes are not fixed, and now have no test. Each needs a scenario with scheduled faults.
+
 ## Seed 46020091
 
 Of 2,000 trials from 46020000, only this one has a violation. An outage cuts off a new aggregator and both of its neighbours 2.5 s into its term, and no takeover follows for 329 s.

@@ -22,6 +22,9 @@ it closes the other jobs' descriptors, and waits. The host builds the replacemen
 the disk. The job's object in the host survives, with the frames in transit and the detached bodies. No peer reconnects, and a crash no
 longer turns detached bodies off. Victims are killed in turn, so a job needs one further process.
 
+A review found this weaker than a kill of the victim's own process. The child never runs the victim, and its memory also has copies of other jobs' nodes. The host's orderly close is what ends the node.
+The histories are equal, because of the barrier, but a defect that only a new process would expose is not tested in a sweep. Moving the victim a slot or more before its crash would close that gap, and is not built.
+
 Failed contacts still turn them off, because a packet can then be duplicated. Keeping such a body until its last copy arrives has
 no bound, since a paused hop can hold a copy for any time. Bulk frames are 8.4 of the satellites' 61 CPU-s in four field jobs, of which detached bodies might save half. That
 is 1.5% of the sweep, and was left.

@@ -254,7 +254,7 @@ def test_crashes_on_shared_hosts_give_the_history_of_one_process(runner, tmp_pat
         assert orbitsplit.verify_run(directory).passed
 
 
-def test_crash_kills_a_process_that_holds_only_its_victim(tmp_path, monkeypatch):
+def test_crash_kills_a_fork_of_the_victims_host(tmp_path, monkeypatch):
     (temporary_directory := tmp_path / "tmp").mkdir()
     monkeypatch.setenv("TMPDIR", str(temporary_directory))
     directory, victims = tmp_path / "crashed", []
