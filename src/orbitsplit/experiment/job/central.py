@@ -45,6 +45,8 @@ def train_centrally(
     else:
         number, file, time_us = 0, world.learner.initial_version, 0
         reason = publish_file(file, time_us)
+        if world.learner.trial:  # The final check compares with it, so it must precede training.
+            results.finish_evaluations()
     seed = world.scenario.seed + (number << 32)  # A cold start must not repeat the first batches.
     files = iterate_central_versions(
         world.learner, world.relays.count, seed, file, number, losses.append
