@@ -19,10 +19,9 @@ def map_stateful_batches(
 ) -> list[FloatArray]:
     """Return the results of one process. Only it computes if a batch changes a tensor of `model`."""
 
-    def read_state() -> list[tuple[int, int, bytes]]:
-        """Parameters are large, so their count of writes stands for their values."""
-        state = [(id(item), item._version, b"") for item in model.parameters()]
-        return state + [(0, 0, item.detach().numpy().tobytes()) for item in model.buffers()]
+    def read_state() -> list[int]:
+        tensors = *model.parameters(), *model.buffers()
+        return [hash(tensor.detach().numpy().tobytes()) for tensor in tensors]
 
     def compute_independent_batch(batch: slice) -> FloatArray | None:
         logits = compute_batch(batch)
