@@ -173,3 +173,28 @@ def test_point_in_an_ignored_column_sets_no_decimal_separator(tmp_path, monkeypa
     path.write_text("time_s;note\n3;0.25\n4,5;0.5\n")
     column = read_table(path, {"time_s": float})["time_s"]
     assert (column.dtype, column.tolist()) == (float, [3, 4.5])
+
+
+@pytest.mark.parametrize(
+    "row", ["1,Total,-13.25", ",Grand total:,-13.3", ",TOTAL,", "1,Total (2),", ",Average,-6.625"]
+)
+def test_row_of_totals_below_the_data_is_skipped(read_text, row):
+    assert read_text(f"{CLEAN}\n{row}\n")["region"].tolist() == ["São Tomé", "andes"]
+
+
+def test_label_of_totals_is_found_in_an_ignored_column(read_text):
+    text = "name;relay;latitude_deg\na;1;0,5\nb;2;1,5\nSumme;3;2,0\n"
+    assert read_text(text, {"relay": int, "latitude_deg": float})["relay"].tolist() == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "rows", ["2,Total,5.5\n", "1,Andes Total,-13.25\n2,alps,0.0\n", "1,Total,#REF!\n"]
+)
+def test_summary_label_on_other_values_is_refused(read_text, rows):
+    with pytest.raises(InputError, match=r"line 4: .*Total' marks a summary row"):
+        read_text(CLEAN + rows)
+
+
+@pytest.mark.parametrize("name", ["summit", "totara", "total 3.wav", "mean_creek", "Sumatra"])
+def test_name_that_resembles_a_summary_label_is_data(read_text, name):
+    assert read_text(f"{CLEAN}2,{name},1.5\n")["region"][-1] == name

@@ -44,3 +44,8 @@ def test_spreadsheet_export_gives_the_same_stations(tmp_path):
 def test_invalid_file_names_the_cause(tmp_path, text, message):
     with pytest.raises(InputError, match=re.escape(message)):
         load_file(tmp_path, text)
+
+
+def test_row_of_totals_is_no_station(tmp_path):
+    text = f"{HEADER},antenna_count\nawarua,-46.5,168.4,2\nlong_beach,33.8,-118.1,1\n"
+    assert load_file(tmp_path, f"{text}Total,-12.7,50.3,3\n") == load_file(tmp_path, text)

@@ -19,6 +19,12 @@ from numpy.typing import NDArray
 from orbitsplit.errors import InputError
 from orbitsplit.tables.names import find_intended_column, normalize_column
 from orbitsplit.tables.quoting import escape_literal_quotes, holds_rows
+from orbitsplit.tables.summary_rows import (
+    SummaryRow,
+    find_summary_label,
+    is_summary_of,
+    may_hold_summary_row,
+)
 
 MAX_HEADER_LINE = 100
 MAX_TEXT_LENGTH = 1024
@@ -99,6 +105,7 @@ class TableParser:
         self.decimal_separator: str | None = None
         self.is_separator_certain = False
         self.first_decimal_cell = (0, "", "")
+        self.summary_rows: list[SummaryRow] = []
 
     def _create_error(self, line_number: int, cause: str) -> InputError:
         return InputError(f"{self.path}, line {line_number}: {cause}")
@@ -160,7 +167,7 @@ class TableParser:
                 f"{name} = {cell!r} is ambiguous; remove {self.decimal_separator!r} if it groups "
                 f"thousands, or write {cell}0 if it is the decimal separator",
             )
-        return Table(
+        table = Table(
             self.path,
             {
                 name: self._join_column(name, [columns.pop(name) for columns, _ in blocks])
@@ -169,6 +176,19 @@ class TableParser:
             np.concatenate([line_numbers for _, line_numbers in blocks]),
             tuple(self.header),
         )
+        self._check_summary_rows(table)
+        return table
+
+    def _check_summary_rows(self, table: Table) -> None:
+        """A row that was skipped for its label must follow the data, and have its sums or means."""
+        last_line = table.get_line(-1) if table.row_count else math.inf
+        for row in self.summary_rows:
+            if row.line_number < last_line or not is_summary_of(row, table.columns):
+                raise self._create_error(
+                    row.line_number,
+                    f"{row.label[:80]!r} marks a summary row, but the row does not summarize the "
+                    "whole table; remove it, or rename it if it is data",
+                )
 
     def _join_column(self, name: str, parts: list[NDArray[Any]]) -> NDArray[Any]:
         # In a string array, every item is as wide as the longest.
@@ -195,6 +215,8 @@ class TableParser:
         kinds = self.types.values()
         has_point = self.decimal_separator == "." and self.is_separator_certain
         if text.isspace() or (self.has_literal_quotes and '"' in text):
+            return None
+        if may_hold_summary_row(text):
             return None
         # Until "." is known to be the decimal separator, it may occur only in other columns.
         dtype = self.integer_dtype if "." in text and not has_point else self.dtype
@@ -230,7 +252,16 @@ class TableParser:
         indices = {name: self.header.index(name) for name in self.types}
         values: dict[str, list[object]] = {name: [] for name in self.types}
         line_numbers = []
+        has_summary_word = may_hold_summary_row(text)
         for line_number, cells in self._split_rows(io.StringIO(text)):
+            if has_summary_word and (label := find_summary_label(cells)):
+                numbers = {
+                    name: cell
+                    for name, index in indices.items()
+                    if self.types[name] is not str and (cell := cells[index].strip())
+                }
+                self.summary_rows.append(SummaryRow(line_number, label, numbers))
+                continue
             line_numbers.append(line_number)
             for name, index in indices.items():
                 values[name].append(self._parse_cell(line_number, name, cells[index].strip()))
