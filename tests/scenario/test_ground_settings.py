@@ -31,7 +31,7 @@ def test_invalid_settings_name_the_cause(settings, message):
 
 
 def test_stations_and_servers_follow_the_satellites():
-    table = NodeTable(3, 2, 4, station_count=2)
+    table = NodeTable(3, 2, 4, station_count=2, core_mode="ground")
     names = [table.format_name(node) for node in (2, 3, 4, 5, 9, 10)]
     assert names == ["satellite-2", "station-0", "station-1", "server-0", "server-4", "relay-0"]
     assert [table.parse_name(name) for name in names] == [2, 3, 4, 5, 9, 10]

@@ -19,6 +19,7 @@ from orbitsplit.contacts.blocks import BLOCK_US, retain_entry
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import (
     Contact,
+    Mask,
     Rows,
     concatenate_contacts,
     join_adjacent,
@@ -248,14 +249,22 @@ class CarrierRoutes:
 
 
 def search_costs(hops: NDArray[np.int64], stations: range, step_count: int) -> Costs:
-    """Return by carrier and step the cost of the earliest arrival at one of `stations`.
+    """Return by carrier and step the cost of the earliest arrival at one of `stations`."""
+    is_sink = np.zeros((stations.stop, step_count), bool)
+    is_sink[stations.start :] = True
+    return search_sink_costs(hops, is_sink)
+
+
+def search_sink_costs(hops: NDArray[np.int64], is_sink: Mask) -> Costs:
+    """Return by carrier and step the cost of the earliest arrival at a cell of `is_sink`.
 
     A row of `hops` has a sender, a receiver, a range of departure steps, and the steps that the
     hop takes. This is the Bellman-Ford algorithm, with all steps of a link relaxed at once.
     """
-    costs = np.full((stations.stop, step_count), UNREACHABLE, np.int32)
-    costs[stations.start :] = np.arange(step_count) * COST_PER_STEP
-    changed = np.array(stations)
+    costs = np.full(is_sink.shape, UNREACHABLE, np.int32)
+    changed = np.flatnonzero(is_sink.any(axis=1))
+    own = np.where(is_sink[changed], np.arange(is_sink.shape[1]) * COST_PER_STEP, UNREACHABLE)
+    costs[changed] = np.minimum.accumulate(own[:, ::-1], axis=1)[:, ::-1]
     while len(selected := hops[np.isin(hops[:, 1], changed)]):
         senders = np.unique(selected[:, 0])
         previous = costs[senders]

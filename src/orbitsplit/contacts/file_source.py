@@ -15,7 +15,7 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.ground import MAX_STATION_COUNT, Station
-from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
+from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT
 from orbitsplit.tables.names import ignore_similar_names
 
 _logger = logging.getLogger(__name__)
@@ -36,23 +36,25 @@ def load_table_source(
         )
     station_count = _count_stations(path, plan, scenario, len(stations))
     if plan.nodes[0].tier:
-        node_table, numbers = _map_named_nodes(path, plan, relays, station_count)
+        node_table, numbers = _map_named_nodes(path, plan, scenario, relays, station_count)
     elif settings.relay_nodes:
         node_table, numbers = _map_listed_nodes(path, plan, scenario, relays)
     else:
-        node_table, numbers = _map_consecutive_nodes(path, plan, settings, relays, station_count)
+        node_table, numbers = _map_consecutive_nodes(path, plan, scenario, relays, station_count)
     contacts = plan.contacts.copy()
     for name in ("source", "destination"):
         contacts[name] = np.array(numbers)[contacts[name]]
     has_satellite = node_table.is_satellite(contacts["source"])
     has_satellite |= node_table.is_satellite(contacts["destination"])
     # The scenario's terrestrial links replace those that `export-contacts` has written.
-    has_server = node_table.is_server(contacts["source"])
-    has_server |= node_table.is_server(contacts["destination"])
-    if ignored_count := np.count_nonzero(~has_satellite & ~has_server):
+    is_replaced = node_table.is_server(contacts["source"])
+    is_replaced |= node_table.is_server(contacts["destination"])
+    if not node_table.has_ground_core:
+        is_replaced = node_table.is_terrestrial(contacts["source"], contacts["destination"])
+    if ignored_count := np.count_nonzero(~has_satellite & ~is_replaced):
         subject = "two relays or stations" if station_count else "two relays"
         _logger.warning("%s: %d contacts between %s are ignored", path, ignored_count, subject)
-    contacts = select_rows(contacts, has_satellite & ~has_server)
+    contacts = select_rows(contacts, has_satellite & ~is_replaced)
     delay_bins = contacts["delay_us"] // DELAY_BIN_US
     contacts = join_adjacent(contacts, (contacts["kbit_s"], delay_bins))
     if scenario.runtime.strict_inputs:
@@ -101,16 +103,17 @@ def _count_stations(path: Path, plan: PlanFile, scenario: Scenario, entry_count:
 
 
 def _create_node_table(
-    path: Path, satellite_count: int, relays: Relays, station_count: int
+    path: Path, scenario: Scenario, satellite_count: int, relays: Relays, station_count: int
 ) -> NodeTable:
-    if station_count and 0 < satellite_count <= MAX_SATELLITE_COUNT:  # No satellite is a replica.
-        return relays.create_node_table(satellite_count, station_count)
+    is_on_ground = scenario.round.aggregator_site == "ground"
+    if is_on_ground and 0 < satellite_count <= MAX_SATELLITE_COUNT:  # No satellite is a replica.
+        return relays.create_node_table(satellite_count, station_count, has_ground_core=True)
     if not REPLICA_COUNT <= satellite_count <= MAX_SATELLITE_COUNT:
         raise InputError(
             f"{path}: the plan has {satellite_count} satellites; {REPLICA_COUNT} replicas need at "
             f"least {REPLICA_COUNT}, and the limit is {MAX_SATELLITE_COUNT}"
         )
-    return relays.create_node_table(satellite_count)
+    return relays.create_node_table(satellite_count, station_count)
 
 
 def _check_first_relay(path: Path, contacts: Rows, node_table: NodeTable) -> None:
@@ -139,7 +142,7 @@ def _check_first_relay(path: Path, contacts: Rows, node_table: NodeTable) -> Non
 
 
 def _map_named_nodes(
-    path: Path, plan: PlanFile, relays: Relays, station_count: int
+    path: Path, plan: PlanFile, scenario: Scenario, relays: Relays, station_count: int
 ) -> tuple[NodeTable, list[int]]:
     satellite_count = max((n.number + 1 for n in plan.nodes if n.tier == "satellite"), default=0)
     for node, location in zip(plan.nodes, plan.node_locations, strict=True):
@@ -148,7 +151,7 @@ def _map_named_nodes(
                 f"{path}, {location}: relay-{node.number} does not exist; the fleet has "
                 f"{relays.count} relays, numbered from 0"
             )
-    node_table = _create_node_table(path, satellite_count, relays, station_count)
+    node_table = _create_node_table(path, scenario, satellite_count, relays, station_count)
     return node_table, [node_table.parse_name(f"{n.tier}-{n.number}") for n in plan.nodes]
 
 
@@ -173,7 +176,7 @@ def _map_listed_nodes(
         if missing := sorted(set(listed) - numbers):
             raise InputError(f"{path}: {key} has {missing[0]}, which has no contact")
     satellites = sorted(numbers.difference(settings.relay_nodes, station_nodes))
-    node_table = _create_node_table(path, len(satellites), relays, len(station_nodes))
+    node_table = _create_node_table(path, scenario, len(satellites), relays, len(station_nodes))
     mapping = dict(zip(satellites, node_table.satellites, strict=True))
     mapping |= zip(settings.relay_nodes, node_table.relays, strict=True)
     mapping |= zip(station_nodes, node_table.stations, strict=True)
@@ -181,10 +184,10 @@ def _map_listed_nodes(
 
 
 def _map_consecutive_nodes(
-    path: Path, plan: PlanFile, settings: Constellation, relays: Relays, station_count: int
+    path: Path, plan: PlanFile, scenario: Scenario, relays: Relays, station_count: int
 ) -> tuple[NodeTable, list[int]]:
-    satellite_count = settings.satellite_count
-    node_table = _create_node_table(path, satellite_count, relays, station_count)
+    satellite_count = scenario.constellation.satellite_count
+    node_table = _create_node_table(path, scenario, satellite_count, relays, station_count)
     nodes = node_table.disk_nodes
     for node, location in zip(plan.nodes, plan.node_locations, strict=True):
         if not 1 <= node.number <= len(nodes):

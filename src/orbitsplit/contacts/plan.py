@@ -120,10 +120,9 @@ class ContactPlan:
         source = self.blocks.source
         if not isinstance(source, TableSource):
             return None
-        rows, is_server = source.contacts, self.node_table.is_server
-        return int(
-            rows["end_us"][~is_server(rows["source"]) & ~is_server(rows["destination"])].max()
-        )
+        rows = source.contacts
+        is_terrestrial = self.node_table.is_terrestrial(rows["source"], rows["destination"])
+        return int(rows["end_us"][~is_terrestrial].max())
 
     def get_coverage_end_us(self) -> int | None:
         """Return the end of a plan file's last uplink, or None if the plan has no end."""
@@ -315,7 +314,7 @@ class ContactPlan:
         has_failed = failure_draw < self._failure_fraction
         if not has_failed and early_draw >= self._early_end_fraction:
             return contact.end_us
-        if self.node_table.is_server(source) or self.node_table.is_server(destination):
+        if self.node_table.is_terrestrial(source, destination):
             return contact.end_us  # A terrestrial link is not a scheduled contact.
         return start_us if has_failed else start_us + int(time_draw * (contact.end_us - start_us))
 

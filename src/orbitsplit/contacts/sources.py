@@ -98,7 +98,9 @@ class OrbitSource:
                 )
             self._pairs = list_grid_pairs(settings, links_planes=topology == "grid")
         self._orbits = orbits = build_orbits(settings)
-        self.node_table = relays.create_node_table(orbits.satellite_count, len(stations))
+        self.node_table = relays.create_node_table(
+            orbits.satellite_count, len(stations), scenario.round.aggregator_site == "ground"
+        )
         _check_pair_count(orbits.satellite_count, relays.count, self._pairs is None)
         self.plane_index = orbits.plane_index
         period_s = DAY_S / np.array([element.revolutions_per_day for element in orbits.elements])
@@ -141,7 +143,7 @@ class OrbitSource:
         )
         rate = self._links.crosslink_kbit_s
         parts = [ground_contacts, *_create_both_directions(crosslinks, rate, rate)]
-        if self.node_table.has_ground_core:
+        if self.node_table.stations:
             parts += self._compute_station_contacts(*_widen_range(start_us, end_us, LOOKAROUND_S))
         return concatenate_contacts(parts)
 

@@ -34,11 +34,15 @@ PERMANENT_END_US = 10**15  # The terrestrial links outlast a plan file, for the 
 def create_terrestrial_contacts(
     node_table: NodeTable, links: Links, start_us: int, end_us: int
 ) -> Rows:
-    """Return a contact over the range between each server and each other server or station."""
+    """Return a contact over the range between each server and each other server or station.
+
+    Without servers, the stations are linked to each other.
+    """
+    nodes = (*node_table.stations, *node_table.servers)
     pairs = [
         pair
-        for pair in itertools.permutations(node_table.packet_routers, 2)
-        if any(map(node_table.is_server, pair))
+        for pair in itertools.permutations(nodes, 2)
+        if any(map(node_table.is_server, pair)) or not node_table.servers
     ]
     sources, destinations = np.array(pairs, np.int64).reshape(-1, 2).T
     delay_us = to_microseconds(links.terrestrial_latency_s)

@@ -46,8 +46,11 @@ class Relays:
     sensor_kbit_s: FloatArray
     motion: Motion
 
-    def create_node_table(self, satellite_count: int, station_count: int = 0) -> NodeTable:
-        return NodeTable(satellite_count, self.count, int(self.sensor_count.sum()), station_count)
+    def create_node_table(
+        self, satellite_count: int, station_count: int = 0, has_ground_core: bool = False
+    ) -> NodeTable:
+        counts = (satellite_count, self.count, int(self.sensor_count.sum()), station_count)
+        return NodeTable(*counts, "ground" if has_ground_core else "connected")
 
 
 def build_relays(scenario: Scenario) -> Relays:

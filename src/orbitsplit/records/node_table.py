@@ -8,7 +8,7 @@ from __future__ import annotations
 import itertools
 import re
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any, Protocol, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeVar, overload
 
 from orbitsplit.errors import InputError
 
@@ -17,7 +17,9 @@ if TYPE_CHECKING:  # Opening a run does not import NumPy.
     from numpy.typing import NDArray
 
 _NAME_PATTERN = re.compile(r"(satellite|station|server|relay|sensor)-(0|[1-9][0-9]{0,11})")
-SERVER_COUNT = 5  # of a job with stations
+SERVER_COUNT = 5  # of a ground core
+# The aggregator is a satellite that all gateways reach, one that needs carriers, or a server.
+CoreMode = Literal["connected", "split", "ground"]
 
 IntOrArray = TypeVar("IntOrArray", int, "NDArray[np.int64]")
 
@@ -37,13 +39,20 @@ class NodeTable:
     """
 
     def __init__(
-        self, satellite_count: int, relay_count: int, sensor_count: int, station_count: int = 0
+        self,
+        satellite_count: int,
+        relay_count: int,
+        sensor_count: int,
+        station_count: int = 0,
+        core_mode: CoreMode = "connected",
     ) -> None:
         self.satellite_count = satellite_count
         self.relay_count = relay_count
         self.sensor_count = sensor_count
         self.station_count = station_count
-        self.has_ground_core = station_count > 0
+        self.core_mode = core_mode
+        self.has_ground_core = core_mode == "ground"
+        self.has_carriers = core_mode != "connected"
         server_count = SERVER_COUNT if self.has_ground_core else 0
         satellites, stations, servers, relays, sensors = allocate_ranges(
             [satellite_count, station_count, server_count, relay_count, sensor_count]
@@ -63,11 +72,13 @@ class NodeTable:
         self.relays = relays
         self.sensors = sensors
         # A link between two routers is a crosslink, also if it has a station or server at one end.
-        self.routers = range(servers.stop) if servers else satellites
+        self.routers = range(servers.stop)
         self.core_nodes = servers or satellites  # can be the aggregator, a replica or a holder
         # They send routed packets to each other. The other routers are linked only hop by hop.
         self.packet_routers = range(stations.start, servers.stop) if servers else satellites
-        self.carriers = range(stations.stop if servers else 0)  # store and forward
+        self.carriers = range(stations.stop if self.has_carriers else 0)  # store and forward
+        # They pass bundles to other carriers. The stations of a ground core only submit them.
+        self.forwarders = satellites if servers else self.carriers
         self.disk_nodes = (*self.routers, *relays)  # have a driver, a disk and contacts, ascending
         # The lengths of arrays that are indexed by any disk node, and by any node.
         self.disk_node_limit, self.node_limit = relays.stop, sensors.stop
@@ -77,15 +88,21 @@ class NodeTable:
         self.is_station = _create_predicate(self.stations)
         self.is_server = _create_predicate(self.servers)
         self.is_packet_router = _create_predicate(self.packet_routers)
+        self.is_forwarder = _create_predicate(self.forwarders)
         self.is_relay = _create_predicate(self.relays)
         self.is_sensor = _create_predicate(self.sensors)
         self.is_router = _create_predicate(self.routers)
         self.is_core_node = _create_predicate(self.core_nodes)
         self.is_cell_node = _create_predicate(range(relays.start, sensors.stop))
 
-    def __reduce__(self) -> tuple[type[NodeTable], tuple[int, int, int, int]]:
+    def __reduce__(self) -> tuple[type[NodeTable], tuple[int, int, int, int, CoreMode]]:
         counts = (self.satellite_count, self.relay_count, self.sensor_count, self.station_count)
-        return NodeTable, counts
+        return NodeTable, (*counts, self.core_mode)
+
+    def split_core(self) -> NodeTable:
+        """Return the same nodes for a satellite aggregator that needs carriers."""
+        counts = (self.satellite_count, self.relay_count, self.sensor_count, self.station_count)
+        return NodeTable(*counts, "split")
 
     def __repr__(self) -> str:
         return ", ".join(f"{len(nodes)} {tier}s" for tier, nodes in self._tiers.items() if nodes)
@@ -119,6 +136,11 @@ class NodeTable:
         """Return whether both ends of the link are routers."""
         limit = self.routers.stop
         return (source < limit) & (destination < limit)
+
+    def is_terrestrial(self, source: Any, destination: Any) -> Any:
+        """Return whether both ends of the link are stations or servers."""
+        start = self.stations.start
+        return (source >= start) & (destination >= start) & self.is_crosslink(source, destination)
 
     def get_link_relay_index(self, source: IntOrArray, destination: IntOrArray) -> IntOrArray:
         """Return the index of the relay at one end of an uplink or a downlink."""

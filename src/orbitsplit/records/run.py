@@ -134,6 +134,7 @@ class Run:
             info["relay_count"],
             info["sensor_count"],
             len(info.get("station_names", ())),
+            info.get("core_mode", "connected"),
         )
 
     @property

@@ -119,14 +119,15 @@ def describe_run(world: World) -> dict[str, Any]:
 
 
 def describe_stations(world: World) -> dict[str, Any]:
-    """Return nothing for a job without stations. A plan file's stations may have no entries."""
+    """Return nothing without carriers and stations. A plan file's stations may have no entries."""
     node_table, stations = world.node_table, load_stations(world.scenario)
-    if not node_table.has_ground_core:
+    if not (node_table.has_carriers or node_table.stations):
         return {}
     stations = stations or tuple(
         Station(name=node_table.format_name(node)) for node in node_table.stations
     )
     return {
+        "core_mode": node_table.core_mode,
         "station_names": [station.name for station in stations],
         "station_latitudes_deg": [station.latitude_deg for station in stations],
         "station_longitudes_deg": [station.longitude_deg for station in stations],
