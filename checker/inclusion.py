@@ -34,7 +34,7 @@ def list_wait_starts(run, commit_times_s):
 
 
 def list_busy_spans(run, trainings):
-    """Return the start of each of one relay's `trainings`, and the end of its links' busy time."""
+    """Return each of one relay's `trainings` as its start, the end of its links' busy time, and its end."""
     spans = []
     for training in trainings:
         busy_times_s = (
@@ -44,7 +44,9 @@ def list_busy_spans(run, trainings):
             and all(row[key] == training[key] for key in ("client", "base_version"))
         )
         start_s = training["start_s"]
-        spans.append((start_s, min(start_s + next(busy_times_s, 0), training["time_s"])))
+        spans.append(
+            (start_s, min(start_s + next(busy_times_s, 0), training["time_s"]), training["time_s"])
+        )
     return spans
 
 
@@ -107,21 +109,35 @@ def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
 
     busy_spans = list_busy_spans(run, sensors.trainings[relay])
 
+    max_real_s = max_attempt_s * max((run.info.get("round_duration_s") or 0) / window_s, 1)
+
     def finish_training(time_s):
+        """Return its end with the fastest sensor and the real delays, and with the real sensors."""
         starts_s, ends_s = zip(
             *sensors.list_options(relay, time_s), (math.inf, math.inf), strict=True
         )
-        real_s = [b - a for a, b in busy_spans if a - max_attempt_s <= time_s < b + max_attempt_s]
-        return max(min(ends_s), min(starts_s) + max(real_s, default=0))
+        near = [s for s in busy_spans if s[0] - max_attempt_s <= time_s < s[1] + max_attempt_s]
+        delays_s = [
+            sum(max(min(b, last_s) - max(a, first_s), 0) for a, b, _ in sensors.delays[relay])
+            for first_s, _, last_s in near
+        ]
+        busy_s = max((b - a for a, b, _ in near), default=0)
+        return min(ends_s) + max(delays_s, default=0), min(starts_s) + busy_s
 
     def finish_attempt(time_s):
         for first_s in np.arange(min(time_s, end_s), end_s, window_s / SAMPLES_PER_WINDOW):
-            trained_s = finish_training(send_bytes(downlink, first_s, 2 * fetch_count, 0)[0])
+            fetched_s = send_bytes(downlink, first_s, 2 * fetch_count, 0)[0]
             reply_s = (
                 window_s / 12 + coverage.round_trip_s + coverage.compute_quorum_write_s(first_s)
             )
-            last_s = send_bytes(uplink, trained_s + 2 * reply_s, 2 * upload_count, 0)[0]
-            if last_s - first_s <= max_attempt_s and not is_in_contact(excluded, first_s, last_s):
+            fastest_s, real_s = (
+                send_bytes(uplink, trained_s + 2 * reply_s, 2 * upload_count, 0)[0]
+                for trained_s in finish_training(fetched_s)
+            )
+            last_s = max(fastest_s, min(real_s, first_s + max_real_s))
+            if fastest_s - first_s <= max_attempt_s and not is_in_contact(
+                excluded, first_s, last_s
+            ):
                 return last_s
         return math.inf
 

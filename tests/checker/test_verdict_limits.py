@@ -136,12 +136,15 @@ def test_faults_of_a_relay_do_not_restart_the_wait(import_module, kind, period_s
     assert bool(list(import_module("inclusion").check_inclusion_waits(run))) == is_late
 
 
-@pytest.mark.parametrize(("busy_s", "is_late"), [(40, True), (599, False)])
-def test_long_training_counts_only_while_its_links_were_busy(import_module, busy_s, is_late):
-    run = create_starved_run()
-    for version in range(0, 99, 3):
-        add_training(run, version, 200 * version + 1, 200 * version + 600, busy_s=busy_s)
-    assert bool(list(import_module("inclusion").check_inclusion_waits(run))) == is_late
+def test_long_training_prolongs_the_bound_only_while_its_links_were_busy(import_module):
+    deadlines_s = []
+    for busy_s in (40, 599):
+        run = create_starved_run()
+        for version in range(0, 99, 3):
+            add_training(run, version, 200 * version + 1, 200 * version + 600, busy_s=busy_s)
+        (message,) = import_module("inclusion").check_inclusion_waits(run)
+        deadlines_s.append(float(message.split()[-2]))
+    assert deadlines_s[0] < deadlines_s[1]
 
 
 @pytest.mark.parametrize("duration_s", [5, 30])

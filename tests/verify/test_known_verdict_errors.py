@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 from tests.protocol.harness import create_ring_scenario, create_trial
+from tests.seeded.agreement import list_checker_violations
 from tests.seeded.promises import ViolationError
 
 from orbitsplit.protocol.training import trainer
@@ -15,11 +16,11 @@ from orbitsplit.verify.run_records import RunRecords
 BRIEF_SLEEPS = {"sensors.awake_fraction": 0.9, "sensors.duty_period_s": 5}
 
 
-def run_trial(directory, overrides):
+def run_trial(directory, overrides, duration_s=1500):
     directory.mkdir(exist_ok=True)
     scenario = create_ring_scenario(directory, satellite_count=6, overrides=overrides)
     with contextlib.suppress(ViolationError):
-        create_trial(scenario, 1500).run(directory / "run")
+        create_trial(scenario, duration_s).run(directory / "run")
     return directory / "run"
 
 
@@ -47,9 +48,9 @@ def test_idle_relay_violates_f2_although_no_step_fits_in_a_wake(tmp_path, monkey
     assert get_f2_result(run_trial(tmp_path, BRIEF_SLEEPS)) == "violated"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any busy sensor extends an attempt")
 def test_relay_that_invites_only_its_slowest_sensor_violates_f2(tmp_path, monkeypatch):
-    (tmp_path / "sensors.csv").write_text("sensor,sensor_step_s\n0,400\n")
+    (tmp_path / "sensors.csv").write_text("sensor,sensor_step_s\n0,900\n")
     set_relay_0_selection(monkeypatch, [0])
-    run_directory = run_trial(tmp_path, {"sensors.path": str(tmp_path / "sensors.csv")})
+    run_directory = run_trial(tmp_path, {"sensors.path": str(tmp_path / "sensors.csv")}, 3600)
     assert get_f2_result(run_directory) == "violated"
+    assert any("relay-0 waited" in text for text in list_checker_violations(run_directory))

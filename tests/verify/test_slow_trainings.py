@@ -2,6 +2,7 @@
 
 import itertools
 
+import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
 from tests.seeded.contact_plans import write_contact_plan
 from tests.verify.test_inclusion_waits import list_late_waits, starved  # noqa: F401
@@ -26,9 +27,11 @@ def add_slow_attempt(builder, explained_s):
     (builder.write_files() / "history/relay-1.log").write_bytes(encode_frame(computed))
 
 
-def test_relay_whose_first_step_outlasts_the_staleness_limit_has_no_bound(starved):  # noqa: F811
+@pytest.mark.parametrize(("fastest_training_s", "is_late"), [(1290, False), (40, True)])
+def test_only_a_relay_without_a_faster_sensor_has_no_bound(starved, fastest_training_s, is_late):  # noqa: F811
+    starved.fastest_training_s = fastest_training_s
     add_slow_attempt(starved, 5000)
-    assert not list_late_waits(starved)
+    assert bool(list_late_waits(starved)) == is_late
 
 
 def test_attempt_that_no_transfer_explains_does_not_prolong_the_bound(starved):  # noqa: F811

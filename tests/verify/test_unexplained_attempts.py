@@ -33,7 +33,7 @@ def test_relay_that_idles_after_the_workers_result_violates_f2(starved, end_s): 
 def test_one_slow_training_excuses_only_the_attempts_near_it(starved):  # noqa: F811
     add_attempt(starved, 1, 210, computed_s=810, end_s=810, busy_s=600)
     (violation,) = list_late_waits(starved)
-    assert violation.endswith("ended at 2000 s")
+    assert violation.endswith("ended at 1800 s")
 
 
 @pytest.mark.parametrize("crash_s", [None, 2700])

@@ -59,8 +59,9 @@ class InclusionBound:
         pass_window_us: int,
         horizon_us: int,
         period: Interval | None = None,
+        round_us: int = 0,
     ) -> None:
-        """With `period`, only the attempts that start in it count."""
+        """With `period`, only the attempts that start in it count. `round_us` is a round's duration."""
         tick_us, links = pass_window_us // TICKS_PER_PASS_WINDOW, scenario.links
         contacts = contacts.copy()
         contacts["start_us"] += tick_us // 2
@@ -80,6 +81,7 @@ class InclusionBound:
         # P4 lets every round last W. It may force the commits that make a longer attempt stale.
         round_count = min(scenario.round.get_max_staleness() + 1, MAX_ATTEMPT_WINDOW_COUNT)
         self.max_attempt_s = to_seconds(round_count * pass_window_us)
+        self._max_real_attempt_s = to_seconds(round_count * max(pass_window_us, round_us))
         step_us = pass_window_us // SAMPLES_PER_PASS_WINDOW + 1
         first_us, last_us = period or (0, horizon_us)
         self._samples_s = np.arange(first_us - first_us % step_us, last_us, step_us) / SECOND_US
@@ -93,13 +95,15 @@ class InclusionBound:
         add_commits: Callable[[FloatArray, int], FloatArray],
         excluded: Sequence[Interval] = (),
         lost_turn_counts: float | FloatArray = 0,
+        add_real_training: Callable[[FloatArray], FloatArray] | None = None,
     ) -> FloatArray:
         """Return the deadline of a wait from each of `starts_s`, or infinity after the horizon.
 
         `add_training` maps ascending times to the ends of the trainings that may start then.
         `add_commits` maps times to those of the given number of commits later. An attempt does not
         count if it overlaps one of the merged periods in `excluded`. Each of
-        a wait's `lost_turn_counts` adds the turns again.
+        a wait's `lost_turn_counts` adds the turns again. `add_real_training`, with the sensors
+        that the relay chose, can prolong an attempt up to a limit, but not keep it from counting.
         """
         fetch_count = loss_factor * self._costs.fetch_byte_count
         upload_count = loss_factor * self._costs.upload_byte_count
@@ -113,10 +117,17 @@ class InclusionBound:
         )
         samples_s = self._samples_s
         downlink = self._downlinks.build_capacity(relay)
-        trained_s = add_training(downlink.compute_end_s(samples_s, TRANSFER_COUNT * fetch_count))
+        fetched_s = downlink.compute_end_s(samples_s, TRANSFER_COUNT * fetch_count)
         uplink = self._uplinks.build_capacity(relay)
-        ends_s = uplink.compute_end_s(trained_s + self._reply_s, TRANSFER_COUNT * upload_count)
+
+        def add_upload(trained_s: FloatArray) -> FloatArray:
+            return uplink.compute_end_s(trained_s + self._reply_s, TRANSFER_COUNT * upload_count)
+
+        ends_s = add_upload(add_training(fetched_s))
         ends_s[ends_s - samples_s > self.max_attempt_s] = np.inf
+        if add_real_training:
+            real_ends_s = add_upload(add_real_training(fetched_s))
+            ends_s = np.maximum(ends_s, real_ends_s.clip(max=samples_s + self._max_real_attempt_s))
         for first_us, last_us in excluded:
             ends_s[(samples_s < to_seconds(last_us)) & (to_seconds(first_us) < ends_s)] = np.inf
         next_ends_s = np.append(np.minimum.accumulate(ends_s[::-1])[::-1], np.inf)

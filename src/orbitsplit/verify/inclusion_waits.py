@@ -186,14 +186,16 @@ class _WaitChecker:
                 )
                 for wait in relay_waits
             ]
+            add_training = partial(_add_training, sensors, trainings[relay], bound.max_attempt_s)
             deadlines_s = bound.compute_deadlines_s(
                 relay,
                 np.array([wait.start_us for wait in relay_waits]) / SECOND_US,
-                partial(_add_training, sensors, trainings[relay], bound.max_attempt_s),
+                partial(add_training, True),
                 compute_loss_factor(records.scenario, region_name),
                 self._add_commits,
                 merge_intervals(excluded + downtimes + late_steps),
                 np.array(lost_turn_counts, float),
+                partial(add_training, False),
             )
             for wait, deadline_s in zip(relay_waits, deadlines_s.tolist(), strict=True):
                 if deadline_s * SECOND_US + 1 < wait.end_us:
@@ -228,6 +230,7 @@ class _WaitChecker:
             records.pass_window_us,
             horizon_us,
             period,
+            to_microseconds(facts.round_duration_s or 0),
         )
         return bound, excluded
 
@@ -237,9 +240,16 @@ class _WaitChecker:
 
 
 def _add_training(
-    sensors: RelayAvailability, trainings: list[Training], max_attempt_s: float, times_s: FloatArray
+    sensors: RelayAvailability,
+    trainings: list[Training],
+    max_attempt_s: float,
+    uses_fastest_sensor: bool,
+    times_s: FloatArray,
 ) -> FloatArray:
-    """No training is shorter than the busy time of a real one within `max_attempt_s` of it."""
+    """No training is shorter than the busy time of a real one within `max_attempt_s` of it.
+
+    With `uses_fastest_sensor`, only that one's delays by lost frames and late messages count.
+    """
     durations_s = np.zeros(len(times_s))
     for item in trainings:
         if item.busy_us >= 0:
@@ -247,7 +257,12 @@ def _add_training(
             duration_s = to_seconds(min(item.busy_us, item.end_us - item.start_us))
             edges_s = start_s - max_attempt_s, start_s + duration_s + max_attempt_s
             near = slice(*np.searchsorted(times_s, edges_s))
+            if uses_fastest_sensor:
+                delay_us = measure_overlap_us(sensors.delays, item.start_us, item.end_us)
+                duration_s = to_seconds(delay_us)
             durations_s[near] = np.maximum(durations_s[near], duration_s)
+    if uses_fastest_sensor:
+        return sensors.compute_results_s(times_s, np.zeros(len(times_s))) + durations_s
     return sensors.compute_results_s(times_s, durations_s)
 
 
