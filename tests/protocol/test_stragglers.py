@@ -51,6 +51,23 @@ def test_slow_sensor_takes_the_steps_that_fit(
     assert expected_note in note if expected_note else note is None
 
 
+@pytest.mark.parametrize(
+    ("traits", "overrides"),
+    [("0,400,", {"round.step_timeout_s": 500}), ("0,400,\n1,95,\n2,95,", {})],
+    ids=["step_timeout", "no_sensor_meets_p4"],
+)
+def test_slow_sensor_makes_no_result_stale(tmp_path, traits, overrides):
+    path = tmp_path / "sensors.csv"
+    settings = {"sensors.path": str(path), "training.sensors_per_round": 3} | overrides
+    create_scenario(tmp_path, traits)
+    settings["training.steps_per_round"] = STEP_COUNT
+    trial = run_job(create_ring_scenario(tmp_path, overrides=settings), 30 * WINDOW_S)
+    history = trial.read_history()
+    assert not select_rows(history, events.ContributionRefused)
+    assert sum(row.relay == 0 for row in select_rows(history, events.ContributionAcknowledged)) > 3
+    assert "sensor-0" in describe_stragglers(trial.world)
+
+
 def test_plan_names_the_slow_sensor(tmp_path):
     warnings = preview_scenario(create_scenario(tmp_path, "0,400,"))["warnings"]
     assert any("take no step" in text and "sensor-0" in text for text in warnings)

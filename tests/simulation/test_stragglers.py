@@ -80,12 +80,14 @@ def test_steps_are_used_when_every_sensor_leaves(run_tiny, tmp_path):
 def test_job_that_ends_during_a_round_records_the_same_history_with_any_runtime_key(
     run_tiny, tmp_path
 ):
-    (tmp_path / "slow.csv").write_text("sensor,sensor_step_s\n0,900\n")
+    (tmp_path / "slow.csv").write_text(
+        "sensor,sensor_step_s\n" + "".join(f"{index},900\n" for index in range(8))
+    )
     overrides = {
-        "sensors.path": str(tmp_path / "slow.csv"),
+        "sensors.path": str(tmp_path / "slow.csv"),  # All sensors of relay 0 are slow.
         "training.sensors_per_round": 8,
         "training.steps_per_round": 40,
-        "round.step_timeout_s": 1125,  # Each step waits for the slow sensor.
+        "round.step_timeout_s": 1125,
         "mobility.mobile_fraction": 0,
         "stop.max_versions": 2,
     }

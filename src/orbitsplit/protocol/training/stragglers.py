@@ -1,7 +1,8 @@
 """Limits how long slow sensors prolong a training, so that they delay no commit (P4).
 
 A step waits for all of its sensors. A training may last 3W/2, or as long as the fastest sensor
-needs if that is longer. A *straggler* takes only the first steps, as many as fit into that time.
+needs if that is longer. With `round.step_timeout_s`, or if no sensor is fast enough for P4, it may
+last as long as its result stays fresh (F2). A *straggler* takes only the first steps, as many as fit into that time.
 One that fits no step is not invited while a faster sensor is eligible, and the job reports it.
 """
 
@@ -14,6 +15,7 @@ from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.timing import STEP_TIMEOUT_FACTOR, compute_step_durations
 
 MAX_NAMED_SENSOR_COUNT = 5
+MAX_TRAINING_ROUND_COUNT = 11  # F2's bound allows an attempt at most 12.
 
 Durations = dict[int, list[int]]  # by sensor: of each step, and then of its front layers' return
 
@@ -29,20 +31,22 @@ def list_planned_durations(phase: Environment, sensors: Iterable[int]) -> Durati
 
 
 def may_exceed_limit(phase: Environment, sensors: Iterable[int]) -> bool:
-    """Return whether a training with `sensors` is over 3W/2. `round.step_timeout_s` lifts the limit."""
+    """Return whether a training with `sensors` is over the lowest possible limit."""
     limit_us = _get_min_limit_us(phase)
-    if phase.scenario.round.step_timeout_s or phase.timing.max_training_us <= limit_us:
+    if phase.timing.max_training_us <= limit_us:
         return False
     durations = list_planned_durations(phase, sensors).values()
     return sum(map(max, zip(*durations, strict=True))) > limit_us
 
 
 def compute_limit_us(phase: Environment, eligible: Durations) -> int | None:
-    """Return the longest training, or None if no sensor is fast enough for a deadline of P4."""
-    fastest_us = min(map(sum, eligible.values()))
+    """Return the longest training, or None if no sensor is fast enough for P4 or F2."""
+    fastest_us, limit_us = min(map(sum, eligible.values())), _get_min_limit_us(phase)
     if fastest_us > RoundDeadline(0, phase.timing.pass_window_us).commit_us:
-        return None
-    return max(_get_min_limit_us(phase), int(STEP_TIMEOUT_FACTOR * fastest_us))
+        limit_us = _compute_fresh_limit_us(phase)
+        if fastest_us > limit_us + phase.timing.pass_window_us:
+            return None
+    return max(limit_us, int(STEP_TIMEOUT_FACTOR * fastest_us))
 
 
 def list_excluded_sensors(eligible: Durations, limit_us: int) -> set[int]:
@@ -92,7 +96,9 @@ def describe_stragglers(phase: Environment) -> str | None:
         )
         if affected
     ]
-    remedy = "so that they delay no commit; set round.step_timeout_s to wait for them"
+    remedy = "so that they delay no commit; set round.step_timeout_s to wait longer for them"
+    if phase.scenario.round.step_timeout_s:
+        remedy = "so that no result goes stale; raise round.max_staleness_versions to wait longer"
     return f"{'; '.join(parts)} ({remedy})" if parts else None
 
 
@@ -105,4 +111,13 @@ def _format_sensors(sensors: list[int]) -> str:
 def _get_min_limit_us(phase: Environment) -> int:
     """A training that begins W/2 after its base's close then ends before the round is overdue."""
     window_us = phase.timing.pass_window_us
-    return RoundDeadline(0, window_us).overdue_us - window_us // 2
+    limit_us = RoundDeadline(0, window_us).overdue_us - window_us // 2
+    if phase.scenario.round.step_timeout_s:
+        return max(limit_us, _compute_fresh_limit_us(phase))
+    return limit_us
+
+
+def _compute_fresh_limit_us(phase: Environment) -> int:
+    """Of the rounds in which a result stays fresh, one is left for the fetch and the upload."""
+    round_count = min(phase.scenario.round.get_max_staleness(), MAX_TRAINING_ROUND_COUNT)
+    return round_count * max(phase.timing.pass_window_us, phase.timing.round_us)
