@@ -14,7 +14,8 @@ if TYPE_CHECKING:
     from orbitsplit.experiment.preview.sweep import plan_sweep
     from orbitsplit.experiment.report import write_report
     from orbitsplit.experiment.status import read_status
-    from orbitsplit.experiment.sweep import SweepResult, run_sweep
+    from orbitsplit.experiment.sweep import run_sweep
+    from orbitsplit.experiment.sweep_record import SweepResult
     from orbitsplit.inference.detection import predict_audio
     from orbitsplit.inference.evaluation import evaluate_run
     from orbitsplit.inference.export import export_run
@@ -48,7 +49,7 @@ _MODULE_NAMES = {
     "JobError": "errors",
     "Run": "records.run",
     "Scenario": "scenario",
-    "SweepResult": "experiment.sweep",
+    "SweepResult": "experiment.sweep_record",
     "evaluate_run": "inference.evaluation",
     "export_run": "inference.export",
     "import_audio": "data.audio",

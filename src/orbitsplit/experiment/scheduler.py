@@ -110,17 +110,12 @@ class Scheduler:
 
         It writes nothing, except to complete the installation of a worker's result.
         """
+        self._order = JobOrder({job.name: job.settings for job in self.jobs})
         for job in self.jobs:
             if self.is_sweep and is_locked(job.directory):
                 raise InputError(f"{job.directory} is in use by another launcher")
-            finish_installation(job.directory)
-            job.stored = read_stored_job(job.directory)
             self._input_monitors[job.name] = InputMonitor(job, self.is_sweep)
-            if job.snapshot:
-                job.snapshot.attach_stored_job(job.directory, job.stored, job.inputs)
-            self._decide_continuation(job)
-            if job.stored.summary and job.continuation.action in ("keep", "relabel"):
-                self._accept_summary(job, job.stored.summary)
+            self._open_job(job)
 
     def inspect_jobs(self) -> None:
         """Raise InputError if a job that has versions cannot continue with its model, or here."""
@@ -152,7 +147,6 @@ class Scheduler:
         remaining `checks` run beside the jobs, and raise InputError for an invalid one.
         """
         self._has_large_model = any(job.size and job.size.shares_blobs for job in self.jobs)
-        order = JobOrder({job.name: job.settings for job in self.jobs})
         key_indices: dict[str, int] = {}  # by `hosts_key`, in order of appearance
         hosts_indices: dict[str, int] = {}  # by job
 
@@ -165,7 +159,8 @@ class Scheduler:
             if job.name not in hosts_indices:
                 key = self._get_hosts_key(job)
                 hosts_indices[job.name] = key_indices.setdefault(key, len(key_indices))
-            return turn, hosts_indices[job.name], not job.restart_reasons, order.get_rank(job.name)
+            rank = self._order.get_rank(job.name)
+            return turn, hosts_indices[job.name], not job.restart_reasons, rank
 
         for job in self.jobs:
             if job.state != "pending":
@@ -175,6 +170,7 @@ class Scheduler:
             while True:
                 if checks:
                     checks.start_tasks()
+                self._update_jobs()
                 waiting_jobs = [
                     job
                     for job in self.jobs
@@ -187,7 +183,7 @@ class Scheduler:
                     heartbeat.write_if_due()
                 if self.progress_callback is not None:
                     self.progress_callback(self.jobs)
-                if not self._active and (checks is None or checks.is_complete):
+                if self._is_finished() and (checks is None or checks.is_complete):
                     if self._verification_error:
                         raise JobError(self._verification_error)
                     return
@@ -198,8 +194,7 @@ class Scheduler:
                     job = self._active.pop(result.task)
                     if result.task.kind == "job":
                         self._end_attempt(job, result)
-                        if cpu_time_s := (job.summary or {}).get("cpu_time_s"):
-                            order.record_cpu_time(job.name, cpu_time_s)
+                        self._record_cpu_time(job)
                     elif result.task.kind == "figures":  # Otherwise the report draws them again.
                         self._has_current_figures = result.outcome == "completed"
                     else:
@@ -231,7 +226,7 @@ class Scheduler:
 
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
-        pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
+        pending_count = self._count_pending_jobs() if is_job else 0
         hosts_key = self._get_hosts_key(job) if is_job and self.is_sweep else ""
         size = job.size if is_job else None
         if size and hosts_key:
@@ -260,6 +255,39 @@ class Scheduler:
             and not job.was_preempted
             and bool(list_factories(job.scenario)),
         )
+
+    def _open_job(self, job: ScheduledJob) -> None:
+        finish_installation(job.directory)
+        self._load_job(job)
+
+    def _load_job(self, job: ScheduledJob) -> None:
+        """Set the job's state from its directory. Raise InputError if it cannot continue there."""
+        job.stored = read_stored_job(job.directory)
+        if job.snapshot:
+            job.snapshot.attach_stored_job(job.directory, job.stored, job.inputs)
+        self._decide_continuation(job)
+        if job.stored.summary and job.continuation.action in ("keep", "relabel"):
+            self._accept_summary(job, job.stored.summary)
+
+    def _update_jobs(self) -> None:
+        """Apply what other commands have done to the jobs. This one has locked them out."""
+
+    def _acquire_job(self, job: ScheduledJob, task: Task) -> Task | None:
+        """Return the task to start for `job` in place of `task`, or None if it may not start."""
+        return task if task.kind != "job" or self._lock_job(job) else None
+
+    def _is_available(self, job: ScheduledJob) -> bool:
+        return True
+
+    def _is_finished(self) -> bool:
+        return not self._active
+
+    def _count_pending_jobs(self) -> int:
+        return sum(job.state == "pending" for job in self.jobs)
+
+    def _record_cpu_time(self, job: ScheduledJob) -> None:
+        if cpu_time_s := (job.summary or {}).get("cpu_time_s"):
+            self._order.record_cpu_time(job.name, cpu_time_s)
 
     def _accept_check(self, checks: SweepChecks, result: TaskResult) -> None:
         try:
@@ -343,14 +371,14 @@ class Scheduler:
         for kind, state in (("verify", "verifying"), ("job", "pending")):
             active_names = {job.name for task, job in self._active.items() if task.kind == kind}
             for job in jobs:
-                if job.state != state or job.name in active_names:
+                if job.state != state or job.name in active_names or not self._is_available(job):
                     continue
-                task = self.create_task("job" if kind == "job" else "verify", job.directory, job)
-                if not self.executor.has_capacity(task):
+                offer = self.create_task("job" if kind == "job" else "verify", job.directory, job)
+                if not self.executor.has_capacity(offer):
                     break
+                if (task := self._acquire_job(job, offer)) is None:
+                    continue
                 if kind == "job":
-                    if not self._lock_job(job):
-                        continue
                     reason = self._input_monitors[job.name].find_change()
                     if reason and job.stored.summary and job.continuation.action == "extend":
                         if not self.is_sweep:
@@ -472,6 +500,13 @@ class Scheduler:
         else:
             job.verdict = _create_error_verdict(job.directory, result.reason)
         job.state = "ended"
+
+
+def fit_process_limit(process_limit: int | None, process_count: int) -> int | None:
+    """Return a job's limit on a machine that allows `process_count` processes."""
+    if process_count < MIN_STANDING_HOST_COUNT:  # This limit excludes standing hosts.
+        return min(process_limit or process_count, process_count)
+    return process_limit
 
 
 # The checker imports NumPy, which must not delay the start of the fork server.

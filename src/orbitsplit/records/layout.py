@@ -89,6 +89,7 @@ CLUSTER_ID_FILE = "cluster-id"  # names a spanning job's directory on the worker
 CLUSTER_AGENTS_FILE = "cluster-agents.json"
 INTERRUPTED_DISK_DIRECTORY = "interrupted-disks"  # that a resume took from the workers
 LOCK_FILE = ".orbitsplit-lock"
+LEASE_DIRECTORY = ".orbitsplit-leases"  # what the commands of `sweep --join` share
 CACHE_DIRECTORY = ".orbitsplit-cache"
 TRASH_DIRECTORY = ".orbitsplit-trash"
 STAGING_DIRECTORY = ".orbitsplit-staging"

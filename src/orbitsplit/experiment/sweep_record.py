@@ -1,0 +1,135 @@
+"""A sweep's `sweep.json`, its jobs as that record has them loaded, and its result."""
+
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.launcher import PathLike
+from orbitsplit.experiment.migration.settings import apply_kept_defaults
+from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.experiment.result_table import format_rows
+from orbitsplit.experiment.scheduled_job import ScheduledJob
+from orbitsplit.records.earlier_settings import list_earlier_defaults
+from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.layout import JOB_DIRECTORY, SWEEP_FILE
+from orbitsplit.records.machine import Platform
+from orbitsplit.records.run import check_format_version
+from orbitsplit.scenario import Overrides, Sweep
+from orbitsplit.scenario.exclusions import restore_ignored_keys
+from orbitsplit.scenario.sweep import apply_sweep_overrides, read_sweep
+
+if TYPE_CHECKING:
+    from orbitsplit.verify import SweepVerdict
+
+
+class JobRecord(msgspec.Struct):
+    """One job in sweep.json: its swept keys, and its `describe_inputs`."""
+
+    settings: dict[str, Any]
+    inputs: dict[str, str]
+
+
+class SweepRecord(msgspec.Struct):
+    """The content of sweep.json."""
+
+    jobs: dict[str, JobRecord]
+    format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
+    platform: Platform | None = None  # A job that is computed on another one says so.
+
+    def list_former_inputs(self) -> set[tuple[str, str]]:
+        """Return the settings of a sweep from before format 4, which refuses some of them."""
+        jobs = self.jobs.values() if self.format_version < 4 else ()
+        return {item for job in jobs for item in job.inputs.items()}
+
+    def find_shared_former_inputs(self) -> dict[str, str]:
+        """Return those of `list_former_inputs` that all jobs have."""
+        return {
+            key: value
+            for key, value in self.list_former_inputs()
+            if all(job.inputs.get(key) == value for job in self.jobs.values())
+        }
+
+
+@dataclass(frozen=True)
+class SweepResult:
+    """An ended sweep. `rows` is the content of results.csv."""
+
+    path: Path
+    jobs: list[ScheduledJob]
+    rows: list[dict[str, Any]]
+    verdict: "SweepVerdict | None"
+    report_path: Path | None
+
+    def __fspath__(self) -> str:
+        return str(self.path)
+
+
+def read_sweep_record(directory: Path) -> SweepRecord:
+    """Return an empty record for a new sweep. Raise InputError if a later release wrote it."""
+    if not os.path.isfile(path := directory / SWEEP_FILE):
+        return SweepRecord({}, FORMAT_VERSION)
+    record = read_json(path, SweepRecord)
+    check_format_version(path, record.format_version)
+    return record
+
+
+def has_sweep_record(directory: Path) -> bool:
+    path = directory / SWEEP_FILE
+    return path.is_file() and bool(read_json(path, SweepRecord).jobs)
+
+
+def load_jobs(
+    sweep: Sweep | PathLike,
+    overrides: Overrides,
+    directory: Path,
+    record: SweepRecord,
+) -> list[ScheduledJob]:
+    if isinstance(sweep, Sweep):
+        sweep = apply_sweep_overrides(sweep, overrides)
+    else:
+        sweep = read_sweep(Path(sweep), overrides, record.list_former_inputs())
+    defaults = list_earlier_defaults(record.format_version)
+    scenarios = [
+        apply_kept_defaults(job.scenario, defaults, job.assigned_keys) for job in sweep.jobs
+    ]
+    shared_inputs = record.find_shared_former_inputs()
+    scenarios = [restore_ignored_keys(scenario, shared_inputs) for scenario in scenarios]
+    paths = [directory / JOB_DIRECTORY / job.name for job in sweep.jobs]
+    return [
+        ScheduledJob(job.name, scenario, path, job.settings)
+        for job, scenario, path in zip(sweep.jobs, scenarios, paths, strict=True)
+    ]
+
+
+def create_sweep_result(
+    directory: Path, jobs: list[ScheduledJob], is_verified: bool, report_path: Path | None
+) -> SweepResult:
+    verdict = _combine_verdicts(directory, jobs) if is_verified else None
+    return SweepResult(directory, jobs, format_rows(jobs), verdict, report_path)
+
+
+def require_recorded_jobs(directory: Path, jobs: Sequence[ScheduledJob]) -> None:
+    """Raise InputError if results in `directory` would be orphaned."""
+    claimed_names = {job.name for job in jobs}
+    for name in read_sweep_record(directory).jobs:
+        if name not in claimed_names and (directory / JOB_DIRECTORY / name).exists():
+            raise InputError(
+                f"{directory} holds job {name}, which the sweep no longer defines. "
+                f"Restore its settings, move jobs/{name} elsewhere, or choose another output directory."
+            )
+
+
+def _combine_verdicts(directory: Path, jobs: Sequence[ScheduledJob]) -> "SweepVerdict":
+    from orbitsplit.verify import SweepVerdict
+
+    return SweepVerdict(
+        str(directory),
+        jobs={job.name: job.verdict for job in jobs if job.verdict is not None},
+        errors={},
+        unstarted_jobs=[job.name for job in jobs if job.verdict is None],
+    )
