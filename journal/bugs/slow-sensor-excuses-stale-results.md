@@ -18,7 +18,7 @@ needs over 3W, which had no limit either.
 
 Rejected: capping the real training at the protocol's own limit. A relay with long transfers could then still go stale unreported.
 
-The expected failure that pinned this used a sensor of 400 s, with which the relay is in every third or fourth version. It now takes 900 s.
+The expected failure that pinned this used a sensor of 400 s, with which the relay is in every third or fourth version. With 900 s a reservation still includes it. It now takes 1,500 s.
 
 ## Test
 

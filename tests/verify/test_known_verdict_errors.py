@@ -49,7 +49,7 @@ def test_idle_relay_violates_f2_although_no_step_fits_in_a_wake(tmp_path, monkey
 
 
 def test_relay_that_invites_only_its_slowest_sensor_violates_f2(tmp_path, monkeypatch):
-    (tmp_path / "sensors.csv").write_text("sensor,sensor_step_s\n0,900\n")
+    (tmp_path / "sensors.csv").write_text("sensor,sensor_step_s\n0,1500\n")
     set_relay_0_selection(monkeypatch, [0])
     run_directory = run_trial(tmp_path, {"sensors.path": str(tmp_path / "sensors.csv")}, 3600)
     assert get_f2_result(run_directory) == "violated"
