@@ -15,15 +15,23 @@ All figures below are from 6 vCPUs of a machine on which other programs kept 70 
 | A process of its own for every node that could be a victim | Not built. `aggregator` can be any satellite, so that is 80 processes a job, and five jobs. |
 | Move the victim through a checkpoint's codec to a new process, and kill that | Not built. It encodes and decodes a state only to destroy it, and needs a settled cell. |
 | Drop the node in its host, as a host of several nodes does | Gives the same history, but no process is killed. |
-| **The host forks. The child keeps the victim's memory and open files, and is killed.** | Chosen |
+| The host forks. The child keeps the victim's memory and open files, and is killed. | Chosen at first, and replaced |
+| Move each possible victim to a process of its own once its fault is armed | Not built. A trigger names its victims one slot before the crash, and a victim need not run in that slot. So every candidate would have to move early: up to 80 satellites or 200 relays in each of 20 jobs, each with its own routes from all peers. |
+| **The host forks. The other jobs continue in the child, and the process that ran the victim is killed.** | Chosen |
 
-The kill always followed a barrier, at which the victim has stored and sent all that is due. So the child has no slot left to run:
-it closes the other jobs' descriptors, and waits. The host builds the replacement as a new process would, from the commands so far and
-the disk. The job's object in the host survives, with the frames in transit and the detached bodies. No peer reconnects, and a crash no
-longer turns detached bodies off. Victims are killed in turn, so a job needs one further process.
+A review found the first choice weaker than a kill of the victim's own process. The child never ran the victim, its memory had other jobs' nodes,
+and the host's orderly close, which finishes a pending commit, was what ended the node.
 
-A review found this weaker than a kill of the victim's own process. The child never runs the victim, and its memory also has copies of other jobs' nodes. The host's orderly close is what ends the node.
-The histories are equal, because of the barrier, but a defect that only a new process would expose is not tested in a sweep. Moving the victim a slot or more before its crash would close that gap, and is not built.
+Moving everything else instead of the victim needs no forecast of the victims, and no peer reconnects, because a fork keeps the sockets. The killed process frees the other
+jobs and closes their descriptors first. The successor closes its copies of the victim's descriptors without a write, and builds the replacement from the commands so far and
+the disk. It is still a fork of the killed process, so it keeps that process's caches, the frames in transit and the detached bodies. A crash therefore does not turn those bodies off.
+
+| Obstacle | Solution |
+|---|---|
+| A child of the killed process would get its parent-death signal. | A forker in between exits at once, and the hosts' parent adopts the successor. |
+| That parent ended all hosts at any exit. | It ignores a pid that is no longer in the shared table, from which `status` takes the pids too. |
+| A fork does not inherit the context of asynchronous I/O. | The host waits for its running syncs first. The new context signals the former descriptor. |
+| A process with such a context takes 43 to 75 ms to exit. | Only the victim's job waits for that, and it kills four hosts at a time. |
 
 Failed contacts still turn them off, because a packet can then be duplicated. Keeping such a body until its last copy arrives has
 no bound, since a paused hop can hold a copy for any time. Bulk frames are 8.4 of the satellites' 61 CPU-s in four field jobs, of which detached bodies might save half. That

@@ -9,7 +9,6 @@ import subprocess
 import sys
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -24,12 +23,10 @@ from sgp4.exporter import export_tle
 from sgp4.io import fix_checksum
 
 import orbitsplit
-from orbitsplit.backends import process_backend
 from orbitsplit.backends.assignment import Assignment, AssignmentReader, write_assignment
 from orbitsplit.backends.host_process import JOBS_PER_COLLECTION
 from orbitsplit.backends.job_directories import has_open_host
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import initialize_run_directory, write_scenario
 from orbitsplit.orbits.constellation import build_orbits
@@ -252,42 +249,6 @@ def test_crashes_on_shared_hosts_give_the_history_of_one_process(runner, tmp_pat
         assert export_history(directory) == export_history(expected_directory)
         assert summary["unplanned_faults"] == []
         assert orbitsplit.verify_run(directory).passed
-
-
-def test_crash_kills_a_fork_of_the_victims_host(tmp_path, monkeypatch):
-    (temporary_directory := tmp_path / "tmp").mkdir()
-    monkeypatch.setenv("TMPDIR", str(temporary_directory))
-    directory, victims = tmp_path / "crashed", []
-
-    def kill_process(pid, signal_number):
-        victims.append((process := psutil.Process(pid), signal_number, process.num_fds()))
-        open_paths.extend(Path(file.path).relative_to(directory) for file in process.open_files())
-        os.kill(pid, signal_number)
-
-    open_paths = []
-    monkeypatch.setattr(process_backend, "os", SimpleNamespace(kill=kill_process))
-    fault = '{kind="crash", targets=["relay-1"], at_s=700, duration_s=100}'
-    with contextlib.closing(LocalExecutor()) as executor:
-        runner = JobRunner(executor, tmp_path)
-        _, hosts = runner.wait_for_hosts(runner.start_job(["stop.max_versions=5000"]))
-        directory.mkdir()
-        initialize_run_directory(directory, scenario := load_scenario([f"faults=[{fault}]"]), {})
-        summary = execute_job(
-            scenario,
-            directory,
-            choose_process_limit=lambda _: HOST_COUNT,
-            resume=False,
-            cache_directory=tmp_path / "cache",
-            hosts_directory=next(temporary_directory.iterdir()),
-        )
-        ((victim, signal_number, descriptor_count),) = victims
-        assert (signal_number, victim.is_running()) == (signal.SIGKILL, False)
-        assert victim not in hosts
-        assert all(map(is_alive, hosts))
-    assert summary["status"] == "finished"
-    assert Path("nodes/relay-1/node.store") in open_paths
-    assert not [path for path in open_paths if re.search(r"relay-[^1]|satellite", str(path))]
-    assert descriptor_count <= len(open_paths) + 4  # the standard streams and one closed socket
 
 
 def test_jobs_at_different_times_keep_their_own_blocks_and_forced_moves(tmp_path):

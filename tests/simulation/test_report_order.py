@@ -58,6 +58,7 @@ class HostedBackend:
             peers,
             0,
             rounds,
+            kill_process=None,
         )
 
     def send_frame(self, report):

@@ -14,7 +14,6 @@ import time
 import traceback
 from collections.abc import Callable, Sequence
 from functools import partial
-from pathlib import Path
 from typing import BinaryIO, TypeVar
 
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
@@ -44,28 +43,10 @@ def fork_child(main: Callable[[socket.socket], None]) -> tuple[int, socket.socke
 
     def run_child(stream: socket.socket) -> None:
         die_with_parent(parent_pid)
-        _close_descriptors(stream.fileno())
+        close_descriptors(stream.fileno())
         main(stream)
 
     return _fork_process(run_child)
-
-
-def fork_file_holder(directory: Path) -> int:
-    """Return the pid of an idle child that has this process's memory, and its files in `directory`.
-
-    The child has closed every other descriptor, and runs until it is killed.
-    """
-
-    def hold_files(stream: socket.socket) -> None:
-        _close_descriptors(stream.fileno(), (f"{directory.resolve()}/",))
-        stream.send(b"\0")
-        while True:
-            signal.pause()
-
-    pid, stream = fork_child(hold_files)
-    with stream:
-        stream.recv(1)
-    return pid
 
 
 def fork_children(indices: Sequence[int], main: ChildMain) -> list[tuple[int, socket.socket]]:
@@ -244,7 +225,7 @@ def _fork_process(main: Callable[[socket.socket], None]) -> tuple[int, socket.so
         os._exit(0)
 
 
-def _close_descriptors(kept_descriptor: int, kept_targets: tuple[str, ...] = _KEPT_TARGETS) -> None:
+def close_descriptors(kept_descriptor: int, kept_targets: tuple[str, ...] = _KEPT_TARGETS) -> None:
     """Close the inherited sockets and pollers, whose owners a child never finalises.
 
     Regular files stay open: a cache may drop a memory map, which then closes its own descriptor.

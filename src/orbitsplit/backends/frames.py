@@ -50,10 +50,10 @@ class Grant(Frame):
     tokens: list[int]  # the batches that must have arrived first
 
 
-class IsolateNodes(Frame):
-    """A standing host moves this job's nodes to a new process, and reports that process's pid.
+class KillNodes(Frame):
+    """A standing host's process is killed with this job's nodes alone (`host_migration.py`).
 
-    The coordinator kills it before the next request. The host continues as a replacement would.
+    Its successor replies after that exit, and continues as a replacement would.
     """
 
     command_log: CommandLog
@@ -79,7 +79,6 @@ class Report(Frame):
     batches: dict[int, int]  # by destination host, the earliest arrival
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
-    isolated_pid: int = 0  # in the reply to `IsolateNodes`
 
 
 class PluginCall(Frame):
@@ -134,7 +133,7 @@ class SensorReplies(Frame):
 
 
 PeerFrame = EnvelopeBatch | PacketBody | SensorBatch | SensorReplies
-JobRequest = CommandBatch | Grant | IsolateNodes | PeerChanged
+JobRequest = CommandBatch | Grant | KillNodes | PeerChanged
 CoordinatorRequest = StartJob | PluginResult | JobRequest
 HostFrame = JobRequest | PeerFrame | RoundResult
 CoordinatorFrame = Report | PluginCall | HostFailure

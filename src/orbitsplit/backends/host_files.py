@@ -184,15 +184,20 @@ class RunFiles:
         return decode_rows(self._run_directory / name, self.read_file(name))
 
     def close(self) -> None:
-        self._open_disks.clear()
-        self._syncing_nodes.clear()
-        while self._disks:
-            _, node_disk = self._disks.popitem()
+        for node_disk in self._disks.values():
             with contextlib.suppress(DiskLostError, JobError):  # It would mask an earlier error.
                 node_disk.finish_commit()
                 if not self._request_wakeup:
                     node_disk.compact()
             node_disk.release_descriptors()
+        self.release_descriptors()
+
+    def release_descriptors(self) -> None:
+        """Close every file without a write."""
+        self._open_disks.clear()
+        self._syncing_nodes.clear()
+        while self._disks:
+            self._disks.popitem()[1].release_descriptors()
         self._logs.close()
 
     def _finish_commit(self, node: int) -> None:

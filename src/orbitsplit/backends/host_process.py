@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends import frames
+from orbitsplit.backends.host_migration import HostMigration
 from orbitsplit.backends.hosted_job import HostedJob, JobInputs
 from orbitsplit.backends.job_directories import clear_host_flag, get_job_directory
 from orbitsplit.backends.peers import PeerHandler, Peers
@@ -20,7 +21,7 @@ from orbitsplit.backends.plugin_calls import PluginCaller
 from orbitsplit.backends.transport import Connection, DeferredPoller, Poller
 from orbitsplit.backends.workers.clients import JobPoolClient, PoolClient, PoolLostError
 from orbitsplit.backends.workers.frames import RoundResult
-from orbitsplit.errors import HostsLostError, describe_failure, is_caused_by_full_disk
+from orbitsplit.errors import HostsLostError, JobError, describe_failure, is_caused_by_full_disk
 from orbitsplit.simulation.storage import DiskLostError
 
 RESERVED_DESCRIPTOR_COUNT = 40
@@ -50,7 +51,10 @@ class HostProcess:
         create_peers: PeersFactory,
         create_job: JobFactory,
         pool_directory: Path,
+        migration: HostMigration | None = None,
     ) -> None:
+        """Only a standing host has `migration`."""
+        self._migration = migration
         self._poller = poller
         self._peer_inputs: DeferredPoller | None = None  # if peers' frames are read only at need
         self._awaiting_jobs: set[int] = set()  # that need a peer's frame
@@ -156,8 +160,23 @@ class HostProcess:
                 self._handle_peer_frame,
                 lambda: self._remove_coordinator(connection),
             )
-        job = HostedJob(start, inputs, connection, self._peers, self._index, rounds)
+        job = HostedJob(
+            start, inputs, connection, self._peers, self._index, rounds, self._kill_process
+        )
         self._coordinators[connection] = self._jobs[start.job] = job
+
+    def _kill_process(self, victim: HostedJob, handle_exit: Callable[[], None]) -> None:
+        def drop_other_jobs() -> None:
+            for job in self._jobs.values():
+                if job is not victim:
+                    vars(job).clear()
+            self._rounds.drop_requests()
+            gc.collect()
+
+        if self._migration is None:
+            raise JobError(f"host {self._index} got KillNodes, but it is no standing host")
+        self._migration.kill_process(victim.run_directory, drop_other_jobs, handle_exit)
+        self._charged_s = 0.0  # the successor's CPU time at its fork
 
     def _handle_peer_frame(
         self, frame: frames.PeerFrame | RoundResult, payload: memoryview

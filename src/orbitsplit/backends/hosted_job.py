@@ -1,28 +1,26 @@
 """One job's nodes in a host process. It serves the requests of that job's coordinator."""
 
-import os
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 from orbitsplit.backends import frames
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
-from orbitsplit.backends.forking import fork_file_holder, kill_child
+from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import Peers
 from orbitsplit.backends.transport import Connection
 from orbitsplit.backends.workers.clients import PoolClient
 from orbitsplit.backends.workers.frames import RoundResult
-from orbitsplit.errors import HostsLostError
 from orbitsplit.simulation.control import CommandLog, SaveBodies, SaveState
-from orbitsplit.simulation.storage import Storage
 from orbitsplit.units import NEVER_US
 
 
 class JobInputs(NamedTuple):
     assignment: Assignment
-    create_storage: Callable[[], Storage]
+    create_storage: Callable[[], RunFiles]
     command_log: CommandLog  # the job's commands so far
 
 
@@ -35,7 +33,10 @@ class HostedJob:
         peers: Peers[Any],
         index: int,
         rounds: PoolClient,
+        kill_process: Callable[["HostedJob", Callable[[], None]], None],
     ) -> None:
+        """`kill_process` returns in the host's next process, which calls its second argument later."""
+        self._kill_process = kill_process
         self.job_id = start.job
         self.coordinator = coordinator
         self._has_own_pool = start.has_own_pool
@@ -44,12 +45,11 @@ class HostedJob:
         self._index = index
         self._rounds = rounds
         self._assignment, self._create_storage, command_log = inputs
-        world, placement, _ = self._assignment
+        world, placement, self.run_directory = self._assignment
         self._bodies = DetachedBodies(
             world, placement, index, self, self._accept_batch, self._is_shared
         )
         self._create_runner(command_log)
-        self._isolated_pid = 0  # of the child that holds this job's former nodes
         # Frames wait here, because they can arrive while a node waits for a plug-in's result.
         self.inbox: deque[tuple[frames.HostFrame, memoryview]] = deque()
         self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
@@ -88,8 +88,6 @@ class HostedJob:
                 return is_blocked or self._is_saving or not self._exchanges.is_idle()
 
     def close(self) -> None:
-        if self._isolated_pid:
-            kill_child(self._isolated_pid)
         self._storage.close()
         if self._has_own_pool:
             self._rounds.close()
@@ -113,8 +111,8 @@ class HostedJob:
             self._is_saving = any(
                 isinstance(command, SaveState | SaveBodies) for command in frame.commands
             )
-        elif isinstance(frame, frames.IsolateNodes):
-            self._isolate_nodes(frame.command_log)
+        elif isinstance(frame, frames.KillNodes):
+            self._kill_nodes(frame.command_log)
         elif isinstance(frame, frames.PeerChanged):
             self._peers.handle_change(frame.index, frame.is_alive)
             if not frame.is_alive or frame.index == self._index:
@@ -139,15 +137,12 @@ class HostedJob:
         )
         self._exchanges = self._runner.exchanges
 
-    def _isolate_nodes(self, command_log: CommandLog) -> None:
-        """Leave the nodes' memory and open files to a child. Frames in transit stay with this job."""
-        try:
-            self._isolated_pid = fork_file_holder(self._assignment.run_directory)
-        except BlockingIOError as error:  # the process limit
-            raise HostsLostError(f"fork: {error}") from error
-        self._storage.close()
+    def _kill_nodes(self, command_log: CommandLog) -> None:
+        """Frames in transit belong to the links, and so move to the successor with this object."""
+        reply = partial(self.coordinator.send_frame, frames.Report(NEVER_US, {}, []))
+        self._kill_process(self, reply)
+        self._storage.release_descriptors()  # Only the killed process could still have written.
         self._create_runner(command_log)
-        self.coordinator.send_frame(frames.Report(NEVER_US, {}, [], 0.0, self._isolated_pid))
 
     def _try_slot(self, grant: frames.Grant) -> bool:
         runner, received = self._runner, self._received_tokens
@@ -180,9 +175,6 @@ class HostedJob:
         return True
 
     def _try_commands(self, batch: frames.CommandBatch) -> bool:
-        if self._isolated_pid:
-            os.waitpid(self._isolated_pid, 0)
-            self._isolated_pid = 0
         if not self._has_begun:
             self._runner.apply_commands(batch.time_us, batch.commands)
             self._has_begun = True

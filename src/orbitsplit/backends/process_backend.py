@@ -6,8 +6,6 @@ grant tells each receiver to wait for them.
 """
 
 import heapq
-import os
-import signal
 import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -27,6 +25,7 @@ from orbitsplit.units import NEVER_US
 
 IDLE_INTERVAL_S = 0.25
 MAX_DEFERRAL_S = 0.02  # of reading from a host that has failed, or that is blocked on a long report
+MAX_CONCURRENT_KILL_COUNT = 4  # of standing hosts. Each needs a further process until its exit.
 _decode = msgspec.msgpack.Decoder(frames.CoordinatorFrame).decode
 
 
@@ -57,7 +56,6 @@ class ProcessBackend:
         self._defers_reading = self._is_shared and not spawner.start_request.calls_plugins
         self._observations: list[tuple[int, Observation]] = []
         self._dead_hosts: list[int] = []
-        self._isolated_pid = 0
         self.cpu_times_s: dict[int, float] = {}  # by host, as of the last commands
         self._command_log: CommandLog = []
         try:
@@ -118,8 +116,7 @@ class ProcessBackend:
             return
         self.apply_commands(time_us, [])  # what is due by now is stored and sent
         if self._is_shared:
-            for host in victims:  # in turn, so that a job needs only one more process
-                self._kill_isolated_nodes(time_us, host)
+            self._kill_standing_hosts(victims)
         else:
             self._replace_hosts([host for host in victims if host in self._connections])
 
@@ -147,17 +144,12 @@ class ProcessBackend:
             connection.close()
         self._connections.clear()
 
-    def _kill_isolated_nodes(self, time_us: int, host: int) -> None:
-        """Have the standing `host` move its nodes to a process of their own, and SIGKILL that."""
-        self._await_reply(host, frames.IsolateNodes(self._command_log))
-        os.kill(self._isolated_pid, signal.SIGKILL)
-        self._wake_times[host] = NEVER_US
-        self._await_reply(host, frames.CommandBatch(time_us, []))  # That process has exited.
-
-    def _await_reply(self, host: int, request: control.Frame) -> None:
-        self._awaited[host] = None
-        self._connections[host].send_frame(request)
-        self._collect_reports()
+    def _kill_standing_hosts(self, hosts: list[int]) -> None:
+        for start in range(0, len(hosts), MAX_CONCURRENT_KILL_COUNT):
+            for host in hosts[start : start + MAX_CONCURRENT_KILL_COUNT]:
+                self._awaited[host], self._wake_times[host] = None, NEVER_US
+                self._connections[host].send_frame(frames.KillNodes(self._command_log))
+            self._collect_reports()
 
     def _replace_hosts(self, hosts: list[int]) -> None:
         self._spawner.kill_hosts(hosts)
@@ -224,8 +216,6 @@ class ProcessBackend:
             return
         self._awaited.pop(host, None)
         self._schedule_host(host, frame.wake_us)
-        if frame.isolated_pid:
-            self._isolated_pid = frame.isolated_pid
         if frame.cpu_time_s:
             self.cpu_times_s[host] = frame.cpu_time_s
         if frame.batches:

@@ -2,7 +2,7 @@
 
 That saves each job its forks, page faults and exits, and lets enough jobs run within the process
 limit to fill the cores (journal/standing-hosts.md). Every job has its own nodes, disks and logs.
-A standing host is never replaced: if one dies, all are killed, and their jobs start again.
+If one dies other than by a scenario's crash, all are killed, and their jobs start again.
 """
 
 import contextlib
@@ -10,7 +10,6 @@ import os
 import select
 import shutil
 import socket
-import struct
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -26,6 +25,7 @@ from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles, create_history_logs
+from orbitsplit.backends.host_migration import HostMigration, create_pid_table, open_pid_table
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.hosted_job import JobInputs
 from orbitsplit.backends.isolation import runs_user_code
@@ -53,8 +53,6 @@ from orbitsplit.simulation.control import CommandLog
 from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, count_cores
 from orbitsplit.user_code.factories import forbid_factories
 
-_CREDENTIALS = struct.Struct("iII")  # of SO_PEERCRED: pid, uid and gid
-
 
 class StandingSettings(NamedTuple):
     directory: Path  # for the sockets and the jobs' assignments
@@ -78,15 +76,23 @@ def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> N
         ),
         Poller(),
     )
+    pid_table, first_pids = create_pid_table(directory, host_count), []
     if host_count > 1:  # A job of one process is its own host, and shares only the pool.
         with occupy_free_heap():
-            for _, stream in fork_children(range(host_count), partial(_serve_jobs, settings)):
+            serve_jobs = partial(_serve_jobs, settings, pid_table)
+            for pid, stream in fork_children(range(host_count), serve_jobs):
+                first_pids.append(pid)
                 stream.close()
-    os.wait()
-    del pool  # Its dispatcher exits once the connection closes.
+    while True:
+        exited_pid = os.wait()[0]
+        host_pids = [pid_table[index] or pid for index, pid in enumerate(first_pids)]
+        if exited_pid in host_pids or (pool and exited_pid == pool.dispatcher_pid):
+            break
 
 
-def _serve_jobs(settings: StandingSettings, index: int, stream: socket.socket) -> None:
+def _serve_jobs(
+    settings: StandingSettings, pid_table: memoryview, index: int, stream: socket.socket
+) -> None:
     descriptor_count = count_free_descriptors(settings.host_count) // 2
     reader = AssignmentReader()
 
@@ -105,7 +111,8 @@ def _serve_jobs(settings: StandingSettings, index: int, stream: socket.socket) -
     request_wakeup = watch_syncs(poller)
     with open_short_path(settings.directory) as directory:
         create_peers = partial(UnixPeers, directory, index, poller, descriptor_count)
-        process = HostProcess(poller, index, create_peers, create_job, directory)
+        migration = HostMigration(pid_table, index, poller)
+        process = HostProcess(poller, index, create_peers, create_job, directory, migration)
         listener = create_unix_listener(directory / f"jobs-{index}")
         poller.add_descriptor(
             listener.fileno(), lambda _: process.add_coordinator(listener.accept()[0])
@@ -147,6 +154,7 @@ class StandingSpawner:
         create_history_logs(world, len(placement.group_hosts), run_directory)
         self._streams: list[socket.socket] = []
         self._descriptions: list[dict[str, Any]] = []
+        self._pid_table = memoryview(b"")
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> Iterator[socket.socket]:
         world, placement, _ = self._assignment
@@ -154,12 +162,9 @@ class StandingSpawner:
             set_host_flags(self._job_directory, len(hosts))
             for host in hosts:
                 self._streams.append(stream := connect_when_listening(directory / f"jobs-{host}"))
-                credentials = stream.getsockopt(
-                    socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size
-                )
-                pid = _CREDENTIALS.unpack(credentials)[0]
-                self._descriptions.append(describe_process(world, placement, host, pid))
+                self._descriptions.append(describe_process(world, placement, host, 0))
                 yield stream
+            self._pid_table = open_pid_table(self._directory)
 
     def kill_hosts(self, hosts: list[int]) -> None:
         self.handle_death(hosts[0])
@@ -171,6 +176,9 @@ class StandingSpawner:
         return set()
 
     def describe_processes(self) -> list[dict[str, Any]]:
+        """Any job's crash gives a host another pid."""
+        for description, pid in zip(self._descriptions, self._pid_table, strict=False):
+            description["pid"] = pid
         return self._descriptions
 
     def close(self) -> None:

@@ -98,6 +98,16 @@ class SyncQueue:
             if sync.error_number and not (sync.is_directory and sync.error_number == errno.EINVAL):
                 raise OSError(sync.error_number, os.strerror(sync.error_number))
 
+    def wait_for_all(self) -> None:
+        """Return once no sync is running. Each one's owner still gets its error."""
+        while self._running:
+            self._collect_completions(min_count=1)
+
+    def adopt_event_descriptor(self, inherited: "SyncQueue") -> None:
+        """Signal the descriptor of the queue from before a fork, which a poller already watches."""
+        os.close(self.event_descriptor)
+        self.event_descriptor = inherited.event_descriptor
+
     def _collect_completions(self, min_count: int) -> None:
         address = ctypes.addressof(self._events)
         count = _call_system(

@@ -50,6 +50,9 @@ class PoolClient:
         self._pending[request.key] = (request, version_file)
         self._get_connection().send_frame(request)
 
+    def drop_requests(self) -> None:
+        self._pending.clear()
+
     def close(self) -> None:
         if self._connection:
             self._connection.close()

@@ -61,17 +61,17 @@ class WorkerPool:
     def close(self) -> None:
         """Return once every process has exited, so that this one inherits their CPU time."""
         self._connection.close()
-        os.waitpid(self._pid, 0)
+        os.waitpid(self.dispatcher_pid, 0)
 
     def _start_dispatcher(self) -> None:
-        self._pid, stream = fork_child(partial(_run_dispatcher, self._settings))
+        self.dispatcher_pid, stream = fork_child(partial(_run_dispatcher, self._settings))
         self._connection = Connection(stream, self._poller, _ignore_frame, self._replace_dispatcher)
 
     def _replace_dispatcher(self) -> None:
         self._restart_count += 1
         if self._restart_count > MAX_RESTART_COUNT:
             raise JobError(f"the dispatcher of training died {MAX_RESTART_COUNT} times")
-        os.waitpid(self._pid, 0)
+        os.waitpid(self.dispatcher_pid, 0)
         self._start_dispatcher()
 
 
