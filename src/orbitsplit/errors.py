@@ -71,10 +71,15 @@ def is_user_file(path: Path) -> bool:
     """Return whether `path` is a Python source that neither Python nor an installer supplied."""
     return (
         path.suffix == ".py"
-        and {"site-packages", "dist-packages"}.isdisjoint(path.parts)
         and not path.is_relative_to(Path(__file__).parent)
         and not path.is_relative_to(sysconfig.get_path("stdlib"))
-        and not any(str(path) in _list_installed_files(parent) for parent in path.parents)
+        and not is_installed_file(path)
+    )
+
+
+def is_installed_file(path: Path) -> bool:
+    return not {"site-packages", "dist-packages"}.isdisjoint(path.parts) or any(
+        str(path) in _list_installed_files(parent) for parent in path.parents
     )
 
 

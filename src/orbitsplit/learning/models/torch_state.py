@@ -6,6 +6,7 @@ Only a comparison of results finds state in them.
 
 import collections
 import contextlib
+import functools
 import gc
 import io
 import logging
@@ -20,6 +21,7 @@ import numpy as np
 import torch
 from torch import nn
 
+from orbitsplit.errors import is_installed_file
 from orbitsplit.learning.models.torch_calls import describe_module
 from orbitsplit.learning.models.torch_placeholders import Placeholder
 
@@ -155,11 +157,14 @@ def list_names(code: types.CodeType) -> list[str]:
 
 
 def is_user_namespace(namespace: Mapping[str, Any]) -> bool:
-    if is_library(namespace.get("__name__", "")):
-        return False
-    return {"site-packages", "dist-packages"}.isdisjoint(
-        Path(namespace.get("__file__") or "").parts
+    return not (
+        is_library(namespace.get("__name__", "")) or _is_installed(namespace.get("__file__") or "")
     )
+
+
+@functools.lru_cache(maxsize=4096)
+def _is_installed(file_name: str) -> bool:
+    return is_installed_file(Path(file_name))
 
 
 def is_user_class(kind: type) -> bool:
