@@ -110,6 +110,15 @@ The error of the whole gradient against float64, relative to its norm, on five b
 The large errors are ties: a value crosses a ReLU's threshold. One Winograd convolution has an error of 9e-7, against 1.5e-7 for a direct one, so ResNet-8 crosses more of them than PyTorch does.
 The points 0, ±5/8 and ±3/2 would halve that, but constant patches would then lose their exactly equal outputs. They were not adopted.
 
+That was later tested on ResNet-8, with ten other seeds and batches. The model also returned its 5.9 million ReLU outputs, and float64 was then run with those masks.
+
+| | Values across a threshold, in all ten | Error without one | Error with one or two | Error with the same masks |
+|---|---|---|---|---|
+| The executor | 5 | 3e-6 to 5e-6 | 1.4e-4 to 1.4e-3 | 3e-6 to 5e-6 |
+| PyTorch's float32 | 4 | 6e-5 to 2.2e-4 | 1.4e-4 to 3.9e-4 | 5e-5 to 2.2e-4 |
+
+So the median of 1e-3 was one or two values of 5.9 million, and "more ties than PyTorch" was not confirmed. Apart from ties the executor is about 20 times as exact. `test_gradient_accuracy.py` keeps that.
+
 Ties also made the check reject the kernels for 1 of 5 seeds of a VGG and 2 of 4 of MobileNetV2, which then trained in PyTorch. One pair of perturbations had missed the tie in the first. In the second, PyTorch's own
 gradients moved by more than the limit of 3%. With up to three pairs, and a limit of 20% for gradients, none of 71 seeds of five models was rejected.
 That also [hid small defects](bugs/tie-samples.md), so such an error must now vanish at a perturbed step.

@@ -28,7 +28,16 @@ The tolerance was the largest change in three pairs of perturbations, up to 20%,
 An error above the first pair's tolerance, which is at most 3%, must also vanish at one of the six perturbed steps. The kernels run that step, and must agree with PyTorch's within the first pair's tolerance.
 Valid kernels needed at most three such steps. The limit of 20% still applies to the original step, because a perturbation separates exactly equal values.
 
-An error of 2% in one tensor still passes in a quarter of the cases, because ties can explain as much.
+An error of 2% in one tensor still passed in a quarter of the cases. The perturbation is 20 times the kernels' rounding, so it crosses more ties and its tolerance usually reached the limit.
+For a gradient that limit is now 0.4%, and each tensor's error may vanish at another of the six steps. Requiring one step for all tensors was not tried.
+
+| Missed, of the planted factors of 1.02 | ResNet-8 | MobileNetV3 | CRNN | VGG | MobileNetV2 |
+|---|---|---|---|---|---|
+| With 3%, seeds 1 and 2 | 6 of 58 | 76 of 262 | 0 of 40 | 17 of 44 | 225 of 229 |
+| With 0.4%, seed 1 | 0 of 29 | 3 of 131 | 0 of 20 | 0 of 22 | 4 of 113 |
+
+Those seven gradients are at most 6e-4 of the whole one, so their errors are about the allowance for rounding, 1e-5 of it. A factor of 1.005 mostly passes.
+None of 192 valid cases (24 seeds of eight models) was rejected, and they needed at most four perturbed steps.
 
 ## Test
 

@@ -245,7 +245,7 @@ def test_check_refuses_a_kernel_with_an_error_of_1_percent(create_layer_learner,
 
 @pytest.mark.parametrize(
     ("factor", "is_persistent", "is_accepted"),
-    [(1.05, False, True), (1.05, True, False), (1.25, False, False)],
+    [(1.05, False, True), (1.05, True, False), (1.01, True, False), (1.25, False, False)],
 )
 def test_check_accepts_a_large_tie_only_if_it_vanishes_at_a_neighbor(
     create_layer_learner, monkeypatch, factor, is_persistent, is_accepted

@@ -10,7 +10,7 @@ import functools
 import math
 import threading
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -46,6 +46,7 @@ TIE_DISTANCE = 2e-5
 TIE_SAMPLE_COUNT = 3
 MAX_GRADIENT_TIE_TOLERANCE = 0.2  # Those of an untrained MobileNetV2 change by 7%.
 MAX_TIE_TOLERANCE = 3e-2  # of a tensor's norm
+MAX_PERSISTENT_TIE_TOLERANCE = 4e-3  # A larger error of a gradient must vanish at a neighbor.
 # Of the whole gradient's norm. The gradient of a bias before BatchNorm is rounding noise alone.
 GRADIENT_TOLERANCE = 1e-5
 CONSECUTIVE_STEP_COUNT = 8  # of the search for state
@@ -204,26 +205,27 @@ class Reference:
         """Return the first of the `outputs` of step `index` whose error ties do not explain.
 
         The first sample can miss a tie that a kernel has crossed, and a tie can exceed
-        `MAX_TIE_TOLERANCE`. Such an error vanishes at a neighbor, while a defect's persists.
+        `MAX_PERSISTENT_TIE_TOLERANCE`. Such an error vanishes at a neighbor, while a defect's persists.
         """
         expected, samples = self._expected[index], range(TIE_SAMPLE_COUNT)
-        tie_errors = self._measure_tie_errors(index, 0, MAX_TIE_TOLERANCE)
-        name = _find_differing_output(outputs, expected, tie_errors)
+        tie_errors = self._measure_tie_errors(index, 0, MAX_PERSISTENT_TIE_TOLERANCE)
+        names = list(_iterate_differing_outputs(outputs, expected, tie_errors))
         loose_errors = (
             self._measure_tie_errors(index, sample, MAX_GRADIENT_TIE_TOLERANCE)
             for sample in samples
         )
-        if not name or all(
+        if not names or all(
             _find_differing_output(outputs, expected, errors) for errors in loose_errors
         ):
-            return name
+            return next(iter(names), None)
         for sample in samples:
             for distance, results in self._get_neighbors(sample).items():
                 steps = [self._perturb_step(step, distance, sample) for step in self._steps]
                 actual = _train_interleaved(model, steps)[index]
-                if not _find_differing_output(actual, results[index], tie_errors):
+                differing = set(_iterate_differing_outputs(actual, results[index], tie_errors))
+                if not (names := [name for name in names if name in differing]):
                     return None
-        return name
+        return names[0]
 
     def _get_neighbors(self, sample: int) -> dict[float, list[_Outputs]]:
         """Return the results of the steps that seed `sample` perturbs, by the signed distance."""
@@ -505,12 +507,17 @@ def _compute_gradient_norm(outputs: _Outputs) -> float:
 def _find_differing_output(
     outputs: _Outputs, expected: _Outputs, tie_errors: dict[str, float]
 ) -> str | None:
+    return next(_iterate_differing_outputs(outputs, expected, tie_errors), None)
+
+
+def _iterate_differing_outputs(
+    outputs: _Outputs, expected: _Outputs, tie_errors: dict[str, float]
+) -> Iterator[str]:
     gradient_noise = np.nan_to_num(GRADIENT_TOLERANCE * _compute_gradient_norm(expected))
     for name, value in expected.items():
         noise = tie_errors.get(name, 0) + (gradient_noise if "gradient of" in name else 0)
         if not is_close(outputs[name], value, TOLERANCE, noise):
-            return name
-    return None
+            yield name
 
 
 @np.errstate(all="ignore")
