@@ -146,3 +146,39 @@ def test_later_use_needs_the_same_splits(tmp_path, monkeypatch):
     monkeypatch.setenv("GAIN", "1.000001")  # as another CPU rounds
     assert evaluate_run(run)["loss"] == pytest.approx(run.training_metrics[-1]["loss"], 1e-4)
     get_digest(extend_study(study))
+
+
+LINKED_CLIP_FACTORY = """
+import os
+import numpy as np
+
+def create(root):
+    names = sorted(os.listdir(f"{{root}}/clips"))[:320]
+    items = [(np.load(f"{{root}}/clips/{{name}}"), index % 4) for index, name in enumerate(names)]
+    {statement}
+    return {{"train": items[:280], "test": items[280:]}}
+"""
+
+
+@pytest.mark.parametrize("links_each_file", [False, True])
+def test_links_permit_exactly_their_targets(tmp_path, links_each_file):
+    archive, study = tmp_path / "archive", tmp_path / "study"
+    images = np.resize(ARRAYS["train_images"], (1100, *ARRAYS["train_images"].shape[1:]))
+    write_arrays(archive, dict(enumerate(images)))
+    (links := study / "recordings/clips").parent.mkdir(parents=True)
+    if links_each_file:
+        links.mkdir()
+        for path in archive.iterdir():
+            (links / path.name).symlink_to(path)
+    else:
+        links.symlink_to(archive)
+    settings = 'data.factory = "clips.py:create"\ndata.root_path = "recordings"\n'
+    write_study(study, settings, {"clips.py": LINKED_CLIP_FACTORY.format(statement="")})
+    assert get_digest(run_study(study))
+    if links_each_file:  # No digest covers another file of their directory.
+        (archive / "gain.txt").write_text("2")
+        shutil.rmtree(study / "run")
+        statement = 'open(os.path.realpath(f"{root}/clips/0.npy").replace("0.npy", "gain.txt"))'
+        write_files(study, {"clips.py": LINKED_CLIP_FACTORY.format(statement=statement)})
+        with pytest.raises(InputError, match=r"gain\.txt"):
+            run_study(study)

@@ -13,6 +13,7 @@ from orbitsplit.records.layout import LOCK_FILE
 from orbitsplit.threads import map_in_threads
 
 BLOCK_BYTE_COUNT = 32 << 20  # A directory's files are hashed in parallel, in blocks of this size.
+MIN_THREAD_BYTE_COUNT = 64 << 10  # of the mean file
 MAX_FILE_COUNT = 1_000_000  # of a directory
 
 # Two writes within this time can have equal time stamps, on the coarsest file systems.
@@ -30,55 +31,57 @@ class FileStamp(NamedTuple):
     change_time_ns: int
 
 
+class _DataFile(NamedTuple):
+    name: str  # its relative path
+    status: os.stat_result
+    link_name: str = ""  # the last symbolic link on that path
+
+
 def read_file_stamp(path: Path) -> FileStamp:
     """That of a directory combines its files' stamps."""
     if not path.is_dir():
-        return _read_stamp(path)
-    stamps = [_read_stamp(path / name) for name in list_data_tree(path)]
-    versions = hash(tuple(stamp[:-1] for stamp in stamps))
-    change_time_ns = max((stamp.change_time_ns for stamp in stamps), default=0)
-    byte_count = sum(stamp.byte_count for stamp in stamps)
-    return FileStamp(path, 0, versions, byte_count, 0, change_time_ns)
+        return FileStamp(path, *_get_version(path.stat()))
+    versions = {file.name: _get_version(file.status) for file in _list_data_files(path)}
+    identity = hash(tuple((name, version[:-1]) for name, version in versions.items()))
+    change_time_ns = max((version[-1] for version in versions.values()), default=0)
+    byte_count = sum(version[2] for version in versions.values())
+    return FileStamp(path, 0, identity, byte_count, 0, change_time_ns)
 
 
-def list_data_tree(root: Path) -> list[str]:
-    """Return the relative paths of the files that count: none that is hidden, or of a run."""
-    names: list[str] = []
-    visited = set()
-    for directory, subdirectories, file_names in os.walk(root, onerror=_raise, followlinks=True):
-        real_path = os.path.realpath(directory)
-        is_cycle = any((str(parent), real_path) in visited for parent in Path(directory).parents)
-        visited.add((directory, real_path))
-        if is_cycle or LOCK_FILE in file_names:
-            subdirectories.clear()
+def _get_version(status: os.stat_result) -> tuple[int, int, int, int, int]:
+    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _list_data_files(root: Path) -> list[_DataFile]:
+    """Return the files that count, by name: none that is hidden, or of a run."""
+    files: list[_DataFile] = []
+    pending: list[tuple[str, str, set[tuple[int, int]]]] = [("", "", set())]
+    while pending:
+        prefix, parent_link_name, ancestors = pending.pop()
+        inode = _get_version((root / prefix).stat())[:2]
+        entries = list(os.scandir(root / prefix))
+        if inode in ancestors or any(entry.name == LOCK_FILE for entry in entries):
             continue
-        subdirectories[:] = [n for n in subdirectories if n[0] != "." and n != "__pycache__"]
-        paths = (os.path.join(directory, name) for name in file_names if name[0] != ".")
-        names += (os.path.relpath(path, root) for path in paths if os.path.isfile(path))
-        if len(names) > MAX_FILE_COUNT:
+        for entry in entries:
+            name = prefix + entry.name
+            link_name = name if entry.is_symlink() else parent_link_name
+            if entry.name[0] == "." or (entry.is_symlink() and not os.path.exists(entry)):
+                continue
+            if entry.is_file():
+                files.append(_DataFile(name, entry.stat(), link_name))
+            elif entry.is_dir() and entry.name != "__pycache__":
+                pending.append((f"{name}/", link_name, ancestors | {inode}))
+        if len(files) > MAX_FILE_COUNT:
             raise OSError(0, f"it exceeds the limit of {MAX_FILE_COUNT:,} files", str(root))
-    return sorted(names)
+    return sorted(files)
 
 
 def list_link_targets(path: Path) -> set[Path]:
-    """Return the outside targets of a directory's links, or their directories if they are many."""
-    with contextlib.suppress(OSError):  # Hashing it reports the error.
-        names, root = list_data_tree(path) if path.is_dir() else [], path.resolve()
-        files = ((path / name).resolve() for name in names)
-        targets = {file for file in files if not file.is_relative_to(root)}
-        return targets if len(targets) <= 1000 else {target.parent for target in targets}
+    """Return the files and directories that symbolic links add to the directory `path`."""
+    with contextlib.suppress(OSError):  # It is a file, or hashing it reports the error.
+        names = {file.link_name for file in _list_data_files(path) if file.link_name}
+        return {(path / name).resolve() for name in names}
     return set()
-
-
-def _raise(error: OSError) -> None:
-    raise error
-
-
-def _read_stamp(path: Path) -> FileStamp:
-    stat = path.stat()
-    return FileStamp(
-        path, stat.st_dev, stat.st_ino, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns
-    )
 
 
 def hash_input(path: Path) -> str:
@@ -103,36 +106,49 @@ def hash_content(path: Path) -> str:
     if not path.is_dir():
         return hash_file(path)
 
-    def hash_block(block: tuple[str, int]) -> bytes:
-        return hashlib.sha256(read_block(path / block[0], block[1])).digest()
+    def hash_blocks(blocks: list[tuple[str, int]]) -> bytes:
+        contents = (read_block(f"{path}/{name}", offset) for name, offset in blocks)
+        return b"".join(hashlib.sha256(content).digest() for content in contents)
 
-    prefix, digests = _hash_listing(path), map_in_threads(hash_block, list_blocks(path))
+    files = _list_data_files(path)
+    prefix, blocks = _hash_listing(files), _list_file_blocks(files)
+    # Threads that hash small files mostly wait for the interpreter's lock.
+    is_small = sum(file.status.st_size for file in files) < len(files) * MIN_THREAD_BYTE_COUNT
+    digests = map_in_threads(hash_blocks, [blocks] if is_small else [[block] for block in blocks])
     return prefix + hashlib.sha256(b"".join([prefix.encode(), *digests])).hexdigest()[len(prefix) :]
 
 
 def has_digest(path: Path, digest: str) -> bool:
     """Read no file of a directory that has other names or sizes, and may be far larger."""
     with contextlib.suppress(OSError):
-        prefix = _hash_listing(path) if path.is_dir() else ""
+        prefix = _hash_listing(_list_data_files(path)) if path.is_dir() else ""
         return digest.startswith(prefix) and hash_if_readable(path) == digest
     return False
 
 
-def _hash_listing(root: Path) -> str:
-    text = "".join(f"{name}\0{(root / name).stat().st_size}\0" for name in list_data_tree(root))
+def _hash_listing(files: list[_DataFile]) -> str:
+    text = "".join(f"{file.name}\0{file.status.st_size}\0" for file in files)
     return hashlib.sha256(os.fsencode(text)).hexdigest()[:16]
 
 
 def list_blocks(path: Path) -> list[tuple[str, int]]:
     """Return the file's relative path and the offset of each block. An empty file has one."""
+    is_directory = path.is_dir()
+    return _list_file_blocks(
+        _list_data_files(path) if is_directory else [_DataFile("", path.stat())]
+    )
+
+
+def _list_file_blocks(files: list[_DataFile]) -> list[tuple[str, int]]:
     return [
-        (name, offset)
-        for name in (list_data_tree(path) if path.is_dir() else [""])
-        for offset in range(0, max((path / name).stat().st_size, 1), BLOCK_BYTE_COUNT)
+        (file.name, offset)
+        for file in files
+        for offset in range(0, max(file.status.st_size, 1), BLOCK_BYTE_COUNT)
     ]
 
 
-def read_block(path: Path, offset: int) -> bytes:
-    with path.open("rb") as stream:
+def read_block(path: Path | str, offset: int) -> bytes:
+    """A read allocates its whole limit, which costs far more than a small file."""
+    with open(path, "rb") as stream:
         stream.seek(offset)
-        return stream.read(BLOCK_BYTE_COUNT)
+        return stream.read(min(BLOCK_BYTE_COUNT, os.fstat(stream.fileno()).st_size))
