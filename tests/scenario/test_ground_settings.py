@@ -6,6 +6,7 @@ from orbitsplit import InputError, load_scenario
 from orbitsplit.records.node_table import NodeTable
 
 GROUND = {"round.aggregator_site": "ground", "ground.stations": [{"name": "a"}]}
+ONBOARD = GROUND | {"fleet.relay_site": "satellite"}
 
 
 @pytest.mark.parametrize(
@@ -22,7 +23,12 @@ GROUND = {"round.aggregator_site": "ground", "ground.stations": [{"name": "a"}]}
         (GROUND | {"ground.stations": [{"name": "a b"}, {"name": "A_B"}]}, "2 times"),
         (GROUND | {"round.partial_sums": True}, "is not implemented"),
         (GROUND | {"round.commit_deadline": False}, "is not implemented"),
-        (GROUND | {"fleet.relay_site": "satellite"}, "is not implemented"),
+        ({"fleet.relay_site": "satellite"}, 'requires round.aggregator_site = "ground"'),
+        (ONBOARD | {"fleet.sensors_per_relay": 3}, "has no effect with fleet.relay_site"),
+        (ONBOARD | {"links.relay_uplink_kbit_s": 3}, "has no effect with fleet.relay_site"),
+        (ONBOARD | {"links.impairments": [{"tier": "relay"}]}, "has no such radio links"),
+        (ONBOARD | {"faults": [{"targets": ["region:pamir"]}]}, "use satellite-N or plane:N"),
+        (ONBOARD | {"faults": [{"kind": "move", "targets": ["sensors"]}]}, "no sensor moves"),
     ],
 )
 def test_invalid_settings_name_the_cause(settings, message):

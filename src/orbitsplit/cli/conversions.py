@@ -157,6 +157,7 @@ def export_contacts(
     overrides: Overrides = None,
 ) -> None:
     """Write the planned contacts as CSV, or for ION or HDTN."""
+    from orbitsplit.contacts.onboard import resolve_relay_site
     from orbitsplit.contacts.plan import build_contact_plan
     from orbitsplit.fleet.relays import build_relays
     from orbitsplit.records.files import rename_exclusively
@@ -171,7 +172,7 @@ def export_contacts(
         raise InputError(f"--output {output_path} already exists")
     if output_path is not None and not output_path.parent.is_dir():
         raise InputError(f"--output {output_path}: {output_path.parent} is not a directory")
-    scenario = load_scenario(scenario_path, overrides or ())
+    scenario = resolve_relay_site(load_scenario(scenario_path, overrides or ()))
     plan = build_contact_plan(scenario, build_relays(scenario))
     # An interrupted export must not leave a plan that looks complete.
     with tempfile.TemporaryDirectory(dir=output_path.parent if output_path else None) as directory:

@@ -6,8 +6,15 @@ from pathlib import Path
 
 import numpy as np
 
+from orbitsplit.contacts.onboard import create_local_contacts
 from orbitsplit.contacts.readers import PlanFile, read_plan
-from orbitsplit.contacts.rows import Rows, join_adjacent, select_rows, select_uplinks
+from orbitsplit.contacts.rows import (
+    Rows,
+    concatenate_contacts,
+    join_adjacent,
+    select_rows,
+    select_uplinks,
+)
 from orbitsplit.contacts.sources import DELAY_BIN_US, TableSource
 from orbitsplit.contacts.stations import add_station_network
 from orbitsplit.errors import InputError
@@ -65,6 +72,11 @@ def load_table_source(
             )
         if not (plan.nodes[0].tier or settings.relay_nodes or station_count):
             _check_first_relay(path, contacts, node_table)
+    if scenario.fleet.is_onboard():  # `export-contacts` writes the local links too.
+        contacts = select_rows(
+            contacts, node_table.is_crosslink(contacts["source"], contacts["destination"])
+        )
+        contacts = concatenate_contacts([contacts, create_local_contacts(node_table)])
     if station_count:
         contacts = add_station_network(contacts, node_table, scenario.links, stations)
     satellite_count = node_table.satellite_count

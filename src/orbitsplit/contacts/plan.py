@@ -14,6 +14,7 @@ import struct
 from collections.abc import Collection, Iterator, Sequence
 from operator import attrgetter
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -33,8 +34,8 @@ from orbitsplit.contacts.rows import (
     select_ground_contacts,
     select_overlapping,
     select_packet_links,
+    select_passes,
     select_rows,
-    select_uplinks,
 )
 from orbitsplit.contacts.sources import (
     MAX_PASS_WINDOW_US,
@@ -81,8 +82,10 @@ class ContactPlan:
         failure_fraction: float = 0.0,
         early_end_fraction: float = 0.0,
         pass_durations_us: Sequence[int] | IntArray = (),
+        is_onboard: bool = False,
     ) -> None:
         self.blocks = blocks
+        self.is_onboard = is_onboard  # Each relay flies on a satellite.
         self.node_table = blocks.source.node_table
         self._router_count = len(self.node_table.routers)
         self.plane_index = blocks.source.plane_index
@@ -121,15 +124,20 @@ class ContactPlan:
         if not isinstance(source, TableSource):
             return None
         rows = source.contacts
-        is_terrestrial = self.node_table.is_terrestrial(rows["source"], rows["destination"])
-        return int(rows["end_us"][~is_terrestrial].max())
+        return int(rows["end_us"][~self._is_permanent(rows["source"], rows["destination"])].max())
+
+    def _is_permanent(self, source: Any, destination: Any) -> Any:
+        """Return whether a link is terrestrial or on board. It takes node numbers, or arrays."""
+        node_table = self.node_table
+        is_relay_link = node_table.is_relay(source) | node_table.is_relay(destination)
+        return node_table.is_terrestrial(source, destination) | (is_relay_link & self.is_onboard)
 
     def get_coverage_end_us(self) -> int | None:
-        """Return the end of a plan file's last uplink, or None if the plan has no end."""
+        """Return the end of a plan file's last pass, or None if the plan has no end."""
         source = self.blocks.source
         if not isinstance(source, TableSource):
             return None
-        return int(select_uplinks(source.contacts, self.node_table)["end_us"].max())
+        return int(select_passes(source.contacts, self.node_table, self.is_onboard)["end_us"].max())
 
     def prepare_until(self, until_us: int, now_us: int = 0) -> None:
         """Compute the plan through `until_us`, so that other processes find it in the cache.
@@ -314,8 +322,8 @@ class ContactPlan:
         has_failed = failure_draw < self._failure_fraction
         if not has_failed and early_draw >= self._early_end_fraction:
             return contact.end_us
-        if self.node_table.is_terrestrial(source, destination):
-            return contact.end_us  # A terrestrial link is not a scheduled contact.
+        if self._is_permanent(source, destination):
+            return contact.end_us  # It is not a scheduled contact.
         return start_us if has_failed else start_us + int(time_draw * (contact.end_us - start_us))
 
     def iterate_contacts(self, until_us: int, *, real: bool = False) -> Iterator[Rows]:
@@ -466,7 +474,8 @@ def build_contact_plan(
     is_table = scenario.constellation.kind == "contact_plan"
     source = (load_table_source if is_table else OrbitSource)(scenario, relays, stations)
     blocks = BlockStore(source, relays.region_index, cache_directory)
-    durations_us = _list_pass_durations(blocks)
+    is_onboard = scenario.fleet.is_onboard()
+    durations_us = _list_pass_durations(blocks, is_onboard)
     if len(durations_us) == 0 and not links.always_connected:
         raise InputError(_explain_missing_passes(scenario, relays))
     window_us = round(np.median(durations_us)) if len(durations_us) else FALLBACK_PASS_WINDOW_US
@@ -481,23 +490,24 @@ def build_contact_plan(
         links.contact_failure_fraction,
         links.contact_early_end_fraction,
         durations_us if len(durations_us) else [window_us],
+        is_onboard,
     )
 
 
-def _list_pass_durations(blocks: BlockStore) -> IntArray:
+def _list_pass_durations(blocks: BlockStore, is_onboard: bool) -> IntArray:
     """Return the durations of a table's passes, or of the uplinks in the first hours of orbits."""
     source = blocks.source
     if isinstance(source, TableSource):
-        uplinks = select_uplinks(source.contacts, source.node_table)
+        uplinks = select_passes(source.contacts, source.node_table, is_onboard)
         batches = [join_adjacent(uplinks)]
     else:
         blocks.prepare_blocks(range(MIN_WINDOW_BLOCK_COUNT))
         batches, region_pass_count = [], 0
         for index in range(MAX_WINDOW_BLOCK_COUNT):
             block = blocks.get_block(index)
-            uplinks = select_uplinks(block.contacts, source.node_table)
+            uplinks = select_passes(block.contacts, source.node_table, is_onboard)
             batches.append(select_rows(uplinks, uplinks["start_us"] >= index * BLOCK_US))
-            region_pass_count += len(block.region_pass_rows)
+            region_pass_count += len(batches[-1] if is_onboard else block.region_pass_rows)
             is_last = index + 1 >= MIN_WINDOW_BLOCK_COUNT
             if region_pass_count >= (1 if is_last else SUFFICIENT_REGION_PASS_COUNT):
                 break
@@ -512,6 +522,11 @@ def _list_pass_durations(blocks: BlockStore) -> IntArray:
 
 def _explain_missing_passes(scenario: Scenario, relays: Relays) -> str:
     settings = scenario.constellation
+    if scenario.fleet.is_onboard():
+        return (
+            'fleet.relay_site = "satellite" takes the pass window from the stations, but the plan\'s '
+            f"first {MAX_WINDOW_BLOCK_COUNT} hours have no contact from a satellite to a station"
+        )
     if settings.kind == "contact_plan":
         return (
             f"{settings.path}: no relay ever sees a satellite: no contact leads from a relay to a "

@@ -168,6 +168,14 @@ def join_adjacent(contacts: Rows, equal_columns: Sequence[NDArray[np.generic]] =
     return joined
 
 
+def select_passes(contacts: Rows, node_table: NodeTable, is_onboard: bool) -> Rows:
+    """Return the links of the passes that set W: the relays' or, if they are on board, the stations'."""
+    if not is_onboard:
+        return select_uplinks(contacts, node_table)
+    is_downlink = node_table.is_satellite(contacts["source"])
+    return select_rows(contacts, is_downlink & node_table.is_station(contacts["destination"]))
+
+
 def select_ground_contacts(contacts: Rows, node_table: NodeTable) -> Rows:
     """Return the uplinks and downlinks."""
     return select_rows(

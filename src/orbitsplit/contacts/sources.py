@@ -8,6 +8,7 @@ from typing import Protocol
 import numpy as np
 import sgp4
 
+from orbitsplit.contacts.onboard import create_local_contacts
 from orbitsplit.contacts.rows import (
     CONTACT_DTYPE,
     Rows,
@@ -87,6 +88,7 @@ class OrbitSource:
     ) -> None:
         settings, links = scenario.get_constellation(), scenario.links
         self._settings, self._links, self._relays = settings, links, relays
+        self._is_onboard = scenario.fleet.is_onboard()
         self._pairs = None
         if (topology := links.crosslink_topology) == "none":
             self._pairs = np.empty((2, 0), np.int64)
@@ -101,7 +103,8 @@ class OrbitSource:
         self.node_table = relays.create_node_table(
             orbits.satellite_count, len(stations), scenario.round.aggregator_site == "ground"
         )
-        _check_pair_count(orbits.satellite_count, relays.count, self._pairs is None)
+        searched_count = 0 if self._is_onboard else relays.count
+        _check_pair_count(orbits.satellite_count, searched_count, self._pairs is None)
         self.plane_index = orbits.plane_index
         period_s = DAY_S / np.array([element.revolutions_per_day for element in orbits.elements])
 
@@ -131,6 +134,7 @@ class OrbitSource:
             relays.downlink_kbit_s,
             *relays.motion.iterate_arrays(),
             *(station_settings if stations else ()),
+            *((scenario.fleet.relay_site,) if self._is_onboard else ()),
         )
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
@@ -161,6 +165,8 @@ class OrbitSource:
         ]
 
     def compute_ground_contacts(self, start_us: int, end_us: int) -> Rows:
+        if self._is_onboard:
+            return create_local_contacts(self.node_table)
         settings, relays = self._settings, self._relays
         range_s = _widen_range(start_us, end_us, self._pass_lookaround_s)
         step_s = STEP_S if settings.min_pass_s >= STEP_S else SHORT_PASS_STEP_S

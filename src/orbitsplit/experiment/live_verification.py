@@ -23,6 +23,8 @@ POLL_INTERVAL_S = 0.5
 
 def can_be_long(scenario: Scenario) -> bool:
     relay_count = sum(region.relay_count for region in scenario.fleet.regions)
+    if scenario.fleet.is_onboard():
+        relay_count = scenario.constellation.satellite_count
     stop, version_count = scenario.stop, scenario.stop.max_versions
     if stop.max_time_s and scenario.round.commit_rule == "timer":
         version_count = min(version_count, int(stop.max_time_s / scenario.round.duration_s))

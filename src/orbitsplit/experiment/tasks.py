@@ -15,6 +15,7 @@ from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.machine_identity import describe_machine
 from orbitsplit.backends.standing_hosts import StandingSettings, run_standing_hosts
 from orbitsplit.backends.workers.sizing import choose_pool_size
+from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import (
@@ -168,7 +169,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
     match task.kind:
         case "contacts":
-            scenario = _load_task_scenario(task)
+            scenario = resolve_relay_site(_load_task_scenario(task))
             build_contact_plan(scenario, build_relays(scenario), Path(task.cache_directory))
         case "check":
             world = build_isolated_world(_load_checked_scenario(task), Path(task.cache_directory))

@@ -21,7 +21,7 @@ from orbitsplit.scenario.file_columns import (
     is_set_in_region_rows,
 )
 from orbitsplit.scenario.keys import Key, create_value_error, format_key, format_value, parse_key
-from orbitsplit.scenario.schema import Scenario, convert_to_toml
+from orbitsplit.scenario.schema import LOCAL_RATE_KEYS, Scenario, convert_to_toml
 from orbitsplit.scenario.sections.world import DEFAULT_REGIONS
 
 _RELAY_RATE_KEYS = ("sensor_kbit_s", "relay_uplink_kbit_s", "relay_downlink_kbit_s")
@@ -178,6 +178,8 @@ def _list_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     yield from _list_link_exclusions(scenario)
     yield from _list_ground_exclusions(scenario)
     yield from _list_control_exclusions(scenario)
+    if scenario.fleet.is_onboard():
+        yield from _list_onboard_exclusions(scenario)
     if scenario.training.scheme == "central":
         yield from _list_central_exclusions(scenario)
     for exclusion in _list_format_4_exclusions(scenario):
@@ -372,6 +374,17 @@ def _list_ground_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
             yield Exclusion(f"ground.stations.{index}", names, "constellation.kind", True)
     else:
         yield Exclusion("ground", "station_nodes", "constellation.kind")
+
+
+def _list_onboard_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    for table, names in {
+        "fleet": _list_names(scenario.fleet, "relay_site"),
+        "constellation": "min_elevation_deg min_pass_s relay_nodes",
+        "links": " ".join(("always_connected", *LOCAL_RATE_KEYS)),
+        "mobility": _list_names(scenario.mobility),
+        "energy": "transmit_nj_per_bit receive_nj_per_bit",
+    }.items():
+        yield Exclusion(table, names, "fleet.relay_site")
 
 
 def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:

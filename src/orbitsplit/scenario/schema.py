@@ -15,13 +15,20 @@ from orbitsplit.scenario.sections.energy import Energy
 from orbitsplit.scenario.sections.files import Files
 from orbitsplit.scenario.sections.ground import Ground
 from orbitsplit.scenario.sections.learning import Model, Strategy, Training
-from orbitsplit.scenario.sections.network import Admission, Links, Round
+from orbitsplit.scenario.sections.network import LOCAL_KBIT_S, Admission, Impairment, Links, Round
 from orbitsplit.scenario.sections.sensors import Mobility, SensorTraits
-from orbitsplit.scenario.sections.world import Constellation, Fleet
+from orbitsplit.scenario.sections.world import Constellation, Fleet, Region
 
 Seed = Annotated[int, Meta(ge=0)]
 # In turns, as a ratio of Fibonacci numbers, so that a seed of any size keeps its precision.
 GOLDEN_ANGLE_NUMERATOR, GOLDEN_ANGLE_DENOMINATOR = 514_229, 1_346_269
+LOCAL_RATE_KEYS = (  # of `[links]`, which `fleet.relay_site = "satellite"` replaces
+    "sensor_kbit_s",
+    "relay_uplink_kbit_s",
+    "relay_downlink_kbit_s",
+    "satellite_uplink_kbit_s",
+    "satellite_downlink_kbit_s",
+)
 _SCALAR_TYPES = frozenset((bool, int, float, str))
 
 
@@ -87,6 +94,35 @@ class Scenario(Section):
         )
         settings = replace(self.round, max_staleness_versions=version_count)
         return replace(self, round=settings, before_fork=forks)
+
+    def resolve_onboard_fleet(self, satellite_count: int) -> "Scenario":
+        """Return the settings that `fleet.relay_site = "satellite"` implies, if it has that value.
+
+        A region is the set of relays that share passes, so each satellite is one.
+        """
+        if not self.fleet.is_onboard():
+            return self
+        replace = msgspec.structs.replace
+        regions = tuple(
+            Region(name=f"satellite-{index}", radius_km=0, relay_count=1)
+            for index in range(satellite_count)
+        )
+        links = replace(
+            self.links,
+            **dict.fromkeys(LOCAL_RATE_KEYS, LOCAL_KBIT_S),
+            impairments=(
+                *(entry for entry in self.links.impairments if entry.tier == "crosslink"),
+                Impairment(tier="sensor", loss_fraction=0, duplicate_fraction=0),
+                Impairment(tier="relay", loss_fraction=0, duplicate_fraction=0),
+            ),
+        )
+        return replace(
+            self,
+            fleet=replace(self.fleet, regions=regions, sensors_per_relay=1),
+            links=links,
+            mobility=Mobility(mobile_fraction=0),
+            energy=replace(self.energy, transmit_nj_per_bit=0, receive_nj_per_bit=0),
+        )
 
     def has_local_epochs(self) -> bool:
         return any(phase.training.local_epochs for phase in self.list_phases())

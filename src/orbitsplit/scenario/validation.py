@@ -25,11 +25,14 @@ _INDEXED_TARGET = re.compile(
     r"(satellite-|station-|server-|relay-|sensor-|plane:)(0|[1-9][0-9]{0,17})"
 )
 _GROUND_SITE = 'round.aggregator_site = "ground"'
+_ONBOARD_SITE = 'fleet.relay_site = "satellite"'
 _TARGET_PATTERNS = ("satellite-N", "relay-N", "sensor-N", "plane:N", "region:NAME", "sensors:NAME")
 
 
 def validate_scenario(scenario: Scenario) -> None:
     """Raise SettingError for the first fault or impairment that does not fit the scenario."""
+    if scenario.fleet.is_onboard():
+        _check_onboard_fleet(scenario)
     for index, impairment in enumerate(scenario.links.impairments):
         key: Key = ("links", "impairments", index, "region")
         if impairment.region is None:
@@ -42,6 +45,22 @@ def validate_scenario(scenario: Scenario) -> None:
         _check_fault(scenario, ("faults", index), fault)
     for index in range(len(scenario.before_fork)):
         _check_fork(scenario, index)
+
+
+def _check_onboard_fleet(scenario: Scenario) -> None:
+    if scenario.round.aggregator_site != "ground":
+        raise create_value_error(("fleet", "relay_site"), "satellite", f"requires {_GROUND_SITE}")
+    for index, impairment in enumerate(scenario.links.impairments):
+        if impairment.tier != "crosslink":
+            raise create_value_error(
+                ("links", "impairments", index, "tier"),
+                impairment.tier,
+                f'{_ONBOARD_SITE} has no such radio links; use "crosslink" for the stations\' links',
+            )
+    for index, fault in enumerate(scenario.faults):
+        if fault.kind == "move":
+            key = ("faults", index, "kind")
+            raise create_value_error(key, fault.kind, f"no sensor moves with {_ONBOARD_SITE}")
 
 
 def _check_ground(scenario: Scenario) -> None:
@@ -168,7 +187,7 @@ def _count_units(scenario: Scenario) -> dict[str, int]:
     if constellation.path is None:
         counts["satellite"] = constellation.satellite_count
         counts["plane"] = constellation.plane_count
-    if fleet.relays_path is None:
+    if fleet.relays_path is None and not fleet.is_onboard():
         counts["relay"] = sum(region.relay_count for region in fleet.regions)
         counts["sensor"] = sum(
             region.relay_count * (region.sensors_per_relay or fleet.sensors_per_relay)
@@ -178,6 +197,8 @@ def _count_units(scenario: Scenario) -> dict[str, int]:
 
 
 def _check_region(scenario: Scenario, key: Key, value: str, region: str) -> None:
+    if scenario.fleet.is_onboard():
+        raise create_value_error(key, value, f"with {_ONBOARD_SITE}, use satellite-N or plane:N")
     names = [region.name for region in scenario.fleet.regions]
     if scenario.fleet.relays_path is None and normalize_name(region) not in map(
         normalize_name, names

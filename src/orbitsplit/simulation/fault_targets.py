@@ -4,6 +4,7 @@ import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.protocol.context import Environment
+from orbitsplit.scenario.sections.control import Fault
 from orbitsplit.tables.names import normalize_name
 
 ROLE_TARGETS = ("aggregator", "successor", "replica", "archive")  # resolved when the fault fires
@@ -32,6 +33,31 @@ def list_target_nodes(environment: Environment, target: str) -> list[int]:
         "sensors": node_table.sensors,
     }
     return list(tiers[target]) if target in tiers else [node_table.parse_name(target)]
+
+
+def merge_shared_targets(environment: Environment, fault: Fault, nodes: list[int]) -> list[int]:
+    """Replace each relay and sensor by the satellite whose fault it shares, so that `count` is of those."""
+    if not _is_shared(environment, fault):
+        return nodes
+    table = environment.node_table
+    satellites = {
+        node: satellite
+        for tier in (table.relays, table.sensors)
+        for satellite, node in enumerate(tier)
+    }
+    return [satellites.get(node, node) for node in nodes]
+
+
+def add_shared_victims(environment: Environment, fault: Fault, nodes: list[int]) -> list[int]:
+    """Return `nodes`, followed by the relays and sensors that share their satellites' fault."""
+    table = environment.node_table
+    satellites = list(filter(table.is_satellite, nodes)) if _is_shared(environment, fault) else []
+    return [*nodes, *map(table.get_relay_node, satellites), *map(table.get_sensor_node, satellites)]
+
+
+def _is_shared(environment: Environment, fault: Fault) -> bool:
+    """A satellite and the nodes on board are one computer."""
+    return environment.scenario.fleet.is_onboard() and fault.kind in ("crash", "pause")
 
 
 def check_fault_targets(environment: Environment) -> None:

@@ -14,7 +14,12 @@ from orbitsplit.records.events import FaultFired, HandoffArrived, HandoffStarted
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.control import Fault
 from orbitsplit.simulation.control import NodeRanges, pack_nodes
-from orbitsplit.simulation.fault_targets import ROLE_TARGETS, list_target_nodes
+from orbitsplit.simulation.fault_targets import (
+    ROLE_TARGETS,
+    add_shared_victims,
+    list_target_nodes,
+    merge_shared_targets,
+)
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_microseconds
@@ -218,7 +223,7 @@ class FaultSchedule:
                 now_us,
                 state.row_index,
                 fault.kind,
-                nodes,
+                add_shared_victims(self._world, fault, nodes),
                 fault.disk,
                 now_us if fault.kind == "move" else end_us,
                 fault.rate_factor,
@@ -243,9 +248,11 @@ class FaultSchedule:
         world, fault = self._world, span.fault
         targets = [target for target in fault.targets if target not in ROLE_TARGETS]
         nodes = [node for target in targets for node in list_target_nodes(world, target)]
-        is_on_ground = any(map(world.node_table.is_cell_node, nodes))
-        relays = list(filter(world.node_table.is_relay, nodes)) if fault.trigger else []
-        waiting = [] if any(map(world.node_table.is_sensor, nodes)) else pack_nodes(relays)
+        nodes = merge_shared_targets(world, fault, nodes)
+        victims = add_shared_victims(world, fault, nodes)
+        is_on_ground = any(map(world.node_table.is_cell_node, victims))
+        relays = list(filter(world.node_table.is_relay, victims)) if fault.trigger else []
+        waiting = [] if any(map(world.node_table.is_sensor, victims)) else pack_nodes(relays)
         armed_us = self._to_slot(fault.at_s)
         versions = span.first_version, span.end_version
         return FaultState(

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset
@@ -54,6 +55,7 @@ def build_world(
     create_learner: Callable[[Scenario, Dataset, Partition], Learner] = build_learner,
 ) -> World:
     """Build the world of `scenario`. Raise InputError for whatever is wrong in its inputs."""
+    scenario = resolve_relay_site(scenario)
     relays = build_relays(scenario)
     sensors = build_sensors(scenario, relays)
     plan = build_contact_plan(scenario, relays, cache_directory)

@@ -95,6 +95,7 @@ class RunIndex:
         settings = resolve_files((), run.settings, run.path.absolute())
         scenario = _convert_file(run, SCENARIO_FILE, settings, Scenario)
         scenario = scenario.resolve_staleness(self.facts.max_staleness_versions)
+        scenario = scenario.resolve_onboard_fleet(self.node_table.satellite_count)
         if scenario.has_local_epochs():
             if len(
                 counts := self.facts.sensor_clip_counts

@@ -18,8 +18,8 @@ from orbitsplit.contacts.rows import (
     concatenate_contacts,
     join_adjacent,
     order_contacts,
+    select_passes,
     select_rows,
-    select_uplinks,
 )
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.protocol.timing import compute_step_durations
@@ -69,7 +69,7 @@ def load_contacts(plan: ContactPlan, horizon_us: int) -> Rows:
 
 
 def summarize_passes(contacts: Rows, plan: ContactPlan) -> dict[str, Any]:
-    uplinks = select_uplinks(contacts, plan.node_table)
+    uplinks = select_passes(contacts, plan.node_table, plan.is_onboard)
     uplinks = join_adjacent(select_rows(uplinks, order_contacts(uplinks)))
     durations_s = (uplinks["end_us"] - uplinks["start_us"]) / SECOND_US
     is_whole = uplinks["start_us"] > 0

@@ -69,7 +69,7 @@ def preview_scenario(
         "commit_rule": world.scenario.round.commit_rule,
         "training_s": to_seconds(world.timing.training_us),
         "passes": summarize_passes(contacts, world.plan),
-        "regions": _summarize_regions(world, cycles),
+        "regions": [] if world.plan.is_onboard else _summarize_regions(world, cycles),
         "crosslinks": crosslinks,
         **({"ground": ground} if ground else {}),
         "skew": summarize_skew(world.dataset, world.partition, world.relays, world.sensors),

@@ -32,7 +32,7 @@ def format_preview(preview: dict[str, Any]) -> str:
         f"{preview['satellite_count']:,} satellites"
     ]
     for title, entries in sections.items():
-        lines += ["", title]
+        lines += ["", title] if entries else []
         lines += [_wrap_text(text, f"  {label:{LABEL_WIDTH}} ") for label, text in entries]
     lines += ["", "Valid cuts, for one sensor", *_format_cuts(preview["cuts"])]
     promise = preview["three_window_promise"]

@@ -42,6 +42,8 @@ INCLUSION_COLORS = LinearSegmentedColormap.from_list("inclusions", [RED, ORANGE,
 
 
 def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
+    if run.settings["fleet"].get("relay_site") == "satellite":
+        return _plot_onboard_map(run)
     names = run.info["region_names"]
     regions = np.array(run.info["relay_regions"])
     latitudes = np.array(run.info["relay_latitudes_deg"])
@@ -60,19 +62,7 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
         "Relays are coloured by region. Equirectangular projection, with positions at time 0. "
     )
     entries: list[tuple[Artist, str]] = []
-    settings = msgspec.convert(
-        {key: run.settings[key] for key in (*SEED_KEYS, "constellation") if key in run.settings},
-        Scenario,
-    ).get_constellation()
-    if settings.kind == "contact_plan":
-        caption += "A contact plan has no orbits, so there are no ground tracks."
-    else:
-        rows += _draw_stations(axes, run.info, entries)
-        try:
-            rows += _draw_satellites(axes, settings, entries)
-            caption += f"Tracks are the first orbit of one satellite in each of up to {MAX_TRACK_COUNT} planes."
-        except InputError as error:
-            caption += f"There are no ground tracks: {error}"
+    caption += _draw_constellation(axes, run, entries, rows)
     region_colors = list_region_colors(len(names))
     colors = [region_colors[region] for region in regions.tolist()]
     axes.scatter(longitudes, latitudes, 14, colors, linewidths=0, zorder=3)
@@ -94,6 +84,37 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
     _draw_details(detail_figure, names, regions, latitudes, longitudes, np.array(inclusion_counts))
     caption += f" Below: up to {MAX_DETAIL_COUNT} regions, in km east and north of their centres."
     return Chart("map", "Relays and ground tracks", caption, figure, rows)
+
+
+def _plot_onboard_map(run: Run) -> Chart:
+    figure = create_figure(3.6)
+    axes = figure.subplots()
+    _draw_graticule(axes)
+    entries: list[tuple[Artist, str]] = []
+    rows: list[dict[str, Any]] = []
+    caption = "Each satellite carries a relay and its sensor. Equirectangular projection. "
+    caption += _draw_constellation(axes, run, entries, rows)
+    if entries:
+        add_legend(figure, entries)
+    return Chart("map", "Stations and ground tracks", caption, figure, rows)
+
+
+def _draw_constellation(
+    axes: Axes, run: Run, entries: list[tuple[Artist, str]], rows: list[dict[str, Any]]
+) -> str:
+    """Add the stations and the satellites to the legend `entries` and to `rows`. Return a caption."""
+    settings = msgspec.convert(
+        {key: run.settings[key] for key in (*SEED_KEYS, "constellation") if key in run.settings},
+        Scenario,
+    ).get_constellation()
+    if settings.kind == "contact_plan":
+        return "A contact plan has no orbits, so there are no ground tracks."
+    rows += _draw_stations(axes, run.info, entries)
+    try:
+        rows += _draw_satellites(axes, settings, entries)
+    except InputError as error:
+        return f"There are no ground tracks: {error}"
+    return f"Tracks are the first orbit of one satellite in each of up to {MAX_TRACK_COUNT} planes."
 
 
 def _create_row(

@@ -14,6 +14,8 @@ from orbitsplit.scenario.sections.base import (
 
 MIN_KBIT_S = 1e-6  # Transmission times must fit 64-bit microseconds.
 
+LOCAL_KBIT_S = 1e8  # between a satellite and the relay and sensor on board
+
 DEFAULT_SLOT_MS = 500
 DEFAULT_MAX_STALENESS = 4
 

@@ -103,6 +103,13 @@ DEFAULT_REGIONS = tuple(
 class Fleet(Section):
     """Relays and their sensors."""
 
+    relay_site: Annotated[
+        Literal["region", "satellite"],
+        Meta(
+            description="With `satellite`, the [satellites are the clients](satellite-clients.md): "
+            "each has one relay and one sensor on board. It needs a ground aggregator."
+        ),
+    ] = "region"
     sensors_per_relay: Annotated[
         int,
         Meta(
@@ -146,6 +153,9 @@ class Fleet(Section):
             raise ValueError(
                 f"regions has relay_count = {relay_count} in total; the limit is {MAX_RELAY_COUNT}"
             )
+
+    def is_onboard(self) -> bool:
+        return self.relay_site == "satellite"
 
 
 class Constellation(Section):
