@@ -27,6 +27,7 @@ from timeliness import (
 )
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
+DEADLINE_CHECKS = (check_commit_gaps, check_open_rounds)
 UNCHECKED_WITH_STATIONS = (
     check_commit_gaps,
     check_open_rounds,
@@ -174,6 +175,8 @@ def run_check(check, run):
     """Return the result and its messages. `partial` marks delays outside the availability log."""
     if run.has_stations and check in UNCHECKED_WITH_STATIONS:
         return "skipped", ["not checked in a job with ground stations"]
+    if check in DEADLINE_CHECKS and not run.scenario["round"].get("commit_deadline", True):
+        return "skipped", ["round.commit_deadline = false turned it off"]
     if violations := list(check(run)):
         return "FAIL", violations
     reads_log = check in (check_commit_gaps, check_inclusion_waits)

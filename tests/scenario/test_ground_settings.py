@@ -22,7 +22,6 @@ ONBOARD = GROUND | {"fleet.relay_site": "satellite"}
         (GROUND | {"round.handoff": False}, "has no effect"),
         (GROUND | {"ground.stations": [{"name": "a b"}, {"name": "A_B"}]}, "2 times"),
         (GROUND | {"round.partial_sums": True}, "is not implemented"),
-        (GROUND | {"round.commit_deadline": False}, "is not implemented"),
         ({"fleet.relay_site": "satellite"}, 'requires round.aggregator_site = "ground"'),
         (ONBOARD | {"fleet.sensors_per_relay": 3}, "has no effect with fleet.relay_site"),
         (ONBOARD | {"links.relay_uplink_kbit_s": 3}, "has no effect with fleet.relay_site"),

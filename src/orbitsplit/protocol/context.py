@@ -94,6 +94,9 @@ class Device(Protocol):
     def is_receiving(self, relay_node: int) -> bool:
         """Return whether `relay_node` is transmitting on the uplink, or waits for its share of it."""
 
+    def is_training_stopped(self) -> bool:
+        """Return whether the operator has stopped the job, which is now in its drain."""
+
 
 class AdoptedVersion(NamedTuple):
     """A version that a relay has downloaded, and that can be the base of its training."""

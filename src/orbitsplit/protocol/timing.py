@@ -236,6 +236,8 @@ def derive_timing(
     round_trip_us = compute_round_trip_us(blob_bytes)
     # A write may be in progress at the close, and a takeover may have to repeat the commit's.
     max_round_us = max(3 * window_us - 2 * takeover_us - 3 * write_us, window_us)
+    if has_timer and not scenario.round.commit_deadline:
+        max_round_us = max(max_round_us, duration_us)
 
     link_timeout_us = round_up(max(2 * slot_us, SECOND_US), slot_us)
     hop_retry_count, late_us = _count_hop_retries(scenario), _get_crosslink_late_delay_us(scenario)

@@ -32,7 +32,6 @@ _FILE_KEYS = ("base", *_SWEEP_KEYS)
 
 _UNIMPLEMENTED_KEYS = {
     "partial_sums": "sums on board the carriers",
-    "commit_deadline": "rounds without P4's deadline",
 }
 
 

@@ -72,6 +72,9 @@ class Driver:
     def is_receiving(self, relay_node: int) -> bool:
         return self.links.is_receiving(relay_node)
 
+    def is_training_stopped(self) -> bool:
+        return self.links.is_training_stopped()
+
     def add_envelope(self, envelope: AnyEnvelope) -> None:
         if envelope.created_us >= self._boot_us:  # otherwise it was in flight to a crashed node
             entry = (

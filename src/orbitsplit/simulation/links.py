@@ -82,6 +82,9 @@ class Links:
     def is_transmitting(self, relay_node: int) -> bool:
         return False
 
+    def is_training_stopped(self) -> bool:
+        return self._conditions.is_training_stopped
+
     def is_receiving(self, relay_node: int) -> bool:
         return False
 

@@ -24,6 +24,7 @@ from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 RULES = (1, 2, 3, 4)
+DELIVERY_RULE = 4
 
 
 def check_progress(records: RunRecords, check: Check) -> None:
@@ -33,8 +34,9 @@ def check_progress(records: RunRecords, check: Check) -> None:
         check_pass_window(records, check, contacts)
         if not records.node_table.has_ground_core:  # `carriers/` has those rules.
             rules = _RuleChecker(records, contacts, check)
-            rules.check_commit_gaps()
-            rules.check_open_rounds()
+            if records.scenario.round.commit_deadline:
+                rules.check_commit_gaps()
+                rules.check_open_rounds()
             rules.check_deliveries()
             rules.report_results()
     else:
@@ -159,7 +161,8 @@ class _RuleChecker:
             )
 
     def report_results(self) -> None:
-        check, idle_rules = self._check, sorted(set(RULES) - self._applied_rules)
+        check, off_rules = self._check, report_turned_off_rules(self._records, self._check, RULES)
+        idle_rules = sorted(set(RULES) - self._applied_rules - set(off_rules))
         if exempt_count := self._exempt_count:
             check.notes.append(
                 f"{exempt_count} delays are exempt because of a partition, a third loss or a resume"
@@ -169,7 +172,7 @@ class _RuleChecker:
         check.omissions += describe_unlogged_findings(self._unlogged_findings)
         check.applies = bool(self._applied_rules)
         results = {rule: "not_applicable" if rule in idle_rules else "kept" for rule in RULES}
-        results |= dict.fromkeys(self._violated_rules, "violated")
+        results |= dict.fromkeys(self._violated_rules, "violated") | off_rules
         check.measures["rule_results"] = {str(rule): result for rule, result in results.items()}
 
     def _find_gap_deadlines(self, gaps: list[Interval]) -> list[Deadline | None]:
@@ -226,6 +229,20 @@ class _RuleChecker:
         if not has_log_gap:
             self._violated_rules.add(deadline.rule)
         return deadline
+
+
+def report_turned_off_rules(
+    records: RunRecords, check: Check, rules: tuple[int, ...]
+) -> dict[int, str]:
+    """Return the results of those of `rules` that `round.commit_deadline = false` turns off."""
+    if records.scenario.round.commit_deadline:
+        return {}
+    times_us = sorted(time for time in records.commit_times_us.values() if time < records.stop_us)
+    gaps_us = (end - start for start, end in itertools.pairwise([*times_us, records.stop_us]))
+    check.measures["max_gap_s"] = max_gap_s = to_seconds(max(gaps_us, default=0))
+    check.notes.append(f"longest commit gap {max_gap_s:.0f} s")
+    check.omissions.append("rules 1 to 3 and 5, which round.commit_deadline = false turned off")
+    return {rule: "turned_off" for rule in rules if rule != DELIVERY_RULE}
 
 
 def _describe_miss(deadline: Deadline, message: str) -> str:

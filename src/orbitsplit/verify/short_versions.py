@@ -3,6 +3,7 @@
 Such a round lasts at least W, unless a gap in coverage, a rotation or the drain closes it earlier.
 A gap needs no early close if enough relays can complete a cycle within W/2 from any time despite it.
 Where a longer gap may follow, the version is only counted.
+Without a deadline, only a rotation, the drain or a refused contribution can leave a version short.
 """
 
 from orbitsplit.records import events
@@ -41,6 +42,7 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
     if duration_s is None or scenario.before_fork:
         duration_s = max(phase.round.duration_s for phase in phases)
     can_be_long = to_microseconds(duration_s) > 3 * window_us
+    refused_bases = {row.base_version for row in records.work.outcomes.invalid_results}
     for number, manifest in records.manifests.items():
         parent, count = records.manifests.get(number - 1), len(manifest.relays)
         close_us = to_microseconds(manifest.time_s)
@@ -48,11 +50,20 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
             continue
         short_count += 1
         open_us = to_microseconds(parent.time_s)
-        if (
+        has_handoff = phases[scenario.find_phase_index(number - 1)].round.handoff
+        if not scenario.round.commit_deadline:
+            if has_handoff and start_us <= open_us and number - 1 not in refused_bases:
+                check.add_finding(
+                    f"version {number} holds {count} contributions, but round.commit_rule = "
+                    f'"{scenario.round.commit_rule}" requires {required_count}, and '
+                    "round.commit_deadline = false",
+                    records.interruptions.has_gap(open_us, close_us),
+                )
+        elif (
             not can_be_long  # A long round's close also depends on which relays are covered.
             and start_us <= open_us
             and close_us - open_us < window_us
-            and phases[scenario.find_phase_index(number - 1)].round.handoff
+            and has_handoff
             and (
                 measure_overlap_us(covered, open_us, open_us + horizon_us) == horizon_us
                 or _has_only_brief_gaps(records, contacts, open_us, open_us + horizon_us)

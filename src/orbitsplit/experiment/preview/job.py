@@ -153,7 +153,10 @@ def _assess_promise(
         timing.max_crosslink_kbit_s,
     ):
         reasons.append(reason)
-    elif round_us + 2 * takeover_us > 3 * timing.pass_window_us:
+    elif (
+        world.scenario.round.commit_deadline
+        and round_us + 2 * takeover_us > 3 * timing.pass_window_us
+    ):
         reasons.append(
             f"a round of {to_seconds(round_us):,.0f} s and two takeovers of "
             f"{to_seconds(takeover_us):,.0f} s exceed 3W = {3 * window_s:,.0f} s; raise "
@@ -221,6 +224,11 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         warnings.append(message)
     if message := describe_stragglers(world):
         warnings.append(message)
+    if not world.scenario.round.commit_deadline:
+        warnings.append(
+            "round.commit_deadline = false turns off P4's rules 1 to 3 and 5, and a round can "
+            "last far longer than estimated here; --simulate-s measures it"
+        )
     if world.timing.has_long_rounds():
         warnings.append(
             f"a round of round.duration_s = {world.scenario.round.duration_s:g} exceeds 3W, so "

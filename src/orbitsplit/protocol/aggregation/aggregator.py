@@ -322,6 +322,8 @@ class Aggregator:
         parent, close_us = self.round.ledger.get_latest(), self.round.get_scheduled_close_us()
         if self.round.commit_rule.has_timer():
             close_us = max(close_us, self.round.get_backlog_close_us())
+        elif self.round.commit_rule.waits_without_deadline():
+            close_us = NEVER_US
         if not self.round.has_handoff():
             handoff_us = succession.get_handoff_us()
             if handoff_us < close_us and not succession.has_flushed:

@@ -165,6 +165,26 @@ class GroundCloseSchedule(CloseSchedule):
         """The relays are out of step anyway, so no round waits for their training."""
 
 
+class UnboundedCloseSchedule(GroundCloseSchedule):
+    """The closes with `round.commit_deadline = false`. No forecast moves them."""
+
+    def get_forced_close_us(self, parent: VersionInfo, now_us: int, handoff_us: int) -> int:
+        return handoff_us
+
+    def postpone_close(self, parent: VersionInfo, now_us: int, finish_us: int) -> None:
+        timing = self._get_phase(parent).timing
+        if now_us < (latest_us := self.get_latest_close_us(parent)):
+            close_us = min(max(finish_us, now_us) + timing.tick_us, latest_us)
+            self._late_closes_us = {parent.number: close_us}
+
+
+def create_close_schedule(environment: Environment) -> CloseSchedule:
+    if not environment.scenario.round.commit_deadline:
+        return UnboundedCloseSchedule(environment)
+    is_on_ground = environment.node_table.has_ground_core
+    return (GroundCloseSchedule if is_on_ground else CloseSchedule)(environment)
+
+
 def schedule_close(environment: Environment, closed_us: int) -> int:
     """Return the earliest close of the round that opened at `closed_us`."""
     timing = environment.timing

@@ -7,6 +7,9 @@ is not in the record: nothing in it is acknowledged, so its gateway repeats it t
 Under `buffer`, a round keeps a slot for each reservation that is due (`reservations.py`), and gives
 it to the queue one tick before its scheduled close.
 
+With `round.commit_deadline = false`, the schedule closes a round only in the drain, or when every
+relay has trained on the latest version and refusals have left the round incomplete.
+
 Without `round.handoff`, a rotation closes any round that holds a contribution. So under every rule,
 an empty round leaves all uploads in the queue while a reservation is due and its upload is not there.
 """
@@ -24,6 +27,17 @@ def check_buffer_size(environment: Environment) -> None:
     size, relay_count = environment.scenario.round.buffer_size, environment.relays.count
     if environment.scenario.round.commit_rule == "buffer" and size > relay_count:
         raise InputError(f"round.buffer_size = {size} exceeds the fleet's {relay_count} relays")
+    scenario = environment.scenario
+    count = scenario.round.get_contribution_count(relay_count)
+    if count is None or scenario.round.commit_deadline:
+        return
+    homes = environment.sensors.home_relay[environment.partition.clip_counts > 0]
+    is_fixed = not (scenario.mobility.mobile_fraction or scenario.mobility.trace_path)
+    if is_fixed and (holder_count := len(set(homes.tolist()))) < count:
+        raise InputError(
+            f"with round.commit_deadline = false, a round waits for {count} contributions, but "
+            f"only {holder_count} relays have a sensor with clips"
+        )
 
 
 class CommitRule:
@@ -39,6 +53,15 @@ class CommitRule:
 
     def has_timer(self) -> bool:
         return self._required_count is None
+
+    def waits_without_deadline(self) -> bool:
+        """Return whether the scheduled close is off. It is not once no contribution can follow."""
+        context, ledger = self._context, self._ledger
+        return not (
+            context.environment.scenario.round.commit_deadline
+            or context.device.is_training_stopped()
+            or ledger.count_current_outcomes() == context.environment.relays.count
+        )
 
     def has_queue(self) -> bool:
         return bool(self._queue)

@@ -90,6 +90,11 @@ class Ledger:
         number = self.get_latest().number
         return sum(outcome.version == number for outcome in self._outcomes.values())
 
+    def count_current_outcomes(self) -> int:
+        """Return the number of relays that have an outcome for the latest version as their base."""
+        number = self.get_latest().number
+        return sum(outcome.base_version == number for outcome in self._outcomes.values())
+
     def get_recorded_base(self, relay: int) -> int:
         recorded = self._outcomes.get(relay)
         return recorded.base_version if recorded else -1

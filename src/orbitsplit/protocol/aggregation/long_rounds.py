@@ -24,6 +24,8 @@ def lengthen_rounds(environment: Environment) -> Timing:
     timing = environment.timing
     if environment.node_table.has_ground_core:  # Its status publishes the open round's outcomes.
         return timing
+    if not environment.scenario.round.commit_deadline:
+        return timing
     duration_us = to_microseconds(environment.scenario.round.duration_s)
     end_us = (EXAMINED_WINDOW_COUNT - 3) * timing.pass_window_us
     if duration_us <= 3 * timing.pass_window_us or (

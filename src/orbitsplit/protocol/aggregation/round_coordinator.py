@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from orbitsplit.protocol.aggregation.activity import RegionActivity
 from orbitsplit.protocol.aggregation.assembly import UploadAssembler
-from orbitsplit.protocol.aggregation.closing import CloseSchedule, GroundCloseSchedule
+from orbitsplit.protocol.aggregation.closing import create_close_schedule
 from orbitsplit.protocol.aggregation.commit_rules import CommitRule
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.aggregation.responder import Responder
@@ -43,7 +43,7 @@ class RoundCoordinator:
         )
         self.archive = ArchiveIndex(context, network, leader.monitor, leader.record)
         is_on_ground = environment.node_table.has_ground_core
-        self.schedule = (GroundCloseSchedule if is_on_ground else CloseSchedule)(environment)
+        self.schedule = create_close_schedule(environment)
         self.status = StatusPublisher(context, network) if is_on_ground else None
         self.commit_rule = CommitRule(context, self.ledger, self.schedule)
         if (handoff := campaign.handoff) and handoff.position == leader.record.get_position():

@@ -57,6 +57,14 @@ def forecast_regions(environment: Environment) -> list[RegionForecast]:
         tuple[float, int, float]
     ] = []  # with the relay, and the time of its base's status
 
+    settings = environment.scenario.round
+    required_count = None  # of the contributions without which a round stays open
+    if not settings.commit_deadline:
+        required_count = settings.get_contribution_count(environment.relays.count)
+    region_sizes = np.bincount(environment.relays.region_index)
+    open_count = 0.0  # A sampled relay stands for its share of its region.
+    waiting_relays: list[int] = []  # for the close of such a round
+
     def start_cycle(relay: int, issued_us: float) -> None:
         cycles = relays[relay][1]
         if issued_us <= end_us:
@@ -78,11 +86,20 @@ def forecast_regions(environment: Environment) -> list[RegionForecast]:
             forecasts[region].merges_per_relay_day += (
                 FORECAST_US / max(end_us, 1) / len(regions[region])
             )
-            if closes_us[-1] <= time_us:
+            open_count += region_sizes[region] / len(regions[region])
+            if required_count and open_count > required_count - 0.5:
+                closes_us.append(time_us)
+                open_count = 0
+                while waiting_relays:
+                    start_cycle(waiting_relays.pop(), time_us)
+            elif not required_count and closes_us[-1] <= time_us:
                 closes_us.append(
                     max(closes_us[-1] + period_us, time_us + environment.timing.tick_us)
                 )
-        start_cycle(relay, max(time_us, closes_us[base + 1]))
+        if base + 1 < len(closes_us):
+            start_cycle(relay, max(time_us, closes_us[base + 1]))
+        else:
+            waiting_relays.append(relay)
     return forecasts
 
 

@@ -164,6 +164,14 @@ class Round(Section):
             description="A version holds what arrives in `duration_s` (`timer`), exactly `buffer_size` contributions (`buffer`), or one from every relay (`all`). The last two commit with fewer when the three-window promise needs it. See [commit rules](learning.md#commit-rules)."
         ),
     ] = "timer"
+    # Turning it off gives the synchronous and buffered baselines of the literature, whose rounds can
+    # take hours. It is on because one absent relay then stops a job (journal/satellite-clients.md).
+    commit_deadline: Annotated[
+        bool,
+        Meta(
+            description="With `false`, a round waits for its commit rule [however long that takes](learning.md#rounds-without-a-deadline). That turns off rules 1 to 3 and 5 of P4, and the verdict says so."
+        ),
+    ] = True
     buffer_size: Annotated[
         int, Meta(ge=1, description="Contributions in a version, with `buffer`.")
     ] = 10

@@ -17,6 +17,7 @@ from orbitsplit.verify.cycle import compute_cycle_costs
 from orbitsplit.verify.deadlines import Deadlines
 from orbitsplit.verify.links import BoolArray, Contacts, FloatArray
 from orbitsplit.verify.messages import format_time
+from orbitsplit.verify.progress import report_turned_off_rules
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
@@ -52,11 +53,14 @@ class CarriedProgress:
         ).quorum_write_us
 
     def check_rules(self) -> None:
-        self._check_commit_gaps()
-        self._check_open_rounds()
+        self._results |= report_turned_off_rules(self._records, self._check, RULES)
+        if has_deadline := self._records.scenario.round.commit_deadline:
+            self._check_commit_gaps()
+            self._check_open_rounds()
         self._check_deliveries()
-        self._check_outcomes()
-        self._check_trainings()
+        if has_deadline:
+            self._check_outcomes()
+            self._check_trainings()
         check = self._check
         if self._unbounded_count:
             check.omissions.append(
