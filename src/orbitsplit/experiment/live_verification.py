@@ -26,7 +26,7 @@ def can_be_long(scenario: Scenario) -> bool:
     if scenario.fleet.is_onboard():
         relay_count = scenario.constellation.satellite_count
     stop, version_count = scenario.stop, scenario.stop.max_versions
-    if stop.max_time_s and scenario.round.commit_rule == "timer":
+    if stop.max_time_s and scenario.round.has_timer():
         version_count = min(version_count, int(stop.max_time_s / scenario.round.duration_s))
     round_count = version_count * max(relay_count, MIN_COUNTED_RELAY_COUNT)
     return scenario.training.scheme != "central" and round_count >= MIN_FOLLOWED_ROUND_COUNT

@@ -71,7 +71,7 @@ class Environment:
     def is_close_scheduled(self, version: int) -> bool:
         """Return whether the round after `version` never closes before the time that it announces."""
         settings = self.get_phase(version).scenario.round
-        return settings.handoff and settings.commit_rule == "timer"
+        return settings.handoff and settings.has_timer()
 
 
 class Device(Protocol):

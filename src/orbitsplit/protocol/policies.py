@@ -1,18 +1,20 @@
 """The choices that a user can replace. A policy only ranks options, so it cannot break a promise.
 
-The lowest priority value goes first; ties go to the lowest node index.
+The lowest priority value goes first; ties go to the lowest node index. A commit rule is called in
+the same way, and its value is a time (`aggregation/commit_plugin.py`).
 """
 
 import math
 import random
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.plugins.witness_pool import create_plugin
 from orbitsplit.learning.seeding import save_generators
+from orbitsplit.protocol.aggregation.commit_plugin import FuturePasses
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.base import Section
 from orbitsplit.user_code.factories import Factory, find_factory
@@ -86,7 +88,8 @@ class CheckedPolicy(Policy):
     Each call also repeats the first, whose value a deadline in wall time would change.
     """
 
-    def __init__(self, factory: Factory) -> None:
+    def __init__(self, factory: Factory, method_name: str) -> None:
+        self._method_name = method_name
         self._factory, self._call_count, self._next_sample_count = factory, 0, 2.0
         self._policy = self._create_policy()
         self._first_call: tuple[Any, float] | None = None  # its option and value
@@ -108,7 +111,7 @@ class CheckedPolicy(Policy):
         try:
             policy = self._create_policy() if uses_new_object else self._policy
             with watch_call():
-                value = float(policy.get_priority(option))
+                value = float(getattr(policy, self._method_name)(option))
         except (Exception, SystemExit) as error:
             raise self._describe_failure(option, f"raised {format_user_error(error)}") from error
         if expected not in (None, value):
@@ -119,7 +122,7 @@ class CheckedPolicy(Policy):
         return value
 
     def _describe_failure(self, option: Any, outcome: str) -> JobError:
-        return JobError(f"{type(self._policy).__name__}.get_priority({option}) {outcome}")
+        return JobError(f"{type(self._policy).__name__}.{self._method_name}({option}) {outcome}")
 
     def _create_policy(self) -> Any:
         restore_generators = save_generators()
@@ -127,9 +130,9 @@ class CheckedPolicy(Policy):
             policy = create_plugin(self._factory)
         finally:
             restore_generators()
-        if not callable(getattr(policy, "get_priority", None)):
+        if not callable(getattr(policy, self._method_name, None)):
             description = self._factory.description
-            raise InputError(f"{description} returned an object without get_priority()")
+            raise InputError(f"{description} returned an object without {self._method_name}()")
         return policy
 
 
@@ -139,6 +142,8 @@ class Policies:
     is_just_in_time: bool
     selector: Policy | None  # None: uniform
     successor: Policy
+    commit_rule: Policy | None = None  # None: `round.commit_rule`
+    future_passes: FuturePasses = field(default_factory=FuturePasses)  # for that rule
 
 
 def rank_option(policy: Policy, option: tuple[Any, ...]) -> tuple[float, int]:
@@ -170,9 +175,12 @@ def load_policies(scenario: Scenario) -> Policies:
         is_just_in_time=not is_first_come,
         selector=_load_policy(scenario.training, "training.selector_"),
         successor=successor or BestWindow(),
+        commit_rule=_load_policy(scenario.round, "round.commit_", "get_close_time"),
     )
 
 
-def _load_policy(section: Section, key_prefix: str) -> Policy | None:
+def _load_policy(
+    section: Section, key_prefix: str, method_name: str = "get_priority"
+) -> Policy | None:
     factory = find_factory(section, key_prefix)
-    return CheckedPolicy(factory) if factory else None
+    return CheckedPolicy(factory, method_name) if factory else None

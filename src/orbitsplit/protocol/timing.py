@@ -202,7 +202,7 @@ def derive_timing(
     slot_us = scenario.links.get_slot_us()
     window_us = plan.pass_window_us
     duration_us = max(to_microseconds(scenario.round.duration_s), slot_us)
-    has_timer = scenario.round.commit_rule == "timer"
+    has_timer = scenario.round.has_timer()
     rates_kbit_s = _list_crosslink_rates(scenario, plan)
     kbit_s = min(float(np.median(rates_kbit_s)), plan.find_slowest_median_kbit_s())
     min_tick_us = compute_transmission_us(MIN_TICK_BYTE_COUNT, kbit_s)

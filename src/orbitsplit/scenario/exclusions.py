@@ -388,6 +388,8 @@ def _list_onboard_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
 
 
 def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    excluded_key = "commit_rule" if scenario.round.commit_factory else "commit_horizon_s"
+    yield Exclusion("round", excluded_key, "commit_factory")
     if scenario.round.commit_rule != "buffer":
         yield Exclusion("round", "buffer_size", "commit_rule", True)
     if scenario.admission.factory is not None:
@@ -436,8 +438,8 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "activation_codec_factory activation_codec_arguments "
         "update_codec_factory update_codec_arguments",
         "strategy": "weighting staleness_exponent staleness_scales_step factory arguments",
-        "round": "commit_rule commit_deadline buffer_size step_timeout_s handoff successor_factory "
-        "successor_arguments",
+        "round": "commit_rule commit_deadline buffer_size commit_factory commit_arguments "
+        "commit_horizon_s step_timeout_s handoff successor_factory successor_arguments",
         "admission": _list_names(scenario.admission),
         "record": "payloads",
     }

@@ -66,7 +66,7 @@ def preview_scenario(
         "slot_ms": world.scenario.links.slot_ms,
         "round_s": to_seconds(world.timing.round_us),
         "shortest_round_s": to_seconds(estimate_shortest_round_us(world)),
-        "commit_rule": world.scenario.round.commit_rule,
+        "commit_rule": world.scenario.round.get_commit_rule(),
         "training_s": to_seconds(world.timing.training_us),
         "passes": summarize_passes(contacts, world.plan),
         "regions": [] if world.plan.is_onboard else _summarize_regions(world, cycles),

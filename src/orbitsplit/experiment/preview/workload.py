@@ -53,7 +53,7 @@ def count_contributions(world: World) -> int:
 def estimate_shortest_round_us(world: World) -> int:
     """Under `buffer` and `all`, the fleet's training limits the rate of versions."""
     timing = world.timing
-    if world.scenario.round.commit_rule == "timer":
+    if world.scenario.round.has_timer():
         return timing.round_us
     training_us = timing.training_us * count_contributions(world) // world.relays.count
     return min(timing.round_us, max(training_us, timing.write_us))

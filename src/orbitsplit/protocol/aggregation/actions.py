@@ -42,7 +42,7 @@ class AggregatorState(NamedTuple):
     is_handoff_offered: bool = False
     can_apply_queue: bool = False
     has_contribution: bool = False
-    can_commit_early: bool = False  # under a commit rule that counts contributions
+    can_commit_early: bool = False  # under a commit rule other than the timer
     is_dirty: bool = False
 
 

@@ -104,7 +104,7 @@ class Aggregator:
         was_empty = not self.round.count_contributions()
         if not self.round.accept_submission(gateway, submission, self._is_rotation_urgent()):
             return
-        if (was_empty and self.round.is_dirty) or self.round.commit_rule.is_round_complete():
+        if (was_empty and self.round.is_dirty) or self.round.commit_rule.get_close_us() < NEVER_US:
             self._advance_round()
         if not self.round.is_dirty and not self.leader.is_writing:
             self.round.responder.reply_immediately()
@@ -334,10 +334,11 @@ class Aggregator:
         return close_us
 
     def _get_early_commit_us(self) -> int:
-        """Return when the round commits because it is complete, or NEVER_US if not in this term."""
-        if self.leader.succession.has_flushed or not self.round.commit_rule.is_round_complete():
+        """Return when the round commits by its commit rule, or NEVER_US if not in this term."""
+        close_us = self.round.commit_rule.get_close_us()
+        if self.leader.succession.has_flushed or close_us == NEVER_US:
             return NEVER_US
-        return max(self.leader.next_write_us, self.round.get_backlog_close_us())
+        return max(close_us, self.leader.next_write_us, self.round.get_backlog_close_us())
 
     def _confirm_close(self) -> bool:
         """Return whether the close is due. The schedule may extend the round instead."""

@@ -1,4 +1,4 @@
-"""The commit rules that count contributions: `buffer` and `all`.
+"""The commit rules other than the timer: `buffer`, `all` and the user's (`commit_plugin.py`).
 
 They only close a round earlier than its schedule (`closing.py`), which is then the latest close
 that P4 allows. A submission that the open round cannot take is queued for the next one. The queue
@@ -16,10 +16,16 @@ an empty round leaves all uploads in the queue while a reservation is due and it
 
 from orbitsplit.errors import InputError
 from orbitsplit.protocol.aggregation.closing import CloseSchedule
+from orbitsplit.protocol.aggregation.commit_plugin import (
+    BufferedContribution,
+    OpenRound,
+    RelayStatus,
+)
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.context import Environment, NodeContext
 from orbitsplit.protocol.messages import ContributionHeader, Submission
-from orbitsplit.units import NEVER_US
+from orbitsplit.protocol.policies import create_generator
+from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 
 
 def check_buffer_size(environment: Environment) -> None:
@@ -50,9 +56,54 @@ class CommitRule:
         self._required_count = settings.get_contribution_count(environment.relays.count)
         self._has_one_per_relay = settings.commit_rule == "all"
         self._queue: dict[ContributionHeader, tuple[int, Submission]] = {}  # in arrival order
+        # The user's last answer, and the latest version and the contribution count that it is for.
+        self._chosen_close_us, self._chosen_for = NEVER_US, (-1, 0)
 
     def has_timer(self) -> bool:
-        return self._required_count is None
+        return self._context.environment.scenario.round.has_timer()
+
+    def get_close_us(self) -> int:
+        """Return when this rule closes the open round, unless it takes another contribution first."""
+        environment, ledger = self._context.environment, self._ledger
+        if not (environment.policies.commit_rule and ledger.manifest):
+            return 0 if self.is_round_complete() else NEVER_US
+        if (state := (ledger.get_latest().number, len(ledger.manifest))) != self._chosen_for:
+            close_s = environment.policies.commit_rule.get_priority(self._describe_round())
+            self._chosen_close_us = to_microseconds(min(max(close_s, 0), to_seconds(NEVER_US)))
+            self._chosen_for = state
+        return min(self._chosen_close_us, NEVER_US)
+
+    def _describe_round(self) -> OpenRound:
+        environment, now_us, ledger = self._context.environment, self._context.now_us, self._ledger
+        latest, scenario = ledger.get_latest(), environment.scenario
+        end_us = now_us + to_microseconds(scenario.round.commit_horizon_s)
+        passes = environment.policies.future_passes.list_passes(environment.plan, now_us, end_us)
+        outcomes = map(ledger.get_last_outcome, range(environment.relays.count))
+        return OpenRound(
+            version=latest.number,
+            opened_s=to_seconds(latest.closed_us),
+            time_s=to_seconds(now_us),
+            contributions=tuple(
+                BufferedContribution(
+                    item.relay,
+                    item.base_version,
+                    latest.number - item.base_version,
+                    item.clip_count,
+                )
+                for item in ledger.manifest
+            ),
+            relays=tuple(
+                RelayStatus(region, *((last.base_version, last.version) if last else (None, None)))
+                for region, last in zip(
+                    environment.relays.region_index.tolist(), outcomes, strict=True
+                )
+            ),
+            station_passes=passes[0],
+            region_passes=passes[1],
+            training_s=to_seconds(environment.get_phase(latest.number).timing.training_us),
+            max_staleness=scenario.round.get_max_staleness(),
+            seed=create_generator(scenario.seed, "commit rule", latest.number).getrandbits(32),
+        )
 
     def waits_without_deadline(self) -> bool:
         """Return whether the scheduled close is off. It is not once no contribution can follow."""

@@ -95,6 +95,9 @@ class Ledger:
         number = self.get_latest().number
         return sum(outcome.base_version == number for outcome in self._outcomes.values())
 
+    def get_last_outcome(self, relay: int) -> Outcome | None:
+        return self._outcomes.get(relay)
+
     def get_recorded_base(self, relay: int) -> int:
         recorded = self._outcomes.get(relay)
         return recorded.base_version if recorded else -1

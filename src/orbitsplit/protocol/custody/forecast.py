@@ -28,8 +28,9 @@ def estimate_version_period_us(environment: Environment) -> int:
     """Return the shortest mean time between commits."""
     timing, relay_count = environment.timing, environment.relays.count
     count = environment.scenario.round.get_contribution_count(relay_count)
-    if count is None:
+    if environment.scenario.round.has_timer():
         return timing.round_us
+    count = count or 1  # The user's rule may commit each contribution.
     return min(max(timing.training_us * count // relay_count, timing.write_us), timing.round_us)
 
 
@@ -114,7 +115,8 @@ def explain_excluded_regions(
                 f"no satellite that passes over region {name!r} brings it a version and then "
                 "reaches a station within a day; add stations or satellites"
             )
-        if forecast.refused_count and not forecast.merges_per_relay_day:
+        is_predictable = environment.scenario.round.commit_factory is None
+        if is_predictable and forecast.refused_count and not forecast.merges_per_relay_day:
             return (
                 f"round.max_staleness_versions = {limit} excludes region {name!r}, whose "
                 f"contributions arrive {min(forecast.stalenesses)} to {max(forecast.stalenesses)} "

@@ -175,6 +175,15 @@ class Round(Section):
     buffer_size: Annotated[
         int, Meta(ge=1, description="Contributions in a version, with `buffer`.")
     ] = 10
+    commit_factory: Annotated[
+        str | None,
+        Meta(description="Returns the user's [commit rule](extending.md#commit-rules)."),
+    ] = None
+    commit_arguments: Arguments = None
+    commit_horizon_s: Annotated[
+        float,
+        Meta(ge=0, le=86400, description="How much of the plan's future that rule is shown."),
+    ] = 21600.0
     duration_s: Annotated[
         float,
         Meta(
@@ -210,8 +219,14 @@ class Round(Section):
         limit = self.max_staleness_versions
         return DEFAULT_MAX_STALENESS if limit == "auto" else limit
 
+    def get_commit_rule(self) -> str:
+        return "commit_factory" if self.commit_factory else self.commit_rule
+
+    def has_timer(self) -> bool:
+        return self.get_commit_rule() == "timer"
+
     def get_contribution_count(self, relay_count: int) -> int | None:
-        """Return the number of contributions that closes a round, or None with `timer`."""
+        """Return the number of contributions that closes a round, or None if no count does."""
         return {"buffer": self.buffer_size, "all": relay_count}.get(self.commit_rule)
 
 
