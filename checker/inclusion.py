@@ -157,6 +157,8 @@ def check_inclusion_waits(run):
     admission = run.scenario["admission"]
     if admission["policy"] != "longest_unserved" or admission.get("factory"):
         return
+    if run.scenario["round"].get("commit_factory"):
+        return
     coverage, commit_times_s, stop_s = Coverage(run), run.get_commit_times(), get_stop_s(run)
     commits_s = sorted(commit_times_s.values())
     forks = run.scenario.get("before_fork", ())  # The settings above are those of the last phase.

@@ -33,7 +33,9 @@ def list_planned_durations(phase: Environment, sensors: Iterable[int]) -> Durati
 def may_exceed_limit(phase: Environment, sensors: Iterable[int]) -> bool:
     """Return whether a training with `sensors` is over the lowest possible limit."""
     limit_us = _get_min_limit_us(phase)
-    if phase.timing.max_training_us <= limit_us:
+    settings = phase.scenario.round
+    is_synchronous = settings.commit_rule == "all" and not settings.commit_deadline
+    if phase.timing.max_training_us <= limit_us or is_synchronous:
         return False
     durations = list_planned_durations(phase, sensors).values()
     return sum(map(max, zip(*durations, strict=True))) > limit_us
