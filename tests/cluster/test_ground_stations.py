@@ -35,3 +35,19 @@ def test_job_survives_the_loss_of_the_aggregators_machine(
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     summary = read_json(tmp_path / "run/summary.json")
     assert (summary["lost_machine_count"], summary["cold_start_count"]) == (1, 0)
+
+
+@pytest.mark.parametrize("rule", ["all", "factory"])
+def test_satellite_clients_have_the_digest_of_one_machine(
+    cluster, repository_directory, tmp_path, rule
+):
+    path = repository_directory / "tests/scenarios/onboard.toml"
+    factory = repository_directory / "examples/satellites/fedspace.py:ScheduleSearch"
+    setting = "round.commit_rule=all" if rule == "all" else f"round.commit_factory={factory}"
+    overrides = [setting, "round.commit_deadline=false", "stop.max_versions=2"]
+    arguments = [path, "--output", tmp_path / "run", *(f"--set={item}" for item in overrides)]
+    launcher = cluster.start_command("run", *arguments, placement="spread")
+    expected = run_job(path, tmp_path / "local", overrides=overrides, process_limit=1, report=False)
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    summary = read_json(tmp_path / "run/summary.json")
+    assert summary["final_digest"] == expected.summary["final_digest"]

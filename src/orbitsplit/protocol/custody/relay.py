@@ -123,7 +123,8 @@ class CarriedRelay(Relay):
         if outcome and (outcome.base_version, outcome.payload_digest) == upload.get_row_key()[2:]:
             upload.announce_contribution(satellite)
             # A prefetched version serves, unless a later one arrives within W/2.
-            self._offered_version = reply.version
+            # On board, the status has come over the link that is now carrying its version.
+            self._offered_version = reply.latest_version if self._plan.is_onboard else reply.version
             self._retraining_us = context.now_us + self._plan.pass_window_us // 2
             self._receive_outcome(upload, m.OutcomeReply(outcome, 0, 0))
             return
