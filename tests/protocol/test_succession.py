@@ -22,6 +22,8 @@ from orbitsplit.protocol.consensus.succession import find_handoff_us
 def test_handoff_precedes_a_planned_partition(partition_us, now_us, expected_us):
     environment = SimpleNamespace(
         timing=SimpleNamespace(handoff_lead_us=40, pass_window_us=400),
-        plan=SimpleNamespace(is_connected=lambda time_us: time_us not in partition_us),
+        plan=SimpleNamespace(
+            core_schedule=None, is_connected=lambda time_us: time_us not in partition_us
+        ),
     )
     assert find_handoff_us(environment, now_us, 1000) == expected_us

@@ -13,8 +13,7 @@ ONBOARD = GROUND | {"fleet.relay_site": "satellite"}
     ("settings", "message"),
     [
         ({"round.aggregator_site": "ground"}, "requires [[ground.stations]]"),
-        ({"ground.stations": [{"name": "a"}]}, "cannot use ground stations yet"),
-        ({"round.max_staleness_versions": "auto"}, 'requires round.aggregator_site = "ground"'),
+        ({"faults": [{"targets": ["station-0"]}]}, "requires [[ground.stations]]"),
         ({"faults": [{"targets": ["server-0"]}]}, 'requires round.aggregator_site = "ground"'),
         (GROUND | {"faults": [{"targets": ["server-5"]}]}, "servers are numbered 0 to 4"),
         (GROUND | {"faults": [{"targets": ["successor"]}]}, "has no handoff"),

@@ -39,18 +39,26 @@ def draw_crosslinks(generator, satellite_count, window_s, end_s, kbit_s):
     return rows
 
 
+def draw_kbit_s(generator, model, window_s, *window_fractions):
+    """Return a rate at which one transfer takes one of `window_fractions` of a pass window."""
+    return round(model[1] / 125 / window_s / generator.choice(window_fractions), 3)
+
+
 def draw_plan_settings(generator, path, relay_counts, window_s, end_s, model):
     """Write a contact plan to `path`. Return its settings."""
-    channels, version_byte_count = model
     satellite_count, station_count = generator.randint(3, 8), generator.randint(1, 3)
-    window_kbit_s = version_byte_count / 125 / window_s  # for one transfer in a pass window
+    kbit_s = draw_kbit_s(generator, model, window_s, 0.001, 0.02)
+    rows = draw_crosslinks(generator, satellite_count, window_s, end_s, kbit_s)
+    counts = (satellite_count, station_count, relay_counts)
+    return draw_passes(generator, path, rows, counts, window_s, end_s, model)
 
-    def draw_kbit_s(*window_fractions):
-        return round(window_kbit_s / generator.choice(window_fractions), 3)
 
-    rows = draw_crosslinks(generator, satellite_count, window_s, end_s, draw_kbit_s(0.001, 0.02))
+def draw_passes(generator, path, rows, counts, window_s, end_s, model):
+    """Write `rows` and the passes over stations and relays to `path`. Return the plan's settings."""
+    satellite_count, station_count, relay_counts = counts
     for station in range(station_count):
-        satellite, kbit_s = generator.randrange(satellite_count), draw_kbit_s(0.001, 0.02, 0.1)
+        satellite = generator.randrange(satellite_count)
+        kbit_s = draw_kbit_s(generator, model, window_s, 0.001, 0.02, 0.1)
         gaps = generator.choice(STATION_GAPS)
         for period in draw_periods(generator, window_s, end_s, gaps, (0.4, 1.3)):
             names = f"satellite-{satellite}", f"station-{station}"
@@ -58,7 +66,7 @@ def draw_plan_settings(generator, path, relay_counts, window_s, end_s, model):
             satellite = (satellite + 1) % satellite_count
     gaps = contact_plans.LONG_GAPS if generator.random() < 0.2 else contact_plans.SHORT_GAPS
     for first, end in itertools.pairwise(itertools.accumulate(relay_counts, initial=0)):
-        kbit_s = draw_kbit_s(0.002, 0.02, 0.1, 0.1, 0.4)
+        kbit_s = draw_kbit_s(generator, model, window_s, 0.002, 0.02, 0.1, 0.1, 0.4)
         rows += contact_plans.draw_passes(
             generator, satellite_count, range(first, end), window_s, end_s, gaps, kbit_s
         )
@@ -71,7 +79,7 @@ def draw_plan_settings(generator, path, relay_counts, window_s, end_s, model):
             {"name": f"site{index}"} | generator.choice([{}, {}, {"antenna_count": 1}])
             for index in range(station_count)
         ],
-    } | draw_buffer_settings(generator, channels, version_byte_count)
+    } | draw_buffer_settings(generator, *model)
 
 
 def draw_orbit_settings(generator, model):
@@ -97,7 +105,6 @@ def draw_buffer_settings(generator, channels, version_byte_count):
     """Half of the buffers hold only one or two payloads."""
     payload_count = generator.choice([1.2, 2.4, 1000, 1000])
     return {
-        "round.aggregator_site": "ground",
         "model.conv_channels": channels,
         "constellation.buffer_bytes": int(payload_count * version_byte_count),
     }

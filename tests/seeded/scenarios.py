@@ -4,7 +4,7 @@ import itertools
 import math
 from dataclasses import dataclass
 
-from tests.seeded import contact_plans, fault_schedules, ground_scenarios
+from tests.seeded import contact_plans, fault_schedules, ground_scenarios, split_scenarios
 
 from orbitsplit.scenario import Scenario, load_scenario
 
@@ -35,6 +35,8 @@ FIRST_COMMIT_RULE_SEED = 1_000_000_000
 FIRST_CONTENTION_SEED = 2_000_000_000
 # From this seed on, a trial has ground stations and carriers, and any commit rule.
 FIRST_GROUND_SEED = 3_000_000_000
+# From this seed on, the aggregator of such a trial is a satellite of a split constellation.
+FIRST_SPLIT_SEED = 3_500_000_000
 # From this seed on, a trial has no stations, and sensors that differ, sleep, time out and run down.
 FIRST_FIELD_SEED = 4_000_000_000
 GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
@@ -246,12 +248,13 @@ def draw_field_settings(generator, window_s):
     return settings
 
 
-def draw_ground_settings(generator, profile, directory, relay_counts, window_s):
+def draw_ground_settings(generator, seed, directory, relay_counts, window_s):
     model = LARGE_MODEL if window_s > 100 else SMALL_MODEL
-    if profile == "orbits":
-        return ground_scenarios.draw_orbit_settings(generator, model)
+    scenarios = split_scenarios if seed >= FIRST_SPLIT_SEED else ground_scenarios
+    if get_profile(seed) == "orbits":
+        return scenarios.draw_orbit_settings(generator, model)
     end_s = GROUND_TIME_FACTOR * (FAULT_WINDOW_COUNT + RECOVERY_WINDOW_COUNT) * window_s
-    return ground_scenarios.draw_plan_settings(
+    return scenarios.draw_plan_settings(
         generator, directory / "plan.csv", relay_counts, window_s, end_s, model
     )
 
@@ -279,7 +282,7 @@ def draw_specification(generator, seed, directory):
         fault_end_s = generator.randint(200, 400) * round_s
     if is_on_ground:
         fault_end_s *= GROUND_TIME_FACTOR
-        settings = draw_ground_settings(generator, profile, directory, relay_counts, window_s)
+        settings = draw_ground_settings(generator, seed, directory, relay_counts, window_s)
         satellite_count = crossing_s = 0
     elif profile == "orbits":
         settings, satellite_count, crossing_s = draw_orbit_settings(generator)
@@ -307,18 +310,17 @@ def draw_specification(generator, seed, directory):
         "round.handoff": profile == "long_job" or generator.random() < 0.9,
         "stop.max_commit_gap_s": 25 * window_s,
         "runtime.cell_lookahead": generator.random() < 0.8,
-        "faults": (
-            ground_scenarios.draw_faults(
-                generator, profile, window_s, fault_end_s, killable_relay_count
-            )
-            if is_on_ground
-            else draw_faults(
-                generator, profile, window_s, fault_end_s, satellite_count, killable_relay_count
-            )
-        ),
     }
-    if is_on_ground:
+    arguments = (generator, profile, window_s, fault_end_s)
+    if not is_on_ground:
+        settings["faults"] = draw_faults(*arguments, satellite_count, killable_relay_count)
+    elif seed >= FIRST_SPLIT_SEED:
+        settings["faults"] = split_scenarios.draw_faults(*arguments, killable_relay_count, settings)
+    else:
+        settings["faults"] = ground_scenarios.draw_faults(*arguments, killable_relay_count)
+        settings["round.aggregator_site"] = "ground"
         del settings["round.handoff"]
+    if is_on_ground:
         settings["round.max_staleness_versions"] = generator.choice(["auto", "auto", 40, 1])
         settings["stop.max_commit_gap_s"] *= GROUND_TIME_FACTOR
         if generator.random() < 0.3:

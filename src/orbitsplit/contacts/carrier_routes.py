@@ -1,9 +1,12 @@
-"""Earliest arrivals between the satellites and the stations, as tables on a grid of time steps.
+"""Earliest arrivals between the carriers and the core, as tables on a grid of time steps.
 
 A relay compares a dozen passes for each upload, over routes that take hours. So one search from
-all stations fills a table for all satellites and a whole *span* of steps, and processes share it
+all sinks fills a table for all satellites and a whole *span* of steps, and processes share it
 through the cache directory. The same search, with time reversed, gives the newest status that a
 satellite can hold. See journal/carrier-routes.md.
+
+A route ends at a *sink*, which submits its bundles to the aggregator: a station of a ground core, or
+a satellite while the plan connects it to a split core.
 """
 
 import contextlib
@@ -88,10 +91,14 @@ class CarrierRoutes:
         return self._variants[stations]
 
     def get_cost(self, carrier: int, step: int) -> int:
-        """Return the cost of the best route to a station from the start of `step`, or NEVER_US."""
+        """Return the cost of the best route to a sink from the start of `step`, or NEVER_US."""
         index, offset = divmod(step, SPAN_STEP_COUNT)
         cost = self._get_table("up", index)[carrier * SPAN_STEP_COUNT + offset]
         return NEVER_US if cost == UNREACHABLE else cost + index * SPAN_STEP_COUNT * COST_PER_STEP
+
+    def is_sink(self, carrier: int, time_us: int) -> bool:
+        step = time_us // self.step_us
+        return self.get_cost(carrier, step) == step * COST_PER_STEP
 
     def get_hop_cost(self, link: Contact, step: int) -> int:
         """Return the cost of the best route that takes `link` at the start of `step`."""
@@ -102,12 +109,12 @@ class CarrierRoutes:
         return min(cost + 1, NEVER_US)
 
     def get_arrival_us(self, carrier: int, time_us: int) -> int:
-        """Return when a bundle that `carrier` holds at `time_us` reaches a station, or NEVER_US."""
+        """Return when a bundle that `carrier` holds at `time_us` reaches a sink, or NEVER_US."""
         cost = self.get_cost(carrier, -(-time_us // self.step_us))
         return NEVER_US if cost == NEVER_US else cost // COST_PER_STEP * self.step_us
 
     def get_status_us(self, carrier: int, time_us: int) -> int:
-        """Return when the newest status that `carrier` can hold at `time_us` left a station, or -1."""
+        """Return when the newest status that `carrier` can hold at `time_us` left a sink, or -1."""
         index, offset = divmod(time_us // self.step_us, SPAN_STEP_COUNT)
         cost = self._get_table("down", index)[(carrier + 1) * SPAN_STEP_COUNT - 1 - offset]
         step = (index + 1) * SPAN_STEP_COUNT - 1 - cost // COST_PER_STEP
@@ -168,7 +175,7 @@ class CarrierRoutes:
                         path.unlink()
         index = until_us // self.span_us
         costs = np.asarray(self._get_table("up", index))
-        last_step = int(costs[costs != UNREACHABLE].max()) // COST_PER_STEP
+        last_step = int(costs[costs != UNREACHABLE].max(initial=0)) // COST_PER_STEP
         stop_index = max(index + last_step // SPAN_STEP_COUNT + 1, prepared.stop)
         for index in range(max(prepared.stop, first_index), stop_index):
             self._get_table("up", index)
@@ -229,9 +236,16 @@ class CarrierRoutes:
         end_steps = np.minimum(end_steps, step_count - hop_steps)
         node_table = self._plan.node_table
         hops = np.stack([*nodes, first_steps, end_steps, hop_steps], axis=1)
-        hops = hops[(first_steps < end_steps) & node_table.is_satellite(nodes[0])]
+        hops = hops[(first_steps < end_steps) & node_table.is_forwarder(nodes[0])]
         hops = hops[~np.isin(hops[:, 1], self._excluded_stations)]
-        return search_costs(hops, node_table.stations, step_count)
+        is_sink = np.zeros((len(node_table.carriers), step_count), bool)
+        if schedule := self._plan.core_schedule:
+            order = slice(None, None, 1 if direction == "up" else -1)
+            times_us = (origin_us + order.step * step_us * np.arange(step_count))[order]
+            is_sink[: node_table.satellite_count] = schedule.mark_connected(times_us)[order].T
+        else:
+            is_sink[node_table.stations.start :] = True
+        return search_sink_costs(hops, is_sink)
 
     def _list_rows(self, start_us: int, end_us: int) -> Rows:
         """Return the links between carriers that overlap the range."""

@@ -95,12 +95,12 @@ def _count_stations(path: Path, plan: PlanFile, scenario: Scenario, entry_count:
         )
     named = [node for node in plan.nodes if node.tier in ("station", "server")]
     if scenario.round.aggregator_site != "ground":
-        if named:
+        if servers := [node.number for node in named if node.tier == "server"]:
             raise InputError(
-                f"{path}: {named[0].tier}-{named[0].number} requires "
-                'round.aggregator_site = "ground"'
+                f'{path}: server-{servers[0]} requires round.aggregator_site = "ground"'
             )
-        return 0
+        if not (named or listed or entry_count):
+            return 0
     count = max((node.number + 1 for node in named if node.tier == "station"), default=len(listed))
     if entry_count and (count > entry_count or (listed and count != entry_count)):
         raise InputError(f"{path}: the plan has {count} stations, but [ground] has {entry_count}")
@@ -108,7 +108,7 @@ def _count_stations(path: Path, plan: PlanFile, scenario: Scenario, entry_count:
         raise InputError("constellation.relay_nodes needs ground.station_nodes for the stations")
     if not 0 < (count := entry_count or count) <= MAX_STATION_COUNT:
         raise InputError(
-            f'{path}: the plan has {count} stations; round.aggregator_site = "ground" needs 1 to '
+            f"{path}: the plan has {count} stations; the job needs 1 to "
             f"{MAX_STATION_COUNT}, named station-N or listed in ground.station_nodes"
         )
     return count

@@ -5,14 +5,15 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from orbitsplit.contacts.rows import Rows, select_rows
+from orbitsplit.fleet.geodesy import IntArray
 
 MAX_DIAMETER_SOURCE_COUNT = 256
 
 
-def find_components(crosslinks: Rows, router_count: int) -> list[list[int]]:
-    """Return the connected components, largest first, ignoring the direction of links.
+def label_components(crosslinks: Rows, router_count: int) -> IntArray:
+    """Return for each router the lowest one of its component, ignoring the direction of links.
 
-    This is a union-find over all links at once. A component's root is its lowest satellite.
+    This is a union-find over all links at once.
     """
     roots = np.arange(router_count)
     first, second = roots[crosslinks["source"]], roots[crosslinks["destination"]]
@@ -22,8 +23,13 @@ def find_components(crosslinks: Rows, router_count: int) -> list[list[int]]:
         while (roots != roots[roots]).any():
             roots = roots[roots]
         first, second = roots[first], roots[second]
+    return roots
+
+
+def find_components(crosslinks: Rows, router_count: int) -> list[list[int]]:
+    """Return the connected components, largest first."""
     components: dict[int, list[int]] = {}
-    for satellite, root in enumerate(roots.tolist()):
+    for satellite, root in enumerate(label_components(crosslinks, router_count).tolist()):
         components.setdefault(root, []).append(satellite)
     return sorted(components.values(), key=len, reverse=True)
 

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from orbitsplit.contacts import graph
 from orbitsplit.contacts.blocks import BLOCK_US, Block, BlockStore, retain_entry
+from orbitsplit.contacts.core_schedule import CoreSchedule
 from orbitsplit.contacts.file_source import load_table_source
 from orbitsplit.contacts.rows import (
     CONTACT_DTYPE,
@@ -43,6 +44,7 @@ from orbitsplit.contacts.sources import (
     OrbitSource,
     TableSource,
 )
+from orbitsplit.contacts.splits import is_split
 from orbitsplit.contacts.writers import write_plan
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import IntArray
@@ -83,11 +85,15 @@ class ContactPlan:
         early_end_fraction: float = 0.0,
         pass_durations_us: Sequence[int] | IntArray = (),
         is_onboard: bool = False,
+        has_split_core: bool = False,
     ) -> None:
         self.blocks = blocks
         self.is_onboard = is_onboard  # Each relay flies on a satellite.
-        self.node_table = blocks.source.node_table
-        self._router_count = len(self.node_table.routers)
+        node_table = blocks.source.node_table
+        self.node_table = node_table.split_core() if has_split_core else node_table
+        self.core_schedule = CoreSchedule(blocks, pass_window_us) if has_split_core else None
+        # Stations that no server links are in no component of the packets' graph.
+        self._router_count = node_table.packet_routers.stop
         self.plane_index = blocks.source.plane_index
         self.pass_window_us = pass_window_us
         # Of the passes whose median W is. Hosts map a pickled array, but would copy a list.
@@ -302,6 +308,10 @@ class ContactPlan:
     def find_component(self, satellite: int, time_us: int) -> set[int]:
         return next(set(nodes) for nodes in self.find_components(time_us) if satellite in nodes)
 
+    def list_core_hosts(self, time_us: int) -> list[int]:
+        """Return the satellites that should hold a split core. Any other core has no preference."""
+        return self.core_schedule.list_hosts(time_us) if self.core_schedule else []
+
     def is_connected(self, time_us: int) -> bool:
         return len(self.find_components(time_us)) == 1
 
@@ -396,14 +406,17 @@ class ContactPlan:
         )
 
     def find_slowest_carrier_kbit_s(self, links: Links) -> float:
-        """Return the lowest rate from a satellite to another carrier."""
+        """Return the lowest rate on which a carrier forwards bundles."""
         if self._table is None:
             crosslink_kbit_s = (
                 math.inf if links.crosslink_topology == "none" else links.crosslink_kbit_s
             )
-            return min(links.station_downlink_kbit_s, crosslink_kbit_s)
+            station_kbit_s = links.station_downlink_kbit_s if self.node_table.stations else math.inf
+            if self.core_schedule and self.node_table.stations:  # Bundles also go up from them.
+                station_kbit_s = min(station_kbit_s, links.station_uplink_kbit_s)
+            return min(station_kbit_s, crosslink_kbit_s, links.terrestrial_kbit_s)
         rows, node_table = self._table.contacts, self.node_table
-        is_upward = node_table.is_satellite(rows["source"]) & node_table.is_router(
+        is_upward = node_table.is_forwarder(rows["source"]) & node_table.is_router(
             rows["destination"]
         )
         return float(rows["kbit_s"][is_upward].min(initial=links.terrestrial_kbit_s))
@@ -491,6 +504,7 @@ def build_contact_plan(
         links.contact_early_end_fraction,
         durations_us if len(durations_us) else [window_us],
         is_onboard,
+        not source.node_table.has_ground_core and is_split(blocks, window_us),
     )
 
 

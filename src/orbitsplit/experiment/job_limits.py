@@ -77,7 +77,7 @@ def check_new_job(world: World) -> None:
     if reason := explain_short_step_timeout(world):
         raise InputError(reason)
     check_crosslinks(world)
-    if world.node_table.has_ground_core:
+    if world.node_table.has_carriers:
         refuse_exclusion(world.scenario, explain_excluded_regions(world, forecast_regions(world)))
 
 

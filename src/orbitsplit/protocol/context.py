@@ -50,7 +50,7 @@ class Environment:
     # How often each rare branch ran in this process. Fault campaigns require every one.
     branch_counts: Counter[str] = field(default_factory=Counter)
     phases: tuple["Environment", ...] = ()  # of a fork: one for each of `scenario.list_phases`
-    carrier_routes: CarrierRoutes | None = None  # with a ground core
+    carrier_routes: CarrierRoutes | None = None
 
     def get_step_count(self, sensor: int) -> int:
         """Return the steps of a whole round of `sensor`, in this phase."""
@@ -61,7 +61,7 @@ class Environment:
 
     def get_routes(self) -> CarrierRoutes:
         if self.carrier_routes is None:
-            raise InvariantError("a job without stations has no carriers")
+            raise InvariantError("the job has no carriers")
         return self.carrier_routes
 
     def get_phase(self, base_version: int) -> "Environment":

@@ -263,12 +263,17 @@ class Network:
         routed_count = sum(len(list(_list_destinations(first))) for first, _ in departures)
         return routed_count == len(destinations)
 
-    def _transmit_packet(self, packet: Packet, branch: Branch) -> None:
-        context, neighbor = self._context, branch.satellite
+    def record_transmission(self, neighbor: int, byte_count: int) -> None:
+        """Add to the planned queue of a link, with which its real one is compared."""
+        context = self._context
         if contact := self._plan.get_contact(context.node, neighbor, context.now_us):
             start_us = max(self._planned_drain_us.get(neighbor, 0), context.now_us)
-            transmission_us = compute_transmission_us(packet.byte_count, contact.kbit_s)
+            transmission_us = compute_transmission_us(byte_count, contact.kbit_s)
             self._planned_drain_us[neighbor] = start_us + transmission_us
+
+    def _transmit_packet(self, packet: Packet, branch: Branch) -> None:
+        context, neighbor = self._context, branch.satellite
+        self.record_transmission(neighbor, packet.byte_count)
         self._hop_id += 1
         hop = replace(packet, branch=branch, retry_count=0, hop_id=self._hop_id)
         context.send(neighbor, hop, packet.kind)

@@ -1,6 +1,7 @@
 """The program that every satellite runs. It passes each message to the role that handles it."""
 
 from collections.abc import Collection
+from typing import Any, Protocol
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.gateway import Gateway
@@ -20,6 +21,16 @@ from orbitsplit.records.events import HandoffArrived
 from orbitsplit.units import round_up
 
 
+class GatewayRole(Protocol):
+    """What serves the relays in view, as the aggregator's client."""
+
+    def handle_message(self, node: int, message: Any, /) -> None: ...
+    def handle_undelivered(self, node: int, message: Any, /) -> None: ...
+    def handle_replies(self, replies: m.Replies) -> None: ...
+    def handle_version(self, reply: m.VersionReply) -> None: ...
+    def restart_version_query(self) -> None: ...
+
+
 class Satellite:
     def __init__(self, context: NodeContext, installed: m.Write | None) -> None:
         """`installed` is the coordinator's record at a cold start. No node creates one itself."""
@@ -29,7 +40,7 @@ class Satellite:
         self._replica = Replica(context, self._holder.archived_digests)
         self._election = Election(context, self._network, self._replica, self._become_aggregator)
         self._submitter = Submitter(context, self._network)
-        self._gateway = Gateway(context, self._submitter)
+        self._gateway = self._create_gateway()
         self._aggregator: Aggregator | None = None
         self._warned_until_us: dict[int, int] = {}  # by the relay's node
         self._schedule_scrub()
@@ -44,6 +55,9 @@ class Satellite:
                 self._election.start_campaign("start")
         elif context.now_us:  # A restarted satellite has missed the term's announcement.
             context.set_timer(self._submitter.search_aggregator, context.now_us)
+
+    def _create_gateway(self) -> GatewayRole:
+        return Gateway(self._context, self._submitter)
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
         if isinstance(message, m.Packet):

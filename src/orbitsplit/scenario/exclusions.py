@@ -358,10 +358,9 @@ def _list_ground_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     station_rates = "station_uplink_kbit_s station_downlink_kbit_s"
     if scenario.round.aggregator_site == "ground":
         yield Exclusion("round", "handoff successor_factory successor_arguments", "aggregator_site")
-    else:
+    elif not scenario.can_have_stations():
         names = f"{station_rates} terrestrial_kbit_s terrestrial_latency_s"
-        yield Exclusion("links", names, "round.aggregator_site", True)
-        yield Exclusion("constellation", "buffer_bytes", "round.aggregator_site", True)
+        yield Exclusion("links", names, "ground.stations", True)
     if scenario.ground.stations_path is not None:
         yield Exclusion("ground", "stations", "stations_path")
     if scenario.links.crosslink_topology == "none":

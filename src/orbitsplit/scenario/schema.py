@@ -124,6 +124,11 @@ class Scenario(Section):
             energy=replace(self.energy, transmit_nj_per_bit=0, receive_nj_per_bit=0),
         )
 
+    def can_have_stations(self) -> bool:
+        """The rows of a CSV plan can name stations that `ground` does not list."""
+        ground, is_csv = self.ground, self.constellation.format == "csv"
+        return bool(ground.stations or ground.stations_path or ground.station_nodes or is_csv)
+
     def has_local_epochs(self) -> bool:
         return any(phase.training.local_epochs for phase in self.list_phases())
 

@@ -26,6 +26,7 @@ _INDEXED_TARGET = re.compile(
 )
 _GROUND_SITE = 'round.aggregator_site = "ground"'
 _ONBOARD_SITE = 'fleet.relay_site = "satellite"'
+_STATIONS_REQUIRED = "requires [[ground.stations]] or ground.stations_path"
 _TARGET_PATTERNS = ("satellite-N", "relay-N", "sensor-N", "plane:N", "region:NAME", "sensors:NAME")
 
 
@@ -64,24 +65,8 @@ def _check_onboard_fleet(scenario: Scenario) -> None:
 
 
 def _check_ground(scenario: Scenario) -> None:
-    ground, site = scenario.ground, scenario.round.aggregator_site
-    site_key = ("round", "aggregator_site")
-    has_stations = bool(ground.stations or ground.stations_path or ground.station_nodes)
-    if site == "ground":
-        if not has_stations and scenario.constellation.format != "csv":  # Its rows can name them.
-            raise create_value_error(
-                site_key, site, "requires [[ground.stations]] or ground.stations_path"
-            )
-    elif has_stations:
-        raise create_value_error(
-            site_key,
-            site,
-            f"a satellite aggregator cannot use ground stations yet; set {_GROUND_SITE}",
-        )
-    elif scenario.round.max_staleness_versions == "auto":
-        raise create_value_error(
-            ("round", "max_staleness_versions"), "auto", f"requires {_GROUND_SITE}"
-        )
+    if scenario.round.aggregator_site == "ground" and not scenario.can_have_stations():
+        raise create_value_error(("round", "aggregator_site"), "ground", _STATIONS_REQUIRED)
 
 
 def _check_fork(scenario: Scenario, index: int) -> None:
@@ -153,7 +138,9 @@ def _check_fault(scenario: Scenario, key: Key, fault: Fault) -> None:
                 target_key, target, f'kind = "{fault.kind}" targets {tiers[0]}s, not {tier}s'
             )
         has_ground_core = scenario.round.aggregator_site == "ground"
-        if tier in ("station", "server") and not has_ground_core:
+        if tier == "station" and not scenario.can_have_stations():
+            raise create_value_error(target_key, target, _STATIONS_REQUIRED)
+        if tier == "server" and not has_ground_core:
             raise create_value_error(target_key, target, f"requires {_GROUND_SITE}")
         if target == "successor" and has_ground_core:
             raise create_value_error(target_key, target, f"{_GROUND_SITE} has no handoff")

@@ -59,7 +59,17 @@ def create_first_write(world: World) -> Write:
 
 
 def rank_first_replicas(world: World, now_us: int, satellites: list[int]) -> list[int]:
-    """Return the first aggregator among `satellites`, and those that it reaches, nearest first."""
+    """Return the first aggregator among `satellites`, and those that it reaches, nearest first.
+
+    A split core starts on its hosts if a quorum of them is running, even while they are apart.
+    """
+    hosts = sorted(set(world.plan.list_core_hosts(now_us)).intersection(satellites))
+    if len(hosts) < QUORUM_SIZE:
+        return _rank_connected(world, now_us, satellites)
+    return list(dict.fromkeys([*_rank_connected(world, now_us, hosts), *hosts]))
+
+
+def _rank_connected(world: World, now_us: int, satellites: list[int]) -> list[int]:
     available = set(satellites)
     risen = [
         entry.satellite for entry in rank_passes(world, now_us) if entry.satellite in available
@@ -92,7 +102,7 @@ def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int])
     connected = world.plan.find_component(first, now_us)
     by_domain = {get_domain(node): node for node in reversed(nearest) if node in connected}
     # A member that is down counts as a lost one, which the aggregator replaces or readmits.
-    others = [*satellites, *world.node_table.core_nodes]
+    others = [*world.plan.list_core_hosts(now_us), *satellites, *world.node_table.core_nodes]
     chosen = list(dict.fromkeys([*by_domain.values(), *nearest, *others]))[:REPLICA_COUNT]
     incarnation = now_us // 1000
     record = replace(

@@ -8,8 +8,15 @@ from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.access.contribution import create_contribution, encode_contribution
 from orbitsplit.protocol.context import AdoptedVersion, Effects, NodeContext
 from orbitsplit.protocol.custody.buffer import BUNDLE_KEY_PREFIX, count_bundle_bytes
-from orbitsplit.protocol.custody.carrier import Carrier, SatelliteCarrier, Station
+from orbitsplit.protocol.custody.carrier import (
+    Carrier,
+    ForwardingCarrier,
+    IdleStation,
+    SatelliteCarrier,
+    Station,
+)
 from orbitsplit.protocol.custody.relay import CarriedRelay
+from orbitsplit.protocol.custody.split_satellite import SplitSatellite
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.observations import CopiesMissing, CorruptionDetected, Observation
 from orbitsplit.protocol.relay import Relay
@@ -39,7 +46,7 @@ def format_history_name(world: World, node: int) -> str:
 
 
 class Driver:
-    machine: Satellite | Carrier | Relay
+    machine: Satellite | Carrier | IdleStation | Relay
 
     def __init__(
         self, world: World, storage: Storage, links: Links, node: int, boot_us: int
@@ -149,7 +156,40 @@ class Driver:
             self.links.log.clear()
 
 
-class SatelliteDriver(Driver):
+class RouterDriver(Driver):
+    """It logs the payload bytes on a carrier's disk, so that `verify` need not take its word."""
+
+    def __init__(
+        self, world: World, conditions: Conditions, storage: Storage, node: int, boot_us: int
+    ) -> None:
+        super().__init__(
+            world, storage, SatelliteLinks(world, conditions, node, boot_us), node, boot_us
+        )
+        self._byte_counts: dict[str, int] = {}  # by key
+        if boot_us and node in world.node_table.carriers:
+            keys = [key for key in self.list_keys() if key.startswith(BUNDLE_KEY_PREFIX)]
+            self._log_buffer({key: self.read(key) for key in keys})
+
+    def write_effects(self, effects: Effects) -> None:
+        super().write_effects(effects)
+        if effects.stores and self.context.environment.node_table.has_carriers:
+            stores = effects.stores.items()
+            if bundles := {
+                key: value for key, value in stores if key.startswith(BUNDLE_KEY_PREFIX)
+            }:
+                self._log_buffer(bundles)
+
+    def _log_buffer(self, bundles: Mapping[str, bytes | None]) -> None:
+        for key, value in bundles.items():
+            if value is None:
+                self._byte_counts.pop(key, None)
+            else:
+                self._byte_counts[key] = count_bundle_bytes(value)
+        byte_count = sum(self._byte_counts.values())
+        self.links.log.append(BufferChanged(self.context.now_us, self.node, byte_count))
+
+
+class SatelliteDriver(RouterDriver):
     machine: Satellite
 
     def __init__(
@@ -161,14 +201,13 @@ class SatelliteDriver(Driver):
         boot_us: int,
         installed: Write | None,
     ) -> None:
-        super().__init__(
-            world, storage, SatelliteLinks(world, conditions, node, boot_us), node, boot_us
-        )
+        super().__init__(world, conditions, storage, node, boot_us)
         if boot_us:
             digests = parse_blob_keys(self.list_keys())
             intact = [digest for digest in digests if read_blob(self.read, digest) is not None]
             self.links.log.append(DiskListed(boot_us, node, intact))
-        self.machine = Satellite(self.context, installed)
+        satellite_type = SplitSatellite if world.plan.core_schedule else Satellite
+        self.machine = satellite_type(self.context, installed)
 
     def write_effects(self, effects: Effects) -> None:
         super().write_effects(effects)
@@ -187,35 +226,20 @@ class SatelliteDriver(Driver):
             return CorruptionDetected(now_us, self.node)
 
 
-class CarrierDriver(Driver):
-    """It logs the disk's payload bytes, so that `verify` need not take the carrier's word."""
+class CarrierDriver(RouterDriver):
+    """It runs a satellite or station that holds no record."""
 
     def __init__(
         self, world: World, conditions: Conditions, storage: Storage, node: int, boot_us: int
     ) -> None:
-        super().__init__(
-            world, storage, SatelliteLinks(world, conditions, node, boot_us), node, boot_us
-        )
-        self._byte_counts: dict[str, int] = {}  # by key
-        if boot_us:
-            self._log_buffer({key: self.read(key) for key in self.list_keys()})
-        self.machine = (Station if world.node_table.is_station(node) else SatelliteCarrier)(
-            self.context
-        )
-
-    def write_effects(self, effects: Effects) -> None:
-        super().write_effects(effects)
-        if effects.stores:
-            self._log_buffer(effects.stores)
-
-    def _log_buffer(self, stores: Mapping[str, bytes | None]) -> None:
-        for key, value in stores.items():
-            if value is None:
-                self._byte_counts.pop(key, None)
-            elif key.startswith(BUNDLE_KEY_PREFIX):
-                self._byte_counts[key] = count_bundle_bytes(value)
-        byte_count = sum(self._byte_counts.values())
-        self.links.log.append(BufferChanged(self.context.now_us, self.node, byte_count))
+        super().__init__(world, conditions, storage, node, boot_us)
+        node_table = world.node_table
+        if not node_table.has_carriers:
+            self.machine = IdleStation()
+        elif node_table.is_satellite(node):
+            self.machine = SatelliteCarrier(self.context)
+        else:
+            self.machine = (Station if node_table.servers else ForwardingCarrier)(self.context)
 
 
 class RelayDriver(Driver):
@@ -226,7 +250,7 @@ class RelayDriver(Driver):
     ) -> None:
         super().__init__(world, storage, Links(world, conditions, node), node, boot_us)
         self.cell = Cell(world, conditions, world.node_table.get_relay_index(node), boot_us)
-        relay_type = CarriedRelay if world.node_table.has_ground_core else Relay
+        relay_type = CarriedRelay if world.node_table.has_carriers else Relay
         self.machine = relay_type(self.context, is_provisioned=boot_us == 0)
         self._result: TrainingResult | None = None
         self._training_base: AdoptedVersion | None = None

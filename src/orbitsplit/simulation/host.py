@@ -232,14 +232,14 @@ class Host:
         world, installed = self._world, self._installed
         members = {member.satellite for member in installed.record.members} if installed else ()
         for node in self._select_nodes(nodes):
-            if node in world.node_table.carriers:
-                self.drivers[node] = CarrierDriver(
-                    world, self.conditions, self._storage, node, time_us
-                )
-            elif world.node_table.is_core_node(node):
+            if world.node_table.is_core_node(node):
                 write = installed if node in members else None
                 self.drivers[node] = SatelliteDriver(
                     world, self.conditions, self._storage, node, time_us, write
+                )
+            elif world.node_table.is_router(node):
+                self.drivers[node] = CarrierDriver(
+                    world, self.conditions, self._storage, node, time_us
                 )
             else:
                 self.drivers[node] = RelayDriver(

@@ -406,7 +406,7 @@ class SatelliteLinks(Links):
         world, window_us = self._world, self._world.timing.pass_window_us
         if world.relays.count < MIN_POLLED_RELAY_COUNT:
             return self._slot_us
-        if world.node_table.has_ground_core:  # No commit depends on one poll.
+        if world.node_table.has_carriers:  # No commit depends on one poll.
             return world.timing.poll_us
         index = time_us // window_us
         if index != self._poll_period[0] and time_us < NEVER_US:

@@ -46,6 +46,10 @@ class Submitter:
         self._search_count = 0
         self._first_query_us = self._last_query_us = NEVER_US  # since the aggregator's last reply
 
+    def get_aggregator(self) -> int:
+        """Return the satellite of the last known term, or -1."""
+        return self._announcement.term.satellite
+
     def handle_announcement(self, announcement: m.Announcement) -> bool:
         """Return whether `announcement` names a new aggregator, which gets the open requests."""
         if announcement.term <= self._announcement.term:

@@ -87,7 +87,8 @@ class Aggregator:
 
     def _record_work(self, gateway: int) -> None:
         """Note that a relay under `gateway` works on a contribution."""
-        if self.round.is_empty_and_overdue(self.round.activity.compute_expiry_us()):
+        is_overdue = self.round.is_empty_and_overdue(self.round.activity.compute_expiry_us())
+        if is_overdue and not self._context.environment.plan.core_schedule:
             self.round.activity.record_work(gateway)
 
     def _is_idle(self) -> bool:
@@ -169,7 +170,8 @@ class Aggregator:
             leader.announce_term_end()
             self._step_down()
             return
-        if is_overdue := self.round.is_empty_and_overdue(context.now_us):
+        is_overdue = self.round.is_empty_and_overdue(context.now_us)
+        if is_overdue and not context.environment.plan.core_schedule:  # A bundle has no region.
             self.round.activity.remove_idle_regions()
         if leader.stall_detector.detect_stall(is_overdue):
             self._resign_term()
@@ -181,8 +183,9 @@ class Aggregator:
             self.round.responder.supply_gateways(confirmed.round.versions[-1], self.round.activity)
             self._probe_link_rates()
         has_new_holders = leader.record.archive != archive.archive
-        # With carriers, relays learn of a write only from its status.
-        has_changes = self.round.status.is_due() if self.round.status else self.round.is_dirty
+        # Relays learn of a ground core's write only from its status, and no buffer waits for it.
+        has_changes = self.round.is_dirty and not context.environment.node_table.has_ground_core
+        has_changes |= bool(self.round.status and self.round.status.is_due())
         if self._can_write_at_tick() and (has_changes or has_new_holders):
             self._write_changes()
         else:
@@ -434,7 +437,7 @@ class Aggregator:
         set_timer(self._handle_tick, self._get_next_tick_us())
 
     def _get_next_tick_us(self) -> int:
-        """A ground core's ticks share the slots of the carriers' polls."""
+        """With carriers, the ticks share the slots of their polls."""
         timing, tick_us = self._context.timing, self._context.now_us + self._context.timing.tick_us
         return (
             round_up(tick_us - timing.poll_us // 2, timing.poll_us)

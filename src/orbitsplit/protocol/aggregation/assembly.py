@@ -52,6 +52,15 @@ class UploadAssembler:
             return None
         return payload
 
+    def list_parts(self, max_byte_count: int) -> list[UploadPart]:
+        """Return what has arrived of the incomplete uploads."""
+        return [
+            UploadPart(item.header, *part)
+            for item in self._assemblies.values()
+            if item.parts.count_bytes() < item.header.byte_count
+            for part in item.parts.iterate_parts(0, item.header.byte_count, max_byte_count)
+        ]
+
     def lacks_bytes(self, part: UploadPart) -> bool:
         parts = self._get_assembly(part.header).parts
         start, end = parts.find_missing(part.offset, part.offset + len(part.data))

@@ -142,14 +142,17 @@ class CloseSchedule:
         return self._environment.get_phase(parent.number)
 
 
-class GroundCloseSchedule(CloseSchedule):
-    """The closes of a ground core. They need no forecast, because carriers bridge the gaps."""
+class CarriedCloseSchedule(CloseSchedule):
+    """The closes with carriers, which bridge the gaps in coverage. Only the quorum's gaps matter."""
 
     def get_earliest_close_us(self, parent: VersionInfo) -> int:
-        return parent.closed_us + self._get_phase(parent).timing.round_us
+        return self._limit_close_us(parent.closed_us, self._get_phase(parent).timing.round_us)
 
     def get_latest_close_us(self, parent: VersionInfo) -> int:
-        return parent.closed_us + self._get_phase(parent).timing.max_round_us
+        return self._limit_close_us(parent.closed_us, self._get_phase(parent).timing.max_round_us)
+
+    def get_forced_close_us(self, parent: VersionInfo, now_us: int, handoff_us: int) -> int:
+        return handoff_us
 
     def is_close_imminent(self, parent: VersionInfo, now_us: int) -> bool:
         return False
@@ -157,19 +160,26 @@ class GroundCloseSchedule(CloseSchedule):
     def record_first_merge(self, parent: VersionInfo, merge_us: int) -> None:
         """A late round waits a tick for the rest of its first carrier's bundles."""
         if merge_us > self.get_earliest_close_us(parent):
-            self._late_closes_us = {parent.number: merge_us + self._environment.timing.tick_us}
+            close_us = self._limit_close_us(merge_us, self._environment.timing.tick_us)
+            self._late_closes_us = {parent.number: close_us}
 
     def extend_round(
         self, parent: VersionInfo, now_us: int, merged_count: int, training_count: int
     ) -> None:
         """The relays are out of step anyway, so no round waits for their training."""
 
+    def _limit_close_us(self, start_us: int, duration_us: int) -> int:
+        """A round commits before the plan separates the replicas, which can take hours to meet."""
+        timing, schedule = self._environment.timing, self._environment.plan.core_schedule
+        close_us, lead_us = start_us + duration_us, timing.tick_us + timing.write_us
+        if schedule is None or not self._environment.scenario.round.commit_deadline:
+            return close_us
+        end_us = schedule.find_quorum_end_us(start_us, close_us + lead_us)
+        return max(min(close_us, end_us - lead_us), start_us)
 
-class UnboundedCloseSchedule(GroundCloseSchedule):
+
+class UnboundedCloseSchedule(CarriedCloseSchedule):
     """The closes with `round.commit_deadline = false`. No forecast moves them."""
-
-    def get_forced_close_us(self, parent: VersionInfo, now_us: int, handoff_us: int) -> int:
-        return handoff_us
 
     def postpone_close(self, parent: VersionInfo, now_us: int, finish_us: int) -> None:
         timing = self._get_phase(parent).timing
@@ -181,8 +191,8 @@ class UnboundedCloseSchedule(GroundCloseSchedule):
 def create_close_schedule(environment: Environment) -> CloseSchedule:
     if not environment.scenario.round.commit_deadline:
         return UnboundedCloseSchedule(environment)
-    is_on_ground = environment.node_table.has_ground_core
-    return (GroundCloseSchedule if is_on_ground else CloseSchedule)(environment)
+    has_carriers = environment.node_table.has_carriers
+    return (CarriedCloseSchedule if has_carriers else CloseSchedule)(environment)
 
 
 def schedule_close(environment: Environment, closed_us: int) -> int:

@@ -22,7 +22,7 @@ SAMPLES_PER_PASS_WINDOW = 32
 def lengthen_rounds(environment: Environment) -> Timing:
     """Return the timing with the whole `round.duration_s`, if P4 gives no reason to shorten it."""
     timing = environment.timing
-    if environment.node_table.has_ground_core:  # Its status publishes the open round's outcomes.
+    if environment.node_table.has_carriers:  # Its status publishes the open round's outcomes.
         return timing
     if not environment.scenario.round.commit_deadline:
         return timing

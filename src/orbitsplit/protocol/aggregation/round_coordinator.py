@@ -42,9 +42,9 @@ class RoundCoordinator:
             environment.relays,
         )
         self.archive = ArchiveIndex(context, network, leader.monitor, leader.record)
-        is_on_ground = environment.node_table.has_ground_core
+        has_carriers = environment.node_table.has_carriers
         self.schedule = create_close_schedule(environment)
-        self.status = StatusPublisher(context, network) if is_on_ground else None
+        self.status = StatusPublisher(context, network) if has_carriers else None
         self.commit_rule = CommitRule(context, self.ledger, self.schedule)
         if (handoff := campaign.handoff) and handoff.position == leader.record.get_position():
             self.schedule.inherit_close(self.ledger.get_latest(), handoff.close_us)
@@ -53,7 +53,7 @@ class RoundCoordinator:
         self.responder = Responder(
             context, network, self.ledger, self.schedule, self.archive, versions, self.status
         )
-        self._uploads = UploadAssembler(context)
+        self.uploads = UploadAssembler(context)
         self.is_dirty = False  # the ledger, or a nonce, needs a write
 
     def count_contributions(self) -> int:
@@ -71,8 +71,8 @@ class RoundCoordinator:
 
     def add_upload_part(self, gateway: int, part: UploadPart) -> bytes | None:
         """Return the payload if `part` completes it."""
-        is_new = self._uploads.lacks_bytes(part)
-        payload = self._uploads.add_part(gateway, part)
+        is_new = self.uploads.lacks_bytes(part)
+        payload = self.uploads.add_part(gateway, part)
         if is_new and self._needs_copies(gateway, is_complete=payload is not None):
             self._copy_part(gateway, part)
         return payload
@@ -83,7 +83,7 @@ class RoundCoordinator:
         Another gateway has a copy. That suffices unless a gap in coverage would delay a repeat.
         """
         context = self._context
-        if self.status:  # Its station has the part on its disk.
+        if self.status:  # Its carrier has the part on its disk.
             return False
         if gateway == context.node:
             return not (is_complete and self.ledger.manifest)
@@ -97,7 +97,7 @@ class RoundCoordinator:
         """Bring `part` to three satellites, which give it to the next term."""
         holders = self._choose_copy_holders(sorted({self._context.node, gateway}))
         for holder in holders:
-            self._uploads.add_holder(part.header, holder)
+            self.uploads.add_holder(part.header, holder)
         self._network.multicast(holders, part, "upload")
 
     def accept_submission(self, gateway: int, submission: Submission, is_term_ending: bool) -> bool:
@@ -107,7 +107,7 @@ class RoundCoordinator:
             self._context.count_branch("submission_deferred")
             return False
         if submission.payload is None and self.ledger.needs_payload(header):
-            self._network.send(gateway, Replies((self._uploads.find_missing(header),)))
+            self._network.send(gateway, Replies((self.uploads.find_missing(header),)))
             return False
         self._apply_submission(gateway, submission)
         return True
@@ -122,7 +122,7 @@ class RoundCoordinator:
         self.is_dirty |= is_new
         if is_new and self.status:
             self.status.has_news |= submission.header.base_version < self.ledger.get_latest().number
-        for satellite in sorted({gateway, *self._uploads.remove_upload(submission.header)}):
+        for satellite in sorted({gateway, *self.uploads.remove_upload(submission.header)}):
             self.responder.add_request(satellite, submission.header)
         if was_empty and self.ledger.manifest:
             self.schedule.record_first_merge(self.ledger.get_latest(), self._context.now_us)

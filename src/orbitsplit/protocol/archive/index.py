@@ -169,6 +169,7 @@ class ArchiveIndex:
         """Replace each by a candidate that has answered. Return the candidates to poll."""
         context, polled = self._context, set()
         heard_since_us = context.now_us - context.timing.failure_timeout_us
+        hosts = context.environment.plan.list_core_hosts(context.now_us)
         for index, shard in enumerate(self.archive.shards):
             satellites = [holder.satellite for holder in shard.holders]
             self._silent.update(filter(self._monitor.is_suspected, satellites))
@@ -177,8 +178,13 @@ class ArchiveIndex:
                 # The last holder may soon be cut off, so its new partners are found meanwhile.
                 partners = [satellite for satellite in live if satellite not in overdue]
                 polled.update(self._rank_candidates(partners, satellites)[:CANDIDATE_COUNT])
-            for silent in sorted(self._silent.intersection(satellites)):
+            # They are about to be separated from a split core, and supply their successors first.
+            leaving = set(live).difference(hosts) if hosts else set()
+            live = [satellite for satellite in live if satellite not in leaving]
+            for silent in sorted(self._silent.intersection(satellites) | leaving):
                 candidates = self._rank_candidates(live, excluded=[*satellites, *live])
+                if silent in leaving:
+                    candidates = [satellite for satellite in candidates if satellite in hosts]
                 if self._monitor.is_impaired(silent):  # Two would replace each other in turn.
                     candidates = list(filterfalse(self._monitor.is_impaired, candidates))
                 candidates = candidates[:CANDIDATE_COUNT]
@@ -218,12 +224,14 @@ class ArchiveIndex:
             self.archive.stripe_length, self._version_count // self.archive.max_shard_count
         )
         domains = set(map(get_domain, partners))
+        hosts = set(environment.plan.list_core_hosts(context.now_us))
 
-        def get_rank(satellite: int) -> tuple[bool, bool, bool, bool, bool, int, int]:
+        def get_rank(satellite: int) -> tuple[int, ...]:
             route = routes.get(satellite)
             return (
                 route is None,
                 self._monitor.is_suspected(satellite),
+                satellite not in hosts,
                 environment.plan.is_in_chain_with_two(satellite, partners),
                 get_domain(satellite) in domains,
                 satellite == context.node,  # its links carry the record

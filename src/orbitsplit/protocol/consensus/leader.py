@@ -65,7 +65,7 @@ class TermLeader:
         self.confirmed: Record | None = None  # the last record of this term that a quorum stored
         self._uninformed_satellites = set(context.environment.node_table.packet_routers)
         self.is_writing = False
-        self._has_near_quorum = context.environment.node_table.has_ground_core
+        self._has_near_quorum = context.environment.node_table.has_carriers
         self.is_awaiting_probe = False  # of a satellite that should become a replica
         self.write_started_us = self.next_write_us = 0
 

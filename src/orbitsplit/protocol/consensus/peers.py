@@ -172,7 +172,8 @@ class PeerMonitor:
         """Extend `chosen` to at most `count` unsuspected satellites, one per domain if possible.
 
         If possible, no three are in one chain either, where the loss of two cuts off the third.
-        `preferred` satellites go first, and then the nearest that the plan connects now.
+        `preferred` satellites go first, and then the nearest that the plan connects now. The hosts
+        of a split core precede all others.
         """
         chosen, plan = list(chosen), self._context.environment.plan
 
@@ -187,6 +188,14 @@ class PeerMonitor:
                 if not self.is_suspected(satellite):
                     chosen.append(satellite)
 
+        if hosts := plan.list_core_hosts(self._context.now_us):
+            connected = plan.find_component(self._context.node, self._context.now_us)
+            kept = [satellite for satellite in preferred if satellite in hosts]
+            # The plan explains their silence, and the next quorum may need them.
+            chosen += [satellite for satellite in kept if satellite not in {*connected, *chosen}]
+            del chosen[count:]
+            for needs_free_domain in (True, False):
+                add_satellites([*kept, *sorted(connected.intersection(hosts))], needs_free_domain)
         add_satellites(preferred, needs_free_domain=True)
         if len(chosen) < count:
             self._by_distance = self._by_distance or [

@@ -79,8 +79,10 @@ def find_handoff_us(environment: Environment, now_us: int, pass_end_us: int) -> 
     """
     lead_us, end_us = environment.timing.handoff_lead_us, pass_end_us
     step_us = max(lead_us // CONNECTIVITY_SAMPLE_COUNT, 1)
+    plan = environment.plan
+    is_connected = plan.core_schedule.has_quorum if plan.core_schedule else plan.is_connected
     for time_us in range(pass_end_us, now_us - 1, -step_us):
-        if not environment.plan.is_connected(time_us):
+        if not is_connected(time_us):
             end_us = time_us - step_us
         elif time_us - step_us < end_us - lead_us:
             return end_us - lead_us
@@ -94,6 +96,7 @@ class Succession:
         self.successor: RegionPass | None = None
         self._candidates: list[int] = []  # the successor is first
         self._handoff_us = NEVER_US
+        self._hosts: set[int] = set()  # of a split core, that were usable when it chose them
         self._offered_us: int | None = None
         self.resend_us = 0  # of an offer that may have been lost
         self.has_flushed = False  # the last write for this successor has begun
@@ -120,6 +123,10 @@ class Succession:
             self.successor = None
         if self.successor and self.is_offered():
             return
+        if (hosts := self._list_usable_hosts()) != self._hosts:
+            if self.successor and not (hosts and {context.node, self.successor.satellite} <= hosts):
+                self.successor = None
+            self._hosts = hosts
         if self.successor:
             self._probe_candidates()
         if self.successor and not (
@@ -128,10 +135,14 @@ class Succession:
             return
         self.successor = self._offered_us = None
         self.has_flushed, self.resend_us = False, 0
-        if self.pass_end_us - now_us > 3 * timing.pass_window_us:
+        end_us = self.pass_end_us
+        if hosts and context.node not in hosts:  # It is about to be separated from the replicas.
+            context.count_branch("aggregator_leaves_group")
+            end_us = min(end_us, now_us + timing.handoff_lead_us)
+        if end_us - now_us > 3 * timing.pass_window_us:
             return
-        self._handoff_us = find_handoff_us(context.environment, now_us, self.pass_end_us)
-        if candidates := self._list_candidates(max(self.pass_end_us, now_us)):
+        self._handoff_us = find_handoff_us(context.environment, now_us, end_us)
+        if candidates := self._list_candidates(max(end_us, now_us)):
             self.successor = candidates[0]
             self._candidates = [entry.satellite for entry in candidates]
             context.emit_observation(
@@ -140,6 +151,13 @@ class Succession:
             self._probe_candidates()
             if self._monitor.is_suspected(self.successor.satellite):
                 self.update_successor()
+
+    def _list_usable_hosts(self) -> set[int]:
+        context, plan = self._context, self._context.environment.plan
+        if not (hosts := plan.list_core_hosts(context.now_us)):
+            return set()
+        connected = plan.find_component(context.node, context.now_us).intersection(hosts)
+        return set(filterfalse(self._monitor.is_suspected, connected))
 
     def get_fallback_us(self) -> int:
         """Return the last time at which an offer can start a term before the setting."""
@@ -210,6 +228,7 @@ class Succession:
         handoff_us = max(self._handoff_us, context.now_us)
         reachable = context.environment.plan.find_component(context.node, handoff_us)
         reachable.remove(context.node)
+        reachable = reachable & self._hosts or reachable
         for delay_us in range(0, SUCCESSOR_SEARCH_US, context.timing.pass_window_us):
             # Both are replicas during the handoff, and a replica set takes one from each domain.
             for entry in sorted(
@@ -243,7 +262,8 @@ class Succession:
         context, end_us = self._context, time_us + self._context.timing.pass_window_us
         passes = context.environment.plan.list_region_passes(context.now_us, end_us)
         passing = {entry.satellite for entry in passes}
-        if self.anchor_region == NO_REGION and context.node not in passing:
+        can_stay = not self._hosts or context.node in self._hosts
+        if self.anchor_region == NO_REGION and context.node not in passing and can_stay:
             return []
         satellites = sorted(
             filterfalse(self._monitor.is_suspected, reachable - passing),

@@ -135,7 +135,7 @@ class Distributor:
             known = self._holdings.get(neighbor, Holding())
             if (
                 (known.confirmed_us < own.confirmed_us or known.version < own.version)
-                and context.environment.node_table.is_satellite(neighbor)
+                and context.environment.node_table.is_forwarder(neighbor)
                 and not self._neighbors.backoff.is_delayed(neighbor)
             ):
                 self._record_holding(neighbor, own)

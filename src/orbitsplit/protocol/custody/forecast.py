@@ -36,6 +36,8 @@ def estimate_version_period_us(environment: Environment) -> int:
 
 def derive_staleness_limit(environment: Environment) -> int:
     """Return the value of `round.max_staleness_versions = "auto"`."""
+    if not environment.node_table.has_carriers:
+        return DEFAULT_MAX_STALENESS
     cycles_us = _list_durations_us([item for own in list_cycles(environment, True) for item in own])
     version_count = cycles_us[np.isfinite(cycles_us)].max(initial=0) / estimate_version_period_us(
         environment
@@ -113,7 +115,7 @@ def explain_excluded_regions(
         if forecast.cycles_us.size and not forecast.stalenesses:
             return (
                 f"no satellite that passes over region {name!r} brings it a version and then "
-                "reaches a station within a day; add stations or satellites"
+                "reaches the core within a day; add stations, satellites or crosslinks"
             )
         is_predictable = environment.scenario.round.commit_factory is None
         if is_predictable and forecast.refused_count and not forecast.merges_per_relay_day:

@@ -1,7 +1,7 @@
-"""Upward: a satellite passes its bundles to the next carrier on the plan's earliest route.
+"""Upward: a carrier passes its bundles to the next carrier on the plan's earliest route.
 
-It keeps a bundle until that carrier's receipt. Any station in view takes precedence. If the
-planned neighbor does not answer, a bundle takes a *detour* to any other that is better than
+It keeps a bundle until that carrier's receipt. A ground core's station in view takes precedence. If
+the planned neighbor does not answer, a bundle takes a *detour* to any other that is better than
 waiting, and records the carriers that it visits, so that their plans do not send it back.
 """
 
@@ -74,6 +74,16 @@ class Forwarder:
                     return link, step * routes.step_us
         return None
 
+    def find_space_us(self) -> int:
+        """Return when the full buffer should have space again."""
+        context, routes = self._context, self._context.get_upward_routes()
+        if departure := self.find_departure(context.now_us):
+            return departure[1] + routes.step_us
+        arrival_us = routes.get_arrival_us(context.node, context.now_us)  # It becomes a sink then.
+        if arrival_us == NEVER_US:
+            return context.now_us + context.timing.pass_window_us + routes.step_us
+        return arrival_us + round_up(context.timing.tick_us, routes.step_us)
+
     def estimate_arrival_us(self, time_us: int, queued_byte_count: int) -> int:
         """Return when a bundle that is stored at `time_us` arrives, behind `queued_byte_count`."""
         for _ in range(MAX_BOOKED_CONTACT_COUNT):
@@ -140,8 +150,8 @@ class Forwarder:
         ranked = []
         for link in links:
             neighbor = link.destination
-            is_station = environment.node_table.is_station(neighbor)
-            cost = 0 if is_station else routes.get_hop_cost(link, step)
+            is_forwarder = environment.node_table.is_forwarder(neighbor)
+            cost = routes.get_hop_cost(link, step) if is_forwarder else 0
             is_down = (
                 backoff.is_delayed(neighbor)
                 and backoff.count_timeouts(neighbor) >= DETOUR_TIMEOUT_COUNT

@@ -4,6 +4,7 @@ Transfers are admitted as by any gateway (`access/budget.py`). An upload is gran
 space in the buffer, and with volume on the outgoing contacts that brings it to the core in time.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
@@ -22,12 +23,18 @@ from orbitsplit.units import NEVER_US, round_up
 
 class CarrierGateway:
     def __init__(
-        self, context: NodeContext, buffer: Buffer, distributor: Distributor, forwarder: Forwarder
+        self,
+        context: NodeContext,
+        buffer: Buffer,
+        distributor: Distributor,
+        forwarder: Forwarder,
+        schedule_forwarding: Callable[[], None],
     ) -> None:
         self._context = context
         self._buffer = buffer
         self._distributor = distributor
         self._forwarder = forwarder
+        self._schedule_forwarding = schedule_forwarding
         self._uplink: Budget[m.UploadRequest] = Budget(context, is_upload=True)
         self._downlink: Budget[m.DownloadRequest] = Budget(context, is_upload=False)
         self._queries: dict[int, m.StatusQuery] = {}  # by node, until the reply or the pass's end
@@ -72,6 +79,10 @@ class CarrierGateway:
         if self._downlink.waiting:
             self._context.set_timer(self._serve_relays, self._context.now_us)
 
+    def handle_space(self) -> None:
+        if self._uplink.waiting:
+            self._context.set_timer(self._serve_relays, self._context.now_us)
+
     def _has_downlink(self, node: int) -> bool:
         context = self._context
         return context.environment.plan.get_contact(context.node, node, context.now_us) is not None
@@ -99,7 +110,7 @@ class CarrierGateway:
             arrival_us = self._forwarder.estimate_arrival_us(context.now_us, max(queued_count, 0))
             digest_prefix = bundles[0].header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]
             context.send(node, m.PendingReceipt(digest_prefix, start, end, arrival_us))
-        self._forwarder.schedule_forwarding()
+        self._schedule_forwarding()
 
     def _add_request(self, budget: Budget[Any], node: int, request: Any) -> None:
         context = self._context
@@ -160,7 +171,7 @@ class CarrierGateway:
         arrival_us = self._forwarder.estimate_arrival_us(stored_us, queued_count)
         if not buffer.has_space(header.relay, booking.byte_count):
             context.count_branch("grant_waits_for_space")
-            space_us = self.find_space_us()
+            space_us = self._forwarder.find_space_us()
             if space_us < min(relay.pass_end_us, context.now_us + timing.pass_window_us // 4):
                 context.advance_timer(self._serve_relays, space_us)
                 return False
@@ -178,10 +189,3 @@ class CarrierGateway:
             grant = m.UploadGrant(digest_prefix, booking.byte_count, booking.end_us)
             context.send(relay.node, grant)
         return True
-
-    def find_space_us(self) -> int:
-        """Return when the full buffer should have space again."""
-        context = self._context
-        departure = self._forwarder.find_departure(context.now_us)
-        time_us = departure[1] if departure else context.now_us + context.timing.pass_window_us
-        return time_us + context.environment.get_routes().step_us

@@ -15,7 +15,7 @@ def build_carrier_routes(
     scenario: Scenario, plan: ContactPlan, timing: Timing, learner: Learner
 ) -> CarrierRoutes | None:
     """A step is a multiple of the poll, so that the nodes' events share slots."""
-    if not plan.node_table.has_ground_core:
+    if not plan.node_table.has_carriers:
         return None
     payload_byte_count = learner.max_update_byte_count
     if scenario.constellation.buffer_bytes < payload_byte_count:

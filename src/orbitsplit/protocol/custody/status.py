@@ -27,7 +27,10 @@ class StatusPublisher:
         self.has_news = False  # an outcome whose relay can train again
         self._confirmed_us, self._version = -NEVER_US, -1
         self._earlier_outcomes: dict[int, Outcome] = {}  # by relay
-        self._unanswered_counts = dict.fromkeys(context.environment.node_table.stations, 0)
+        node_table = context.environment.node_table
+        # A satellite aggregator is a carrier itself, which passes its status on.
+        stations = node_table.stations if node_table.has_ground_core else ()
+        self._unanswered_counts = dict.fromkeys(stations, 0)
 
     def record_receipt(self, station: int) -> None:
         self.has_news |= self._unanswered_counts[station] > SILENT_STATUS_COUNT
@@ -42,6 +45,10 @@ class StatusPublisher:
     def add_earlier_outcome(self, outcome: Outcome) -> None:
         """Publish a confirmed `outcome` that a later base has replaced in the record."""
         self._earlier_outcomes[outcome.relay], self.has_news = outcome, True
+
+    def inherit_status(self, status: RoundStatus) -> None:
+        """Keep the earlier outcomes of the last term, which may have been shorter than their routes."""
+        self._earlier_outcomes = {item.relay: item for item in status.earlier_outcomes}
 
     def publish_record(
         self, record: Record, started_us: int, next_version_us: int, is_dirty: bool
@@ -58,7 +65,7 @@ class StatusPublisher:
         silent = silent if len(silent) < len(counts) else ()  # Any of them may return first.
         self._unanswered_counts = {station: count + 1 for station, count in counts.items()}
         self._network.multicast(
-            counts,
+            counts or [self._context.node],
             RoundStatus(
                 started_us, latest, next_version_us, record.round.outcomes, earlier, silent
             ),

@@ -39,7 +39,7 @@ class Station(Section):
 
 
 class Ground(Section):
-    """[Ground stations](ground.md), for `round.aggregator_site = "ground"`."""
+    """[Ground stations](ground.md): the way to a ground core, or further routes to a satellite aggregator."""
 
     stations: Annotated[
         tuple[Station, ...],

@@ -99,7 +99,7 @@ class Links(Section):
     ] = 10000.0
     terrestrial_kbit_s: Annotated[
         float,
-        Meta(ge=MIN_KBIT_S, description="Each link of a server to a server or station, each way."),
+        Meta(ge=MIN_KBIT_S, description="Each link between stations and servers, each way."),
     ] = 100000.0
     terrestrial_latency_s: Annotated[
         float, Meta(ge=0, le=60, description="Of each such link, one way.")
@@ -155,7 +155,7 @@ class Round(Section):
     aggregator_site: Annotated[
         Literal["satellite", "ground"],
         Meta(
-            description="With `ground`, five servers aggregate, and the satellites [store and forward](ground.md) to the stations."
+            description="With `ground`, five servers aggregate, and the satellites [store and forward](ground.md) to the stations. With `satellite`, they do so only if the [constellation is split](ground.md#split-constellations)."
         ),
     ] = "satellite"
     commit_rule: Annotated[
@@ -194,7 +194,7 @@ class Round(Section):
     max_staleness_versions: Annotated[
         Annotated[int, Meta(ge=0)] | Literal["auto"],
         Meta(
-            description="A contribution whose base is more versions behind is refused. With ground stations, `auto` derives it [from the plan](ground.md#staleness)."
+            description="A contribution whose base is more versions behind is refused. With carriers, `auto` derives it [from the plan](ground.md#staleness); otherwise it is the default."
         ),
     ] = DEFAULT_MAX_STALENESS
     step_timeout_s: Annotated[
