@@ -8,7 +8,8 @@ import sysconfig
 import traceback
 from pathlib import Path
 
-DISK_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
+_DISK_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
+_UNREACHABLE_ERRNOS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.EHOSTDOWN)
 _workspace_roots: list[str] = []
 
 
@@ -24,7 +25,19 @@ class ClusterTimeoutError(JobError):
     """The cluster has had no worker for `runtime.cluster_timeout_s` (exit status 75)."""
 
 
-class HostDiskFullError(JobError):
+class StorageUnavailableError(JobError):
+    """A disk of `sweep --join` stays full or out of reach (exit status 75)."""
+
+
+class DiskSpaceError(InputError):
+    """A disk has less room than a job or a sweep will need."""
+
+
+class DiskFullError(JobError):
+    """A write of another process has failed for lack of space or quota."""
+
+
+class HostDiskFullError(DiskFullError):
     """A write of the process `host` has failed for lack of space or quota."""
 
     def __init__(self, message: str, host: int) -> None:
@@ -61,10 +74,29 @@ def describe_failure(error: BaseException) -> str:
     return restore_paths(text).encode(errors="backslashreplace").decode()
 
 
+def create_job_error(message: str, is_disk_full: bool) -> JobError:
+    """Return the error for a failure that another process has reported."""
+    return DiskFullError(message) if is_disk_full else JobError(message)
+
+
 def is_caused_by_full_disk(error: BaseException | None) -> bool:
-    if isinstance(error, OSError) and error.errno in DISK_FULL_ERRNOS:
-        return True
-    return error is not None and is_caused_by_full_disk(error.__cause__)
+    return any(
+        isinstance(cause, DiskFullError | DiskSpaceError)
+        or (isinstance(cause, OSError) and cause.errno in _DISK_FULL_ERRNOS)
+        for cause in _list_causes(error)
+    )
+
+
+def is_caused_by_storage(error: BaseException | None) -> bool:
+    """Return whether a disk is full or out of reach, so that the same call can succeed later."""
+    return is_caused_by_full_disk(error) or any(
+        isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS
+        for cause in _list_causes(error)
+    )
+
+
+def _list_causes(error: BaseException | None) -> list[BaseException]:
+    return [error, *_list_causes(error.__cause__)] if error is not None else []
 
 
 def is_user_file(path: Path) -> bool:

@@ -10,7 +10,9 @@ from orbitsplit.experiment.sweep_checks import SweepChecks
 
 @pytest.mark.parametrize("is_local", [True, False])
 def test_invalid_seed_refuses_the_sweep_before_any_training(is_local, tmp_path, monkeypatch):
-    monkeypatch.setattr(sweep, "SweepChecks", lambda *values: SweepChecks(*values[:3], is_local))
+    monkeypatch.setattr(
+        sweep, "SweepChecks", lambda *values: SweepChecks(*values[:3], is_local, values[4])
+    )
     tables = "data.replacement = false\nstop.max_versions = 1\n[grid]\nseed = [3, 4]\n"
     with pytest.raises(InputError, match=r"job seed-4: data\.replacement"):
         resume_sweep(tmp_path / "sweep", tables=tables)

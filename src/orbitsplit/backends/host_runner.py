@@ -5,7 +5,7 @@ from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
 from orbitsplit.backends.workers.clients import RoundClient
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
-from orbitsplit.errors import JobError
+from orbitsplit.errors import create_job_error
 from orbitsplit.learning.learner import Update
 from orbitsplit.learning.memory import (
     MIN_LARGE_VERSION_BYTE_COUNT,
@@ -89,7 +89,7 @@ class HostRunner:
 
     def accept_result(self, result: RoundResult, payload: memoryview) -> None:
         if result.failure:
-            raise JobError(result.failure)
+            raise create_job_error(result.failure, result.is_disk_full)
         _, relay, invited_us = result.key
         driver = self.host.drivers.get(self._world.node_table.get_relay_node(relay))
         if isinstance(driver, RelayDriver):

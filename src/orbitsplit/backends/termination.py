@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+import time
 from typing import NoReturn
 
 TERMINATION_SIGNALS = (signal.SIGTERM, signal.SIGHUP)
@@ -11,6 +12,10 @@ TERMINATION_DELAY_S = 20.0  # Slurm's default `KillWait` is 30 s.
 
 class TerminationRequest(KeyboardInterrupt):
     """Ends a command like Ctrl-C, but its running jobs first save checkpoints."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.deadline_s = time.monotonic() + TERMINATION_DELAY_S
 
 
 def raise_on_termination() -> None:

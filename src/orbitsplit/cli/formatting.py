@@ -54,11 +54,16 @@ def format_status(status: Mapping[str, Any]) -> str:
             lines.append(f"Waiting for: {launcher['waiting_for']}")
         if launcher["lost_workers"]:
             lines.append(f"Lost workers: {', '.join(launcher['lost_workers'])}")
+    for command in status.get("commands", ()):
+        held = f", with {', '.join(command['jobs'])}" if command["jobs"] else ""
+        lines.append(f"Process {command['pid']} on {command['host']}: {command['state']}{held}")
     if "jobs" in status:
         for name, job in status["jobs"].items():
             details = "" if job["state"] == "pending" else f"; {describe_status(job)}"
             if job["machines"]:
                 details += f"; on {', '.join(job['machines'])}"
+            elif "commands" in status and job["waiting_for"]:
+                details += f"; waiting for {job['waiting_for']}"
             elif launcher and job["state"] == "pending":
                 details = f"; waiting for {launcher['waiting_for'] or 'free cores and memory'}"
             lines.append(f"{name}: {job['state']}{details}")

@@ -34,7 +34,7 @@ from orbitsplit.cli.parameters import (
     VerifyFlag,
 )
 from orbitsplit.cli.streams import divert_standard_output
-from orbitsplit.errors import ClusterTimeoutError, InputError, JobError
+from orbitsplit.errors import ClusterTimeoutError, InputError, JobError, StorageUnavailableError
 from orbitsplit.hash_seed import restart_with_job_hash_seed
 from orbitsplit.system_limits import open_standard_streams
 
@@ -53,7 +53,7 @@ class ExitStatus(IntEnum):
 app = typer.Typer(
     help="Simulate hierarchical split federated learning across sensors, relays and satellites.",
     epilog="Exit status: 0 success, 1 violation or failure, 2 invalid input, 3 target not reached, "
-    "75 cluster unavailable, 130 interrupted.",
+    "75 cluster or disk unavailable, 130 interrupted.",
     no_args_is_help=True,
     add_completion=False,
     pretty_exceptions_enable=False,
@@ -189,6 +189,10 @@ def launch_sweep(
     process_limit: ProcessLimit = None,
     use_snapshot: UseSnapshotFlag = False,
     cluster: Cluster = None,
+    join: Annotated[
+        bool,
+        typer.Option("--join", help="Share the jobs with equal commands on any machines."),
+    ] = False,
     verify: VerifyFlag = True,
     report: ReportFlag = True,
 ) -> None:
@@ -206,6 +210,7 @@ def launch_sweep(
             verify=verify,
             report=report,
             cluster=cluster,
+            join=join,
             progress_callback=progress_callback,
         )
     statuses = [job.get_status() for job in result.jobs]
@@ -343,7 +348,7 @@ def main() -> None:
         app(prog_name="orbitsplit")
     except InputError as error:
         _exit_with_error(error, ExitStatus.INVALID_INPUT)
-    except ClusterTimeoutError as error:
+    except (ClusterTimeoutError, StorageUnavailableError) as error:
         _exit_with_error(error, ExitStatus.CLUSTER_UNAVAILABLE)
     except (JobError, OSError) as error:
         _exit_with_error(error, ExitStatus.FAILURE)

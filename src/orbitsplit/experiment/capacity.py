@@ -16,7 +16,7 @@ from orbitsplit.backends.workers.sizing import (
     PoolSize,
     choose_pool_size,
 )
-from orbitsplit.errors import InputError
+from orbitsplit.errors import DiskSpaceError, InputError
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
 from orbitsplit.records.layout import CACHE_DIRECTORY
@@ -282,7 +282,7 @@ def check_disk_space(directory: Path, byte_count: int, subject: str) -> None:
     """Raise InputError unless `byte_count` bytes are free in `directory`."""
     usage = shutil.disk_usage(directory)
     if usage.total and byte_count > usage.free:  # Some network file systems report no size.
-        raise InputError(
+        raise DiskSpaceError(
             f"{subject} need about {format_bytes(byte_count)} of disk, but {directory} has "
             f"{format_bytes(usage.free)} free; choose another output directory, lower "
             "stop.max_versions or use a smaller model"

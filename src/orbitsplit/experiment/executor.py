@@ -115,6 +115,9 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     report_path: str | None = None
     is_preempted: bool = False
     is_system_error: bool = False  # For a failed task: a system call failed, such as a write.
+    is_disk_full: bool = (
+        False  # The cause of its failure or refusal, or of its job's failed summary.
+    )
     is_machine_lost: bool = False  # For a lost job: its worker has left the cluster, or is silent.
     lost_machine_count: int = 0  # For a lost job that is spread: its machines that were lost.
     full_machine: int | None = None  # Likewise: the index of the agent whose disk is full.

@@ -50,7 +50,7 @@ class HeartbeatWriter:
                 write_volatile(self._path, msgspec.json.encode(heartbeat))
 
 
-def read_heartbeat(output_directory: Path) -> Heartbeat | None:
+def read_heartbeat(output_directory: Path, is_lock_own: bool = False) -> Heartbeat | None:
     """Return None unless the launcher is live. Some file systems show a lock only on its own host."""
     try:
         content = (output_directory / CACHE_DIRECTORY / HEARTBEAT_FILE).read_bytes()
@@ -58,7 +58,8 @@ def read_heartbeat(output_directory: Path) -> Heartbeat | None:
     except (OSError, msgspec.DecodeError):
         return None
     is_recent = abs(time.time() - heartbeat.unix_time_s) < HEARTBEAT_TIMEOUT_S
-    is_live = is_locked(output_directory) or (heartbeat.host != socket.gethostname() and is_recent)
+    has_lock = not is_lock_own and is_locked(output_directory)
+    is_live = has_lock or (heartbeat.host != socket.gethostname() and is_recent)
     return heartbeat if is_live else None
 
 

@@ -132,6 +132,10 @@ class JobSnapshot:
         self._continued: tuple[Snapshot, dict[str, str]] | None = None  # with the inputs so far
         self._is_replaced = False  # if the job starts again
 
+    def get_current(self) -> Snapshot:
+        """Return the study as this command has found it."""
+        return self._current
+
     def compare_files(self, run_directory: Path, description: Mapping[str, str]) -> StoredFiles:
         """Set `differences`, given the `description` of that run's inputs."""
         stored = read_stored_files(run_directory, description)

@@ -28,6 +28,7 @@ from orbitsplit.records.layout import (
     INPUTS_FILE,
     JOB_DIRECTORY,
     KEPT_DEFAULTS_FILE,
+    LEASE_DIRECTORY,
     LOCK_FILE,
     MEASURES_FILE,
     REPORT_FILE,
@@ -61,6 +62,7 @@ _EARLY_DIRECTORIES = (VERSION_DIRECTORY, CHECKPOINT_DIRECTORY)
 # threads too, end with their process, and can be queried without being acquired.
 _FLOCK = struct.Struct("hhqqi4x")
 _WRITE_LOCK = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+_READ_LOCK = _FLOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, 0, 0, 0)
 
 
 @dataclass
@@ -71,13 +73,16 @@ class OutputDirectory:
 
 
 @contextlib.contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    """Hold the launcher's lock on `directory`. Raise InputError if another launcher holds it."""
+def lock_directory(directory: Path, is_shared: bool = False) -> Iterator[None]:
+    """Hold the launcher's lock on `directory`. Raise InputError if another launcher holds it.
+
+    Any number of launchers can hold it if each `is_shared`.
+    """
     path = directory / LOCK_FILE
     while True:
-        with path.open("ab") as stream:
+        with path.open("a+b") as stream:
             try:
-                fcntl.fcntl(stream, fcntl.F_OFD_SETLK, _WRITE_LOCK)
+                fcntl.fcntl(stream, fcntl.F_OFD_SETLK, _READ_LOCK if is_shared else _WRITE_LOCK)
             except OSError as error:
                 if error.errno in (errno.EAGAIN, errno.EACCES):
                     raise InputError(f"{directory} is in use by another launcher") from error
@@ -142,27 +147,9 @@ def open_output_directory(
 ) -> Iterator[OutputDirectory]:
     """Create and lock `directory`. One with content is accepted only if `can_reopen` it."""
 
-    def check_content() -> bool:
-        is_reopened = can_reopen(directory)
-        if not is_reopened:
-            require_empty_directory(directory, hint)
-        return is_reopened
-
-    if not is_utf8_text(str(directory)):
-        raise InputError(
-            f"output directory {os.fsencode(directory)!r}: the path is not valid UTF-8"
-        )
-    with contextlib.ExitStack() as stack:
-        try:
-            check_content()
-            created_paths = [path for path in (directory, *directory.parents) if not path.exists()]
-            directory.mkdir(parents=True, exist_ok=True)
-            for path in created_paths:
-                sync_parent(path)
-            stack.enter_context(lock_directory(directory))
-        except OSError as error:
-            raise InputError(f"cannot use output directory {directory}: {error}") from error
-        is_reopened = check_content()  # Another launcher may have run before the lock was taken.
+    with lock_output_directory(directory, can_reopen, hint) as created_paths:
+        # Another launcher may have run before the lock was taken.
+        is_reopened = _check_content(directory, can_reopen, hint)
         cache_directory = directory / CACHE_DIRECTORY
         shutil.rmtree(cache_directory, ignore_errors=True)
         cache_directory.mkdir()
@@ -178,6 +165,39 @@ def open_output_directory(
             raise
         finally:
             shutil.rmtree(cache_directory, ignore_errors=True)
+
+
+@contextlib.contextmanager
+def lock_output_directory(
+    directory: Path, can_reopen: Callable[[Path], bool], hint: str, is_shared: bool = False
+) -> Iterator[list[Path]]:
+    """Like `open_output_directory`, without a cache. Yield the directories that it has created."""
+    if not is_utf8_text(str(directory)):
+        raise InputError(
+            f"output directory {os.fsencode(directory)!r}: the path is not valid UTF-8"
+        )
+    with contextlib.ExitStack() as stack:
+        try:
+            _check_content(directory, can_reopen, hint)
+            created_paths = [path for path in (directory, *directory.parents) if not path.exists()]
+            directory.mkdir(parents=True, exist_ok=True)
+            for path in created_paths:
+                sync_parent(path)
+            stack.enter_context(lock_directory(directory, is_shared))
+        except OSError as error:
+            raise InputError(f"cannot use output directory {directory}: {error}") from error
+        yield created_paths
+
+
+def _check_content(directory: Path, can_reopen: Callable[[Path], bool], hint: str) -> bool:
+    """Return whether `directory` is reopened. Another command may be filling it meanwhile."""
+    try:
+        require_empty_directory(directory, hint)
+    except InputError:
+        if can_reopen(directory):
+            return True
+        raise
+    return False
 
 
 def _clear_run_directory(directory: Path) -> None:
@@ -250,10 +270,12 @@ def _has_keys(path: Path, *keys: str) -> bool:
 
 def _list_entries(directory: Path) -> list[Path]:
     """List `directory` without what a launcher that was killed before its first write leaves."""
+    paths = list(directory.iterdir())
     if not (directory / LOCK_FILE).exists():
-        return list(directory.iterdir())
+        return paths
     return [
         path
-        for path in directory.iterdir()
-        if path.name not in (LOCK_FILE, CACHE_DIRECTORY) and not get_temporary_target(path.name)
+        for path in paths
+        if path.name not in (LOCK_FILE, CACHE_DIRECTORY, LEASE_DIRECTORY)
+        and not get_temporary_target(path.name)
     ]

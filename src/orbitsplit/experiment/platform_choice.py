@@ -16,15 +16,20 @@ from orbitsplit.records.machine import MachineRecord, Platform, read_machine_rec
 class PlatformChoice:
     """The order is: the recorded set, `runtime.instruction_set`, this machine's, the workers' widest."""
 
-    def __init__(self, jobs: Sequence[ScheduledJob], recorded: Platform | None = None) -> None:
-        """Set each job's `instruction_set`. `recorded` is the platform in sweep.json."""
+    def __init__(
+        self, jobs: Sequence[ScheduledJob], recorded: Platform | None = None, is_used: bool = False
+    ) -> None:
+        """Set each job's `instruction_set`.
+
+        `recorded` is the platform in sweep.json. It applies if a job has records, or if it `is_used`.
+        """
         self._jobs = jobs
         self._records = {
             job.name: record
             for job in jobs
             if job.continuation.action != "start" and (record := find_machine_record(job.directory))
         }
-        self._recorded = recorded if self._records else None
+        self._recorded = recorded if self._records or is_used else None
         recorded_names = [self._recorded.instruction_set] if self._recorded else []
         for record in self._records.values():
             recorded_names += [

@@ -45,7 +45,8 @@ class ScheduledJob:
     settings: dict[str, object] = field(default_factory=dict)
     size: JobSize | None = None
     is_checked: bool = True  # A sweep's job waits for the check that finds its `size`.
-    state: Literal["pending", "running", "verifying", "ended"] = "pending"
+    # With `--join`, a job is `leased` while another command has it, or this one publishes it.
+    state: Literal["pending", "running", "leased", "verifying", "ended"] = "pending"
     summary: dict[str, Any] | None = None
     verdict: "Verdict | None" = None
     stored: StoredJob = field(default_factory=StoredJob)  # Before the current attempt.
@@ -70,7 +71,9 @@ class ScheduledJob:
 
     def get_status(self) -> str:
         """Return the summary's status, or `pending` or `running` before there is one."""
-        return str(self.summary["status"]) if self.summary else self.state
+        if self.summary:
+            return str(self.summary["status"])
+        return "running" if self.state == "leased" else self.state
 
 
 ProgressCallback = Callable[[Sequence[ScheduledJob]], None]

@@ -183,7 +183,7 @@ class Scheduler:
                     heartbeat.write_if_due()
                 if self.progress_callback is not None:
                     self.progress_callback(self.jobs)
-                if self._is_finished() and (checks is None or checks.is_complete):
+                if (checks is None or checks.is_complete) and self._is_finished():
                     if self._verification_error:
                         raise JobError(self._verification_error)
                     return
@@ -220,13 +220,21 @@ class Scheduler:
             ]
             raise JobError("\n".join([f"{prefix}{error}", *failures])) from error
 
+    def adopt_checkpoint(self, job: ScheduledJob, source_directory: Path) -> None:
+        """Have `job` continue from a checkpoint that a command of `--join` has published."""
+        from orbitsplit.experiment.joining.checkpoints import copy_checkpoint  # It imports NumPy.
+
+        apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
+        copy_checkpoint(source_directory, job.directory)
+        self._load_job(job)
+
     def create_scenario_task(self, kind: TaskKind, job: ScheduledJob) -> Task:
         """Return a task that reads only the job's scenario, from a new directory in the cache."""
         return self.create_task(kind, create_task_directory(self.cache_directory, kind, job), job)
 
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
-        pending_count = self._count_pending_jobs() if is_job else 0
+        pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
         hosts_key = self._get_hosts_key(job) if is_job and self.is_sweep else ""
         size = job.size if is_job else None
         if size and hosts_key:
@@ -281,9 +289,6 @@ class Scheduler:
 
     def _is_finished(self) -> bool:
         return not self._active
-
-    def _count_pending_jobs(self) -> int:
-        return sum(job.state == "pending" for job in self.jobs)
 
     def _record_cpu_time(self, job: ScheduledJob) -> None:
         if cpu_time_s := (job.summary or {}).get("cpu_time_s"):

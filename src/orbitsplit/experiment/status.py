@@ -27,8 +27,8 @@ from orbitsplit.experiment.output_directory import (
     read_json,
 )
 from orbitsplit.records.formats import check_directory_format
-from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, SWEEP_FILE
-from orbitsplit.records.run import Run, load_run
+from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, LEASE_DIRECTORY, SWEEP_FILE
+from orbitsplit.records.run import COMPLETE_STATUSES, Run, load_run
 
 EMPTY_STATUS: dict[str, Any] = {
     "state": "starting",
@@ -48,6 +48,8 @@ def read_status(path: str | os.PathLike[str]) -> dict[str, Any]:
     """Return what `orbitsplit status --json` prints. A sweep's status has one entry per job."""
     directory = Path(path)
     check_directory_format(directory)
+    if (directory / LEASE_DIRECTORY).is_dir() and (status := _read_joined_sweep_status(directory)):
+        return status
     if (directory / SWEEP_FILE).is_file():
         return _read_sweep_status(directory) | _describe_launcher(read_heartbeat(directory))
     if not (directory / INPUTS_FILE).is_file() and not is_locked(directory):
@@ -108,6 +110,22 @@ def _read_run_status(directory: Path) -> dict[str, Any]:
     if heartbeat and heartbeat.activity.lost_workers and not machines:  # between two attempts
         return status | {"state": "pending", "processes": []}
     return status | {"machines": machines}
+
+
+def _read_joined_sweep_status(directory: Path) -> dict[str, Any] | None:
+    from orbitsplit.experiment.joining.status import read_joined_status  # It imports NumPy.
+
+    if (joined := read_joined_status(directory)) is None:
+        return None
+    jobs = {}
+    for name, entry in read_json(joined.get_record_path(), dict[str, Any])["jobs"].items():
+        status, path = joined.describe_job(name), directory / JOB_DIRECTORY / name
+        if status is None and not is_job_pending(path, entry["inputs"]):
+            status = _read_run_status(path)
+            status = status if status["state"] in COMPLETE_STATUSES else None
+        jobs[name] = EMPTY_STATUS | (status or joined.describe_wait(name))
+    state = "running" if joined.is_live() else "finished" if joined.is_reported() else "interrupted"
+    return {"state": state, "jobs": jobs, "commands": joined.describe_commands()}
 
 
 def _read_sweep_status(directory: Path) -> dict[str, Any]:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
     measure_machine,
 )
@@ -32,7 +33,7 @@ from orbitsplit.experiment.sweep_record import (
     read_sweep_record,
     require_recorded_jobs,
 )
-from orbitsplit.records.layout import JOB_DIRECTORY, RESULTS_FILE, SWEEP_FILE
+from orbitsplit.records.layout import JOB_DIRECTORY, LEASE_DIRECTORY, RESULTS_FILE, SWEEP_FILE
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
@@ -48,6 +49,7 @@ def run_sweep(
     verify: bool = True,
     report: bool = True,
     cluster: str | None = None,
+    join: bool = False,
     progress_callback: ProgressCallback | None = None,
 ) -> SweepResult:
     """Run the jobs that `output_directory` does not yet hold. A failed job stops no other.
@@ -57,10 +59,26 @@ def run_sweep(
     An earlier sweep may gain jobs or keys, and its
     incomplete jobs may change. It cannot lose a job, or change the inputs of a complete one except
     to raise a limit or target of `[stop]`, which extends that job. With `use_snapshot`, all jobs run
-    the factories' files that the sweep has stored, even if the study's differ.
+    the factories' files that the sweep has stored, even if the study's differ. With `join`, any
+    number of equal calls, on any machines, share the jobs of `output_directory`.
     """
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
+    if join:
+        if cluster is not None:
+            raise InputError(f"--cluster {cluster} cannot be combined with --join")
+        from orbitsplit.experiment.joining.command import JoinedCommand
+
+        return JoinedCommand(
+            sweep,
+            directory,
+            overrides,
+            process_limit,
+            use_snapshot,
+            verify,
+            report,
+            progress_callback,
+        ).run_sweep()
     with contextlib.ExitStack() as stack:
         # The executor's processes start while the scenarios load.
         executor = create_executor(cluster, verify)
@@ -73,6 +91,10 @@ def run_sweep(
             open_output_directory(directory, has_sweep_record, "; it is not a sweep")
         )
         cache_directory = output.cache_directory
+        if has_leases := (directory / LEASE_DIRECTORY).exists():
+            from orbitsplit.experiment.joining import exclusive_use
+
+            exclusive_use.end_generation(directory)
         stored_directories = [directory / JOB_DIRECTORY / name for name in record.jobs]
         store = SnapshotStore(stored_directories if use_snapshot else None)
         stack.callback(store.close)
@@ -95,9 +117,13 @@ def run_sweep(
             has_room_for_pool=process_count >= MIN_STANDING_HOST_COUNT,
         )
         require_recorded_jobs(directory, jobs)
+        if has_leases:
+            exclusive_use.adopt_checkpoints(directory, scheduler)
         platform_choice = PlatformChoice(jobs, record.platform)
         pending_jobs = [job for job in jobs if job.state == "pending"]
-        checks = SweepChecks(executor, scheduler.create_scenario_task, pending_jobs, not cluster)
+        checks = SweepChecks(
+            executor, scheduler.create_scenario_task, pending_jobs, not cluster, directory
+        )
         checks.check_first_jobs()
         scheduler.inspect_jobs()
         output.is_disposable = False

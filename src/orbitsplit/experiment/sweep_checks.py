@@ -19,7 +19,7 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.executor import Executor, Task, TaskKind, TaskResult
 from orbitsplit.experiment.job_order import JobOrder
 from orbitsplit.experiment.scheduled_job import ScheduledJob
-from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT, run_tasks
+from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT, require_completion, run_tasks
 from orbitsplit.scenario import SEED_KEYS
 
 FIRST_CHECK_COUNT = 64
@@ -34,12 +34,14 @@ class SweepChecks:
         create_task: Callable[[TaskKind, ScheduledJob], Task],
         jobs: Sequence[ScheduledJob],
         is_local: bool,
+        output_directory: Path,
     ) -> None:
         """`create_task` returns a task for a job's scenario. With `is_local`, jobs must fit this machine."""
         self._executor = executor
         self._create_task = create_task
         self._jobs = jobs
         self._is_local = is_local
+        self._output_directory = output_directory
         self._machine = measure_machine()
         self._waiting = deque(order_checks(jobs))
         self._next: Task | None = None  # of the first waiting job
@@ -78,7 +80,7 @@ class SweepChecks:
         results = run_tasks(self._executor, [*contact_tasks, *check_tasks])
         for job, task in zip(jobs, check_tasks, strict=True):
             self._accept_check(job, results[task])
-        self._check_disk_space(task)
+        self._check_disk_space()
 
     def start_tasks(self) -> None:
         core_count = self._machine.core_count * (LATE_CORE_FRACTION if self._is_local else 1)
@@ -99,7 +101,7 @@ class SweepChecks:
         try:
             self._accept_check(job, result)
             if self.is_complete:
-                self._check_disk_space(result.task)
+                self._check_disk_space()
         except InputError as error:
             raise InputError(f"{str(error).rstrip('.')}. {LATE_REFUSAL}") from error
 
@@ -110,7 +112,7 @@ class SweepChecks:
         job.size, job.is_checked = result.size, True  # A job of unknown size runs alone.
         try:
             if result.outcome == "invalid_input":
-                raise InputError(result.reason)
+                require_completion(result)
             if job.size and self._is_local:
                 check_memory(job.size, self._machine)
         except InputError as error:
@@ -118,11 +120,11 @@ class SweepChecks:
         stored_byte_count = count_job_bytes(job.directory) if job.continuation.is_replayed else 0
         self._disk_byte_counts[job.name] = max(result.disk_byte_count - stored_byte_count, 0)
 
-    def _check_disk_space(self, task: Task) -> None:
+    def _check_disk_space(self) -> None:
         """Each job also checks the room for itself, and for its temporary files, as it starts."""
         jobs = [job for job in self._jobs if job.is_checked and job.state == "pending"]
         byte_count = sum(self._disk_byte_counts[job.name] for job in jobs)
-        check_disk_space(Path(task.cache_directory).parent, byte_count, f"{len(jobs):,} jobs")
+        check_disk_space(self._output_directory, byte_count, f"{len(jobs):,} jobs")
 
 
 def order_checks(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterable
 
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import DiskSpaceError, InputError, create_job_error
 from orbitsplit.experiment.executor import Executor, Task, TaskResult
 
 POLL_INTERVAL_S = 0.1
@@ -38,6 +38,9 @@ def run_task(executor: Executor, task: Task) -> TaskResult:
 def require_completion(result: TaskResult, message_prefix: str = "") -> None:
     """Raise InputError or JobError unless the task has completed."""
     if result.outcome == "invalid_input":
-        raise InputError(f"{message_prefix}{result.reason}")
+        raise (DiskSpaceError if result.is_disk_full else InputError)(
+            f"{message_prefix}{result.reason}"
+        )
     if result.outcome != "completed":
-        raise JobError(f"{message_prefix}the {result.task.kind} task failed: {result.reason}")
+        message = f"{message_prefix}the {result.task.kind} task failed: {result.reason}"
+        raise create_job_error(message, result.is_disk_full)

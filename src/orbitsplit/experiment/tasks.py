@@ -4,6 +4,7 @@ import contextlib
 import importlib
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -25,6 +26,7 @@ from orbitsplit.errors import (
     MachinesLostError,
     OtherMachineError,
     RestartError,
+    is_caused_by_full_disk,
     restore_paths,
 )
 from orbitsplit.experiment.capacity import (
@@ -138,7 +140,7 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
                 return msgspec.structs.replace(result, has_current_verdict=True)
             return result
     except InputError as error:
-        return create_failure(task, str(error), "invalid_input")
+        return _convert_error(task, error, "invalid_input")
     except OtherMachineError as error:
         return TaskResult(task=task, outcome="lost", reason=str(error), is_declined=True)
     except MachinesLostError as error:
@@ -150,9 +152,14 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
     except RestartError as error:
         return create_failure(task, str(error), "lost")
     except JobError as error:
-        return create_failure(task, str(error))
+        return _convert_error(task, error)
     except OSError as error:
-        return msgspec.structs.replace(create_failure(task, str(error)), is_system_error=True)
+        return msgspec.structs.replace(_convert_error(task, error), is_system_error=True)
+
+
+def _convert_error(task: Task, error: Exception, outcome: TaskOutcome = "failed") -> TaskResult:
+    failure = create_failure(task, str(error), outcome)
+    return msgspec.structs.replace(failure, is_disk_full=is_caused_by_full_disk(error))
 
 
 def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> TaskResult:
@@ -189,7 +196,11 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             preview = preview_scenario(_load_task_scenario(task), task.process_limit, machine)
             write_json(directory / PLAN_FILE, preview)
         case "job":
-            _execute_job_task(task, machine, hosts_directory)
+            summary = _execute_job_task(task, machine, hosts_directory)
+            if summary.get("is_disk_full"):
+                return TaskResult(
+                    task=task, outcome="completed", reason=summary["reason"], is_disk_full=True
+                )
         case "verify":
             save_verdict(directory)
         case "pool":
@@ -266,7 +277,9 @@ def _serve_pool_task(task: Task, machine: Resources) -> None:
     serve_pool(world, size, _read_pool_access(task), Path(task.directory, POOL_ADDRESS_NAME))
 
 
-def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | None) -> None:
+def _execute_job_task(
+    task: Task, machine: Resources, hosts_directory: Path | None
+) -> dict[str, Any]:
     def choose_process_limit(world: World) -> int:
         # The sweep's check may have built another job's model, and reserved no pool for this one.
         if task.has_standing_pool and runs_user_code(world):
@@ -280,7 +293,7 @@ def _execute_job_task(task: Task, machine: Resources, hosts_directory: Path | No
 
     if task.resume:
         restore_checkpoint_copy(Path(task.directory))
-    execute_job(
+    return execute_job(
         _load_checked_scenario(task),
         Path(task.directory),
         choose_process_limit=choose_process_limit,

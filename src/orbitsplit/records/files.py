@@ -111,6 +111,16 @@ def move_entry(source: Path, target: Path) -> None:
         source.unlink()
 
 
+def link_or_copy_file(source: Path, target: Path) -> None:
+    """Give `target` the content of `source`, which must not change in place. It syncs nothing."""
+    target.unlink(missing_ok=True)
+    try:
+        os.link(source.resolve(), target)
+    except OSError:  # Another file system, or another user's file. Any other cause fails the copy.
+        with add_path_to_errors(target):
+            shutil.copy2(source, target)
+
+
 def write_once(path: Path, data: bytes) -> None:
     """Create `path` atomically. Of the processes that try at once, one writes and the others wait."""
     with (temporary_path := path.with_name(f".{path.name}.tmp")).open("ab") as stream:

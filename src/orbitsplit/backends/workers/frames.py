@@ -50,6 +50,7 @@ class RoundResult(Frame):
     checksums: tuple[int, ...] = ()
     cpu_time_s: float = 0.0
     failure: str = ""
+    is_disk_full: bool = False  # the cause of `failure`
     relay_state: bytes = b""
     # If the frame's payload is packed: its CRC-32, and the length of the contribution's.
     packing: tuple[int, int] | None = None

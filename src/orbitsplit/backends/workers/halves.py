@@ -14,7 +14,7 @@ from orbitsplit.backends.forking import fork_child, send_descriptors
 from orbitsplit.backends.step_progress import record_step
 from orbitsplit.backends.transport import Poller
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult, decode_request
-from orbitsplit.errors import JobError, describe_failure
+from orbitsplit.errors import create_job_error, describe_failure, is_caused_by_full_disk
 from orbitsplit.learning.learner import Learner, Update
 from orbitsplit.learning.training.rounds import (
     SensorBuffers,
@@ -116,7 +116,7 @@ class SplitHalves(JoinedHalves):
             except OSError:
                 os._exit(1)
             if failure:
-                raise JobError(failure.decode())
+                raise create_job_error(*msgspec.msgpack.decode(failure))
             if content:
                 copied[:] = content
             message = b""
@@ -138,7 +138,9 @@ class SplitHalves(JoinedHalves):
                         copied[:] = content
                     next(fronts)
                 except (Exception, SystemExit) as error:
-                    failure = describe_failure(error).encode()
+                    failure = msgspec.msgpack.encode(
+                        (describe_failure(error), is_caused_by_full_disk(error))
+                    )
                 pipes.send_turn(time.process_time(), failure, copied)
 
 

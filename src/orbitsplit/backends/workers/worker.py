@@ -10,7 +10,7 @@ from orbitsplit.backends.workers.frames import RoundResult, decode_request
 from orbitsplit.backends.workers.halves import JoinedHalves, LearnerSource, SplitHalves
 from orbitsplit.backends.workers.priority import lower_priority
 from orbitsplit.backends.workers.versions import BaseVersionCache
-from orbitsplit.errors import JobError, describe_failure
+from orbitsplit.errors import JobError, describe_failure, is_caused_by_full_disk
 from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, use_huge_pages
 from orbitsplit.records.packing import pack_value
 from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT, compute_digest, retain_blob
@@ -40,7 +40,14 @@ def run_worker(
         try:
             result, payload = _pack_result(*halves.compute_request(request, file))
         except (Exception, SystemExit) as error:
-            result, payload = RoundResult(request.key, failure=describe_failure(error)), b""
+            result, payload = (
+                RoundResult(
+                    request.key,
+                    failure=describe_failure(error),
+                    is_disk_full=is_caused_by_full_disk(error),
+                ),
+                b"",
+            )
         connection.send_frame(result, [payload])
         connection.flush_backlog()
 

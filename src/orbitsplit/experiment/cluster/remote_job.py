@@ -171,6 +171,7 @@ class RemoteJob:
             self._finish_job(attempt, self._create_failure("failed", repr(error)), None)
         else:
             is_refused = result.outcome == "invalid_input" or result.is_system_error
+            is_refused |= result.is_disk_full
             if result.is_declined or (is_refused and attempt.has_alternative):
                 attempt.is_mismatched = result.is_declined
                 attempt.is_declined = True  # It lasts until the executor has replaced it.

@@ -34,7 +34,6 @@ from orbitsplit.backends.instruction_sets import (
     limit_instruction_set,
 )
 from orbitsplit.backends.processes import read_cpu_name
-from orbitsplit.errors import DISK_FULL_ERRNOS
 from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.cluster import attempt_store
 from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
@@ -225,8 +224,6 @@ def run_remote_job(
         if result.outcome == "lost" and (directory / DIVERGENCE_FILE).exists():  # the cold start
             result = _run_task(session, task, partial(publish_progress, is_computed=False))
         publish_progress(is_computed=True)
-        if _has_filled_disk(directory, result):
-            result = msgspec.structs.replace(result, is_system_error=True)
         if result.outcome == "completed" and request.lost_machine_count is not None:
             _summarize_machine(directory, request.lost_machine_count)
             result = msgspec.structs.replace(result, has_current_verdict=False)
@@ -439,13 +436,6 @@ def _divide_result(directory: Path, names: list[str]) -> tuple[memoryview, list[
 def _encode_files(directory: Path, names: list[str]) -> memoryview:
     # The launcher's client would copy `bytes`, with the interpreter's lock held.
     return memoryview(msgspec.msgpack.encode(pack_files(directory, names)))
-
-
-def _has_filled_disk(directory: Path, result: TaskResult) -> bool:
-    """Any process of the job may have had the error, of which only the text reaches its result."""
-    summary = (Run(directory).summary or {}) if result.outcome == "completed" else {}
-    reason = str(summary.get("reason", result.reason))
-    return any(os.strerror(number) in reason for number in DISK_FULL_ERRNOS)
 
 
 def add_machine_counts(summary: dict[str, Any], live_count: int, lost_count: int) -> dict[str, Any]:

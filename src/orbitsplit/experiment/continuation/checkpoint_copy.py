@@ -1,10 +1,11 @@
-"""The copy of a job's last checkpoint that the launcher keeps while a cluster's worker runs the job.
+"""The copy of a job's last checkpoint that outlives the machine which runs the job.
 
-It is not a run, because it has no `nodes/`. The launcher stores its archives as they arrive, and the
+It is not a run, because it has no `nodes/`. Its archives are stored as they arrive, and the
 job that continues from it unpacks them. Logs and versions only grow, so each byte travels once.
 """
 
 import contextlib
+import itertools
 import os
 import shutil
 import uuid
@@ -19,12 +20,21 @@ from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.recovery import extract_checkpoint_disks
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.continuation.installation import create_staging_directory
-from orbitsplit.experiment.continuation.received_records import accept_staged_records
+from orbitsplit.experiment.continuation.received_records import (
+    accept_staged_records,
+    list_version_names,
+)
 from orbitsplit.experiment.continuation.replay import has_resumed_cold
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.output_directory import copy_settings, write_json
 from orbitsplit.records import layout
-from orbitsplit.records.files import FORMAT_VERSION, sync_directory, write_atomically
+from orbitsplit.records.files import (
+    FORMAT_VERSION,
+    link_or_copy_file,
+    sync_directory,
+    sync_paths,
+    write_atomically,
+)
 from orbitsplit.records.layout import find_last_checkpoint
 from orbitsplit.records.log import decode_rows
 from orbitsplit.records.ownership import list_entries, remove_entries
@@ -32,12 +42,17 @@ from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import decode_checked, read_checked
 
 _DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError)
-_OPTIONAL_NAMES = (layout.MACHINE_FILE, layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
+_OPTIONAL_NAMES = (layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
+# A blob that has lasted for this many versions, as a frozen model's archive does, is sent no more.
+_LASTING_VERSION_COUNT = 16
+_BLOB_AGE_PREFIX = "since:"
 
 
 class CheckpointUpdate(msgspec.Struct):
     name: str
-    byte_counts: dict[str, int]  # of each growing file, with this update
+    # What the increments hold with this one: each file's length and, under `VERSION_DIRECTORY`, the
+    # number of versions. `_BLOB_AGE_PREFIX` and a blob of the state give that number when it appeared.
+    byte_counts: dict[str, int]
     increment: bytes  # an encoded `Archive` of what was appended to those files
     state: bytes  # an encoded `Archive` of the checkpoint's own files
 
@@ -45,6 +60,10 @@ class CheckpointUpdate(msgspec.Struct):
 class _SavedState(msgspec.Struct):
     increment_names: list[str]
     state: bytes
+    byte_counts: dict[str, int] = {}
+
+    def read_file(self, name: str) -> bytes:
+        return zlib.decompress(msgspec.msgpack.decode(self.state, type=dict[str, memoryview])[name])
 
 
 def pack_checkpoint(
@@ -63,9 +82,10 @@ def _pack_checkpoint(
     directory: Path, byte_counts: Mapping[str, int], name: str
 ) -> CheckpointUpdate | None:
     """Return None if it is incomplete, was deleted meanwhile, or is no start for an extended job."""
-    manifest = f"{layout.CHECKPOINT_DIRECTORY}/{name}/{layout.CHECKPOINT_MANIFEST_FILE}"
     try:
-        checkpoint: Checkpoint = read_checked(LogFiles(directory, 0), manifest, Checkpoint)
+        checkpoint: Checkpoint = read_checked(
+            LogFiles(directory, 0), _format_manifest_name(name), Checkpoint
+        )
         if checkpoint.is_stopped or _is_undone(directory, checkpoint):
             return None
         increment = {
@@ -73,14 +93,30 @@ def _pack_checkpoint(
             for path, size in checkpoint.log_byte_counts.items()
             if size != byte_counts.get(path)
         }
-        sizes = {**byte_counts, **checkpoint.log_byte_counts}
-        for path in _list_whole_files(directory, checkpoint.version_count):
+        sizes = {
+            key: size for key, size in byte_counts.items() if not key.startswith(_BLOB_AGE_PREFIX)
+        }
+        sizes |= checkpoint.log_byte_counts | {layout.VERSION_DIRECTORY: checkpoint.version_count}
+        whole_paths = _list_whole_files(directory)
+        for path in set(checkpoint.list_blob_names()) - sizes.keys():
+            first_count = byte_counts.get(_BLOB_AGE_PREFIX + path, checkpoint.version_count)
+            if checkpoint.version_count - first_count >= _LASTING_VERSION_COUNT:
+                whole_paths.append(path)
+            else:
+                sizes[_BLOB_AGE_PREFIX + path] = first_count
+        for path in whole_paths:
             if path not in sizes:
                 content = (directory / path).read_bytes()
                 increment[path], sizes[path] = compress_content(content), len(content)
+        numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0), checkpoint.version_count)
+        for path in itertools.chain.from_iterable(map(list_version_names, numbers)):
+            with contextlib.suppress(FileNotFoundError):  # A version need not have a sum.
+                increment[path] = compress_content((directory / path).read_bytes())
+        state_paths = [*checkpoint.list_paths(), layout.CLOCK_FILE]  # A cold start needs it.
+        state_paths += [layout.MACHINE_FILE] if (directory / layout.MACHINE_FILE).exists() else []
         state = {
             path: compress_content((directory / path).read_bytes())
-            for path in (*checkpoint.list_paths(), layout.CLOCK_FILE)  # A cold start needs it.
+            for path in state_paths
             if path not in sizes
         }
     except (InputError, JobError, OSError):
@@ -89,12 +125,16 @@ def _pack_checkpoint(
 
 
 class CheckpointCopy:
-    """Saves the updates of one job. Those of another attempt replace all earlier ones."""
+    """Saves the updates of one job. Those of another attempt replace all earlier ones.
+
+    No file is changed in place, so copies can share them as hard links.
+    """
 
     def __init__(self, run_directory: Path) -> None:
         self._directory = run_directory / layout.CHECKPOINT_COPY_DIRECTORY
         self.name = find_last_checkpoint(run_directory)
         self._attempt_id = ""
+        self._manifest = b""
         self._byte_counts: dict[str, int] = {}
         self._increment_names: list[str] = []
 
@@ -108,16 +148,43 @@ class CheckpointCopy:
         if update.name <= self.name or base_byte_counts != self.get_byte_counts(attempt_id):
             return
         names = [*(self._increment_names if base_byte_counts else []), uuid.uuid4().hex]
-        state_name = f"{update.name}{layout.CHECKPOINT_COPY_SUFFIX}"
         self._directory.mkdir(parents=True, exist_ok=True)
         write_atomically(self._directory / names[-1], update.increment, sync=True)
-        state = msgspec.msgpack.encode(_SavedState(names, update.state))
-        write_atomically(self._directory / state_name, state, sync=True)
+        self._write_state(update.name, _SavedState(names, update.state, update.byte_counts))
+        self._attempt_id = attempt_id
+
+    def import_copy(self, source_directory: Path) -> None:
+        """Replace this copy by that of another run directory, whose writer may still be running.
+
+        Raise FileNotFoundError if that has none, or if its writer deletes a file first.
+        """
+        if (path := _find_state_path(source_directory)) is None:
+            raise FileNotFoundError(f"{source_directory} has no copy of a checkpoint")
+        saved = msgspec.msgpack.decode(path.read_bytes(), type=_SavedState)
+        self._directory.mkdir(parents=True, exist_ok=True)
+        targets = [self._directory / name for name in saved.increment_names]
+        for target in targets:
+            link_or_copy_file(path.with_name(target.name), target)
+        sync_paths(targets)
+        self._write_state(path.stem, saved)
+        self._attempt_id = ""
+
+    def continue_attempt(self, attempt_id: str, run_directory: Path) -> None:
+        """Let that attempt's updates add to the increments, if it has started from this checkpoint."""
+        if attempt_id != self._attempt_id and self._manifest:
+            with contextlib.suppress(FileNotFoundError):
+                manifest = (run_directory / _format_manifest_name(self.name)).read_bytes()
+                self._attempt_id = attempt_id if manifest == self._manifest else ""
+
+    def _write_state(self, checkpoint_name: str, saved: _SavedState) -> None:
+        manifest = saved.read_file(_format_manifest_name(checkpoint_name))
+        state_name = f"{checkpoint_name}{layout.CHECKPOINT_COPY_SUFFIX}"
+        write_atomically(self._directory / state_name, msgspec.msgpack.encode(saved), sync=True)
         for parent in self._directory.parents[:2]:
             sync_directory(parent)
-        self.name, self._attempt_id = update.name, attempt_id
-        self._byte_counts, self._increment_names = update.byte_counts, names
-        for name in set(os.listdir(self._directory)) - {state_name, *names}:
+        self.name, self._manifest = checkpoint_name, manifest
+        self._byte_counts, self._increment_names = saved.byte_counts, saved.increment_names
+        for name in set(os.listdir(self._directory)) - {state_name, *saved.increment_names}:
             if (self._directory / name).is_file():
                 (self._directory / name).unlink()
 
@@ -125,11 +192,10 @@ class CheckpointCopy:
 def count_copied_versions(run_directory: Path) -> int:
     """Return the number of versions in the checkpoint's copy, or 0 if it is absent or damaged."""
     if path := _find_state_path(run_directory):
-        name = f"{layout.CHECKPOINT_DIRECTORY}/{path.stem}/{layout.CHECKPOINT_MANIFEST_FILE}"
         with contextlib.suppress(*_DAMAGE_ERRORS, KeyError):
             saved = msgspec.msgpack.decode(path.read_bytes(), type=_SavedState)
-            files = msgspec.msgpack.decode(saved.state, type=dict[str, memoryview])
-            checkpoint: Checkpoint = decode_checked(zlib.decompress(files[name]), Checkpoint)
+            manifest = saved.read_file(_format_manifest_name(path.stem))
+            checkpoint: Checkpoint = decode_checked(manifest, Checkpoint)
             return checkpoint.version_count
     return 0
 
@@ -207,6 +273,10 @@ def _is_undone(directory: Path, checkpoint: Checkpoint) -> bool:
     return not has_resumed_cold(decode_rows(path, _read_range(path, 0, byte_count)))
 
 
+def _format_manifest_name(checkpoint_name: str) -> str:
+    return f"{layout.CHECKPOINT_DIRECTORY}/{checkpoint_name}/{layout.CHECKPOINT_MANIFEST_FILE}"
+
+
 def _find_state_path(run_directory: Path) -> Path | None:
     pattern = f"{layout.CHECKPOINT_COPY_DIRECTORY}/*{layout.CHECKPOINT_COPY_SUFFIX}"
     return max(run_directory.glob(pattern), default=None)
@@ -229,26 +299,22 @@ def _restore_merged_payloads(directory: Path) -> None:
                 shutil.copyfile(directory / name, id_path)
 
 
-def _list_whole_files(directory: Path, version_count: int) -> list[str]:
-    """Return the files that are written at once. Each is copied the first time that it is seen."""
-
-    def list_files(parent: str) -> list[Path]:
-        paths = map(Path, list_entries(directory, parent).own)
-        return [path for path in paths if not path.name.startswith(".")]
-
-    version_paths = [*list_files(layout.VERSION_DIRECTORY), *list_files(layout.AUDIT_DIRECTORY)]
+def _list_whole_files(directory: Path) -> list[str]:
+    """Return the files, other than versions, that are written at once and so are copied once."""
+    payload_names = list_entries(directory, layout.PAYLOAD_DIRECTORY).own
     return [
         layout.RUN_FILE,
         *(name for name in _OPTIONAL_NAMES if (directory / name).exists()),
-        *map(str, list_files(layout.PAYLOAD_DIRECTORY)),
-        *(str(path) for path in version_paths if int(path.stem) < version_count),
+        *(name for name in payload_names if not os.path.basename(name).startswith(".")),
     ]
 
 
 def _read_range(path: Path, start: int, stop: int) -> bytes:
     with path.open("rb") as stream:
         stream.seek(start)
-        return stream.read(stop - start)
+        if len(content := stream.read(stop - start)) != stop - start:
+            raise JobError(f"{path} has fewer than {stop} bytes")
+        return content
 
 
 def _append_files(directory: Path, encoded_archive: bytes) -> None:

@@ -1,5 +1,6 @@
 """Compares the records that a cluster's worker has sent with the job's own, before they count."""
 
+import contextlib
 import json
 import shutil
 from collections.abc import Iterator
@@ -29,12 +30,9 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
     kept_numbers = {int(path.stem) for path in stored.list_manifest_paths()}
     kept_numbers &= read_kept_commit_times_us(stored, rewind).keys()
     summary = None
-    try:
+    with contextlib.suppress(InputError):  # That is a defect.
         summary = staged.summary
-        defect = next(_list_defects(stored, staged, kept_numbers, copied_version_count), None)
-    except (InputError, ValueError, KeyError) as error:
-        defect = f"has a damaged file: {error}"
-    if defect:
+    if defect := _find_defect(stored, staged, kept_numbers, copied_version_count):
         shutil.rmtree(staged.path)
         if summary and summary.get("status") == "failed":
             defect += f", after the failure: {summary.get('reason')}"
@@ -43,11 +41,25 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
         name
         for number in kept_numbers
         if stored.has_intact_version(number) or not staged.has_intact_version(number)
-        for name in _list_version_names(number)
+        for name in list_version_names(number)
         if (run_directory / name).exists()
     ]
     is_complete = (summary or {}).get("status") in COMPLETE_STATUSES
     install_staged_records(run_directory, kept_names, is_complete)
+
+
+def find_result_defect(run_directory: Path, result_directory: Path) -> str | None:
+    """Return what the complete job in `result_directory` lacks to replace that in `run_directory`."""
+    return _find_defect(Run(run_directory), Run(result_directory), set(), 0)
+
+
+def _find_defect(
+    stored: Run, staged: Run, kept_numbers: set[int], copied_version_count: int
+) -> str | None:
+    try:
+        return next(_list_defects(stored, staged, kept_numbers, copied_version_count), None)
+    except (InputError, ValueError, KeyError) as error:
+        return f"has a damaged file: {error}"
 
 
 def _list_defects(
@@ -71,7 +83,7 @@ def _list_defects(
     last_kept_number = max(kept_numbers, default=-1)
     numbers = [int(path.stem) for path in staged.list_manifest_paths()]
     for number in range(max(version_count - 1, last_kept_number, *numbers) + 1):
-        manifest_name, model_name, audit_name = _list_version_names(number)
+        manifest_name, model_name, audit_name = list_version_names(number)
         stored_manifest, manifest = _read_manifest(stored, number), _read_manifest(staged, number)
         is_stored = manifest == stored_manifest
         if manifest is None:
@@ -88,7 +100,7 @@ def _list_defects(
                 yield f"lacks {audit_name}"
 
 
-def _list_version_names(number: int) -> list[str]:
+def list_version_names(number: int) -> list[str]:
     """Return the paths of the version's manifest, model and sum."""
     stem = format_version_stem(number)
     return [

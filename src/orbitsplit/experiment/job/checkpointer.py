@@ -13,7 +13,7 @@ from typing import NamedTuple
 from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S
 from orbitsplit.contacts.contact_file import ContactFile
-from orbitsplit.errors import JobError
+from orbitsplit.errors import create_job_error, is_caused_by_full_disk
 from orbitsplit.experiment.job.checkpoint_retention import is_span_uncovered
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.durability import LogSyncer
@@ -27,7 +27,8 @@ SHORT_INTERVAL_FRACTION = 0.125
 # A job on several machines idles them all while it repeats work. So it also saves at commits, when
 # few relays hold a contribution, as often as this share of its time pays for.
 FREQUENT_COST_FRACTION = 0.04
-SUCCESS_REPLY = b"\0"  # any other reply is an error's text
+SUCCESS_REPLY = b"\0"  # Any other reply is an error's text, after this prefix if a disk is full.
+DISK_FULL_PREFIX = b"\1"
 MAX_REPLY_BYTE_COUNT = 4096
 
 
@@ -119,7 +120,9 @@ class Checkpointer:
             self.checkpoint_count += 1
         elif reply:
             self._syncer.has_failed = True  # The child may have received a log's only error.
-            raise JobError(f"a checkpoint could not be saved: {reply.decode(errors='replace')}")
+            reason = reply.removeprefix(DISK_FULL_PREFIX).decode(errors="replace")
+            is_disk_full = reply.startswith(DISK_FULL_PREFIX)
+            raise create_job_error(f"a checkpoint could not be saved: {reason}", is_disk_full)
 
     def advance_watermark(self, time_us: int) -> None:
         """Do nothing until the child has answered, since its sync of the same logs may fail."""
@@ -138,7 +141,8 @@ class Checkpointer:
             save_current_artifacts()  # A resumed job does not write them again.
             self._store.commit_checkpoint(checkpoint, self._results.index_whole_versions())
         except OSError as error:
-            stream.sendall(str(error).encode(errors="replace"))
+            prefix = DISK_FULL_PREFIX if is_caused_by_full_disk(error) else b""
+            stream.sendall(prefix + str(error).encode(errors="replace"))
         else:
             stream.sendall(SUCCESS_REPLY)
 

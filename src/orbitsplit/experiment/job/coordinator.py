@@ -34,6 +34,7 @@ from orbitsplit.errors import (
     JobError,
     MachinesLostError,
     RestartError,
+    is_caused_by_full_disk,
 )
 from orbitsplit.experiment.continuation.backup import release_rewound_records
 from orbitsplit.experiment.continuation.inspection import (
@@ -235,7 +236,7 @@ class JobCoordinator:
     ) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
         self._cluster, self._pools = cluster, pools
-        is_central = world.scenario.training.scheme == "central"
+        is_central, is_disk_full = world.scenario.training.scheme == "central", False
         try:
             if self._start.divergence:
                 self._record_past_stop()
@@ -252,7 +253,7 @@ class JobCoordinator:
         except (JobError, InputError, OSError) as error:
             if cluster and isinstance(error, HostDiskFullError):
                 cluster.leave_full_machine(error)
-            failure = str(error)
+            failure, is_disk_full = str(error), is_caused_by_full_disk(error)
             with contextlib.suppress(JobError):  # The syncer must learn if a log's sync failed.
                 self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
             with contextlib.suppress(JobError, OSError):  # A lost log may have caused the failure.
@@ -280,6 +281,7 @@ class JobCoordinator:
                 repeat_first_computations(world, self._results)
         except (JobError, OSError) as error:
             failure = failure or str(error)
+            is_disk_full |= is_caused_by_full_disk(error)
         supervisor = self._simulation.supervisor if self._simulation else None
         self._results.repair_frozen_part(supervisor.down_until_us if supervisor else ())
         self._results.close()
@@ -302,6 +304,7 @@ class JobCoordinator:
             "replay_failure": read_replay_failure(self._directory, self._events, is_central),
         }
         summary |= machine_summary | summarize_formulas(Run(self._directory), summary)
+        summary |= {"is_disk_full": True} if is_disk_full else {}
         self._state = str(summary["status"])
         self._write_status()
         self._syncer.sync_run()  # first: the summary marks the job as complete

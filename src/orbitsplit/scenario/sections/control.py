@@ -182,9 +182,16 @@ class Runtime(Section):
         float,
         Meta(
             gt=0,
-            description="With `--cluster`, wall time for which a command waits while it has no worker, or has lost the scheduler.",
+            description="With `--cluster`, wall time for which a command waits while it has no worker, or has lost the scheduler. With `--join`, for which it waits while it cannot write to the output directory.",
         ),
     ] = 86400.0
+    lease_timeout_s: Annotated[
+        float,
+        Meta(
+            gt=0,
+            description="With `--join`, wall time without a command's heartbeat after which the others take its jobs.",
+        ),
+    ] = 120.0
     checkpoint_interval_s: Annotated[
         float,
         Meta(

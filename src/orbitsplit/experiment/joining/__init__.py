@@ -1,0 +1,1 @@
+"""`sweep --join`: equal commands share one output directory (docs/joining.md)."""

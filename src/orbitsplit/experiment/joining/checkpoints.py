@@ -1,0 +1,140 @@
+"""A job's published checkpoint: a checkpoint's copy under its lease's epoch, with the job's side files.
+
+Only the lease's holder writes there. A successor links the files into its own epoch, and adds to them.
+"""
+
+import contextlib
+import os
+import zlib
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy, pack_checkpoint
+from orbitsplit.experiment.inputs import format_conflicts
+from orbitsplit.experiment.joining.journal import Journal
+from orbitsplit.experiment.joining.results import list_epoch_directories
+from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.experiment.scheduled_job import ScheduledJob
+from orbitsplit.records import layout
+from orbitsplit.records.ownership import get_temporary_target, remove_entries
+from orbitsplit.user_code.artifacts import install_file
+from orbitsplit.user_code.comparison import read_stored_files
+from orbitsplit.user_code.snapshot import restrict_mode
+
+CHECKPOINT_NAME = "checkpoint"  # in an epoch's directory
+_SIDE_NAMES = (layout.CODE_SNAPSHOT_DIRECTORY, layout.ARTIFACT_DIRECTORY, layout.MACHINE_FILE)
+_DESCRIPTION_NAMES = (layout.INPUTS_FILE, layout.STATUS_FILE)  # A successor has its own.
+_MAX_COPY_ATTEMPT_COUNT = 3
+
+Stamp = tuple[int, int, int]
+
+
+def list_checkpoints(journal: Journal, job_name: str) -> list[Path]:
+    """Return those that were published since the job's last complete result, the furthest first."""
+    result = journal.state.results.get(job_name)
+    first_epoch = result.epoch + (not result.failure) if result else 0
+    paths = [
+        path / CHECKPOINT_NAME
+        for epoch, path in list_epoch_directories(journal.sweep_directory, job_name).items()
+        if epoch >= first_epoch
+    ]
+    ranks = [(layout.find_last_checkpoint(path), path) for path in paths]
+    return [path for name, path in sorted(ranks, reverse=True) if name]
+
+
+def can_continue_from(job: ScheduledJob, directory: Path) -> bool:
+    """Return whether that checkpoint has the job's settings and files."""
+    try:
+        inputs = read_json(directory / layout.INPUTS_FILE, dict[str, str])
+        files = read_stored_files(directory, inputs)
+    except InputError as error:
+        if isinstance(cause := error.__cause__, OSError) and not isinstance(
+            cause, FileNotFoundError
+        ):
+            raise cause from None
+        return False
+    if job.snapshot and any(files.list_differences(job.snapshot.get_current())):
+        return False
+    return not format_conflicts(inputs, job.inputs)
+
+
+def copy_checkpoint(source: Path, run_directory: Path) -> None:
+    """`source` has no writer. The side files are first, so that no checkpoint lacks its inputs."""
+    remove_entries(run_directory, [layout.CODE_SNAPSHOT_DIRECTORY])
+    _copy_changed_files(source, run_directory, _SIDE_NAMES, {})
+    CheckpointCopy(run_directory).import_copy(source)
+
+
+class CheckpointPublisher:
+    """Writes the checkpoint of one epoch. Use it from one thread at a time."""
+
+    def __init__(self, job_directory: Path, epoch_directory: Path) -> None:
+        self.directory = epoch_directory / CHECKPOINT_NAME
+        self._job_directory = job_directory
+        self._copy = CheckpointCopy(self.directory)
+        self._stamps: dict[str, Stamp] = {}  # of the local side files, when they were copied
+
+    def get_checkpoint_name(self) -> str:
+        return self._copy.name
+
+    def inherit_checkpoint(self, source: Path) -> bool:
+        """Return False if `source` is damaged. Its former holder may have woken, and be adding to it."""
+        for _ in range(_MAX_COPY_ATTEMPT_COUNT):
+            with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, zlib.error, KeyError):
+                self._copy.import_copy(source)
+                # After the checkpoint, so that they are at least as recent. inputs.json validates it.
+                for names in (_SIDE_NAMES, _DESCRIPTION_NAMES):
+                    _copy_changed_files(source, self.directory, names, {})
+                return True
+        remove_entries(self.directory.parent, [CHECKPOINT_NAME])
+        self._copy = CheckpointCopy(self.directory)
+        return False
+
+    def skip_inherited_files(self) -> None:
+        """Call it when the job's directory has just got the inherited checkpoint."""
+        self._stamps = {
+            name: _get_stamp(os.stat(self._job_directory / name))
+            for name in _list_files(self.directory, _SIDE_NAMES)
+        }
+
+    def publish_checkpoint(self, attempt_id: str, is_current: Callable[[], bool]) -> None:
+        """Add what the job has saved since the last call, if that attempt `is_current` once it is read."""
+        self._copy.continue_attempt(attempt_id, self._job_directory)
+        byte_counts = self._copy.get_byte_counts(attempt_id)
+        update = pack_checkpoint(self._job_directory, byte_counts, self._copy.name)
+        if update and is_current():
+            self.directory.mkdir(exist_ok=True)
+            names = (*_SIDE_NAMES, *_DESCRIPTION_NAMES)
+            _copy_changed_files(self._job_directory, self.directory, names, self._stamps)
+            self._copy.save_update(attempt_id, byte_counts, update)
+
+
+def _copy_changed_files(
+    source: Path, target: Path, names: tuple[str, ...], stamps: dict[str, Stamp]
+) -> None:
+    """Copy and sync the files of the trees `names` that lack their entry in `stamps`."""
+    for name in _list_files(source, names):
+        with (source / name).open("rb") as stream:
+            status = os.fstat(stream.fileno())
+            if stamps.get(name) != _get_stamp(status):
+                install_file(stream, target / name)
+                restrict_mode(target / name, status.st_mode)
+                stamps[name] = _get_stamp(status)
+
+
+def _list_files(root: Path, names: tuple[str, ...]) -> Iterator[str]:
+    for name in names:
+        if (root / name).is_dir():
+            children = (
+                child for child in os.listdir(root / name) if not get_temporary_target(child)
+            )
+            yield from _list_files(root, tuple(f"{name}/{child}" for child in children))
+        elif (root / name).exists():
+            yield name
+
+
+def _get_stamp(status: os.stat_result) -> Stamp:
+    return status.st_ino, status.st_mtime_ns, status.st_size

@@ -1,0 +1,119 @@
+"""A job whose lease this command holds, and the transfers of its files to the output directory."""
+
+import contextlib
+import threading
+import time
+import uuid
+from collections.abc import Callable
+from concurrent.futures import Future
+from pathlib import Path
+
+from orbitsplit.experiment.joining.checkpoints import (
+    CheckpointPublisher,
+    can_continue_from,
+    list_checkpoints,
+)
+from orbitsplit.experiment.joining.journal import Journal, Lease
+from orbitsplit.experiment.joining.results import (
+    clear_epoch_directory,
+    create_epoch_directory,
+    stage_result,
+)
+from orbitsplit.experiment.scheduled_job import ScheduledJob
+from orbitsplit.records.layout import find_last_checkpoint
+
+
+class HeldJob:
+    """It has at most one transfer, in a thread, so that a slow file server delays no other job."""
+
+    def __init__(self, job: ScheduledJob, journal: Journal, lease: Lease) -> None:
+        self.job = job
+        self.is_local = False  # Otherwise it is complete, and at most verified where it is.
+        self.is_stopping = False  # It gets no further task.
+        self.is_handed_over = False  # It stops once it has saved a checkpoint.
+        self.has_result = False  # that is checked, and can be staged
+        self.attempt_id = uuid.uuid4().hex
+        self.retry_s = 0.0  # the earliest time for the next transfer
+        self._journal = journal
+        self._transfer: Future[None] | None = None
+        self.assign_lease(lease)
+
+    def assign_lease(self, lease: Lease) -> None:
+        self.lease = lease
+        self.is_staged = False
+        self._publisher: CheckpointPublisher | None = None
+        self._packed_name = ""  # of the last checkpoint that was published or is not usable
+
+    def inherit_checkpoint(self) -> Path | None:
+        """Take over the furthest published checkpoint that the job can use, and return its directory."""
+        publisher = self._get_publisher()
+        paths = list_checkpoints(self._journal, self.job.name)
+        paths = [
+            path
+            for path in paths
+            if path.parent.name < publisher.directory.parent.name
+            and can_continue_from(self.job, path)
+        ]
+        if not any(map(publisher.inherit_checkpoint, paths)):
+            return None
+        for path in paths:
+            clear_epoch_directory(path.parent)
+        self._packed_name = publisher.get_checkpoint_name()
+        return publisher.directory
+
+    def skip_inherited_files(self) -> None:
+        self._get_publisher().skip_inherited_files()
+
+    def is_transferring(self) -> bool:
+        """Raise the error of a transfer that has just ended."""
+        if self._transfer and self._transfer.done():
+            transfer, self._transfer = self._transfer, None
+            transfer.result()
+        return self._transfer is not None
+
+    def can_transfer(self) -> bool:
+        return time.monotonic() >= self.retry_s
+
+    def has_new_checkpoint(self) -> bool:
+        return self.is_local and find_last_checkpoint(self.job.directory) > self._packed_name
+
+    def start_checkpoint_transfer(self) -> None:
+        name, attempt_id = find_last_checkpoint(self.job.directory), self.attempt_id
+        publisher = self._get_publisher()
+
+        def publish_checkpoint() -> None:
+            publisher.publish_checkpoint(attempt_id, lambda: self.attempt_id == attempt_id)
+            self._packed_name = name if self.attempt_id == attempt_id else self._packed_name
+
+        self._start_transfer(publish_checkpoint)
+
+    def start_result_transfer(self) -> None:
+        directory = self._get_publisher().directory.parent
+
+        def stage_files() -> None:
+            stage_result(self.job.directory, directory)
+            self.is_staged = True
+
+        self._start_transfer(stage_files)
+
+    def _get_publisher(self) -> CheckpointPublisher:
+        if self._publisher is None:
+            directory = create_epoch_directory(self._journal.sweep_directory, self.lease)
+            self._publisher = CheckpointPublisher(self.job.directory, directory)
+        return self._publisher
+
+    def _start_transfer(self, function: Callable[[], None]) -> None:
+        """The thread is a daemon, because a call to a lost file server may never return."""
+        self._transfer = transfer = Future[None]()
+
+        def run_transfer() -> None:
+            try:
+                function()
+                transfer.set_result(None)
+            except BaseException as error:
+                transfer.set_exception(error)
+
+        with contextlib.suppress(RuntimeError):  # The process limit allows no thread.
+            threading.Thread(target=run_transfer, daemon=True).start()
+            return
+        run_transfer()

@@ -1,0 +1,159 @@
+"""One command's part in a generation: its heartbeat, its view of the others, and its entries."""
+
+import contextlib
+import logging
+import os
+import socket
+from pathlib import Path
+
+from orbitsplit.experiment.joining.commands import (
+    COMMAND_DIRECTORY,
+    Activity,
+    CommandMonitor,
+    Heartbeat,
+    read_activity,
+    read_boot_id,
+)
+from orbitsplit.experiment.joining.journal import (
+    Claimed,
+    Departure,
+    Joined,
+    Journal,
+    Lease,
+    Left,
+    Published,
+)
+from orbitsplit.experiment.joining.results import install_result, remove_superseded_files
+from orbitsplit.experiment.joining.shares import Load
+from orbitsplit.records.files import sync_directory, write_atomically
+
+_logger = logging.getLogger(__name__)
+
+
+class GenerationEndedError(Exception):
+    """The command was taken for lost, and the sweep has been started again without it."""
+
+
+class Membership:
+    def __init__(self, sweep_directory: Path, core_count: float, lease_timeout_s: float) -> None:
+        self.journal = Journal(sweep_directory)
+        self.monitor = CommandMonitor(self.journal)
+        self.activities: dict[str, Activity] = {}  # of the other commands that are not silent
+        self.lease_timeout_s = lease_timeout_s
+        self._core_count = core_count
+        self._directory = sweep_directory
+        self._generation_id = ""
+        self._installed_results: dict[str, Published] = {}
+        self.journal.create_directory()
+        self.heartbeat = Heartbeat(sweep_directory, lease_timeout_s)
+
+    @property
+    def command_id(self) -> str:
+        return self.heartbeat.command_id
+
+    def join_generation(self, generation_id: str, previous_id: str | None = None) -> bool:
+        """With `previous_id`, begin it in place of that one. Return False if the journal refuses."""
+        self._generation_id = generation_id
+        return self.journal.append_entry(
+            Joined(
+                self.command_id,
+                generation_id,
+                socket.gethostname(),
+                os.getpid(),
+                self._core_count,
+                self.lease_timeout_s,
+                previous_id,
+                read_boot_id(),
+            )
+        )
+
+    def leave_generation(self, reason: Departure) -> None:
+        with contextlib.suppress(OSError):  # Its leases then expire.
+            self.journal.append_entry(Left(self.command_id, reason))
+        self.heartbeat.close()
+
+    def update_state(self) -> None:
+        """Read the journal and the heartbeats. Join again if the others have expired this command."""
+        self.journal.read_entries()
+        if self.monitor.observe_commands():
+            self.monitor.expire_commands(self.command_id)
+            self.activities = {
+                command_id: read_activity(self._directory, command_id)
+                for command_id, command in self.journal.state.commands.items()
+                if command_id != self.command_id and not self.monitor.is_silent(command)
+            }
+        own = self.monitor.observations.get(self.command_id)
+        if self.command_id not in self.journal.state.commands or (own and not own.counter):
+            self._join_again()
+        self.install_results()
+
+    def install_results(self) -> None:
+        for name, result in self.journal.state.results.items():
+            if self._installed_results.get(name) != result:
+                install_result(self._directory, result)
+                self._installed_results[name] = result
+
+    def remove_superseded_files(self) -> None:
+        """A command may have been killed between a publication and that deletion."""
+        for result in self._installed_results.values():
+            remove_superseded_files(self._directory, result)
+
+    def claim_lease(self, name: str, expected_count: int | None = None) -> Lease | None:
+        """It fails if the job has a result that this command has yet to install."""
+        result = self._installed_results.get(name)
+        entry = Claimed(self.command_id, name, result.epoch if result else None)
+        is_claimed = self.journal.append_entry(entry, expected_count)
+        lease = self.journal.state.leases.get(name)
+        return lease if is_claimed and lease and lease.command_id == self.command_id else None
+
+    def measure_loads(self, counts_starting: bool) -> tuple[Load, list[Load]]:
+        """Return this command's, and the others'. One that is still checking the jobs may have room."""
+        state = self.journal.state
+
+        def has_room(command: Joined) -> bool:
+            activity = self.activities.get(command.command_id, Activity())
+            is_counted = counts_starting or not activity.is_starting
+            return activity.has_room and is_counted and not self.monitor.is_silent(command)
+
+        others = [
+            Load(command.core_count, len(state.list_jobs(command_id)), has_room(command))
+            for command_id, command in state.commands.items()
+            if command_id != self.command_id
+        ]
+        return Load(self._core_count, len(state.list_jobs(self.command_id))), others
+
+    def publish_file(self, name: str, content: bytes) -> bool:
+        """Replace a file of the sweep, unless the journal has grown since `content` was derived.
+
+        A command that pauses after that check has its draft deleted by `remove_drafts`.
+        """
+        entry_count, draft = self.journal.entry_count, self.heartbeat.directory / name
+        write_atomically(draft, content, sync=True)
+        self.journal.read_entries()
+        if self.journal.entry_count != entry_count:
+            return False
+        try:
+            draft.replace(self._directory / name)
+        except FileNotFoundError:
+            return False
+        sync_directory(self._directory)
+        return True
+
+    def remove_drafts(self, name: str) -> None:
+        for directory in (self._directory / COMMAND_DIRECTORY).iterdir():
+            (directory / name).unlink(missing_ok=True)
+
+    def _join_again(self) -> None:
+        """Under a new id. The journal is read again, because the user may have replaced it."""
+        former = self.heartbeat
+        self.heartbeat = Heartbeat(self._directory, self.lease_timeout_s)
+        self.heartbeat.activity = former.activity
+        former.close()
+        self.journal.forget_entries()
+        if not self.join_generation(self._generation_id):
+            raise GenerationEndedError
+        _logger.warning(
+            "This command was silent for runtime.lease_timeout_s = %g, and lost its leases. "
+            "It continues the jobs that no other has taken.",
+            self.lease_timeout_s,
+        )

@@ -1,0 +1,479 @@
+"""The scheduler of one joined command. It runs the jobs whose leases it holds on its local disk."""
+
+import contextlib
+import logging
+import math
+import shutil
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from orbitsplit.errors import (
+    DiskFullError,
+    InputError,
+    JobError,
+    StorageUnavailableError,
+    is_caused_by_storage,
+)
+from orbitsplit.experiment.continuation.received_records import find_result_defect
+from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.joining.commands import Activity
+from orbitsplit.experiment.joining.generation import Generation, require_pinned_files
+from orbitsplit.experiment.joining.held_job import HeldJob
+from orbitsplit.experiment.joining.journal import REPORT_LEASE, Published, Released
+from orbitsplit.experiment.joining.membership import Membership
+from orbitsplit.experiment.joining.results import fetch_job, has_entry, remove_superseded_files
+from orbitsplit.experiment.joining.shares import count_claimable_jobs, should_hand_over
+from orbitsplit.experiment.result_table import format_rows
+from orbitsplit.experiment.retries import create_failure_summary
+from orbitsplit.experiment.scheduled_job import ScheduledJob
+from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.records import layout
+from orbitsplit.records.run import COMPLETE_STATUSES, Run
+from orbitsplit.tables.writer import encode_table
+
+_logger = logging.getLogger(__name__)
+
+ACTIVITY_INTERVAL_S = 0.5
+START_DELAY_S = 1.0  # after a generation's start, in which the commands of an array arrive
+DELAYS_PER_TIMEOUT = 24  # A retry or a handover waits for that fraction of the lease's timeout.
+TRANSFER_POLL_INTERVAL_S = 0.02
+
+
+@dataclass(kw_only=True)
+class JoinedScheduler(Scheduler):
+    """A job's `directory` is in `local_directory` while this command computes it.
+
+    If the output directory fails, the jobs keep running. Any other OSError ends `run_jobs`.
+    """
+
+    membership: Membership
+    local_directory: Path
+    cancel_task: Callable[[Task], None]
+    originals: dict[str, ScheduledJob]  # by the name of each job that copies another
+    generation: Generation = field(init=False)
+    report_path: Path | None = None
+    has_published: bool = False
+    _held: dict[str, HeldJob] = field(default_factory=dict)
+    _accepted_results: dict[str, Published] = field(default_factory=dict)
+    _applied_position: object = None  # in the journal, at which the jobs' states were derived
+    _claimable_count: int = 0
+    _claim_s: float = 0.0  # the earliest time for one
+    _activity_s: float = 0.0
+    _imbalance_s: float = math.inf  # since when
+    _error_times_s: tuple[float, float] = (-math.inf, -math.inf)  # the first and last of a series
+
+    def __post_init__(self) -> None:
+        self._journal = self.membership.journal
+        self._sweep_directory = self._journal.sweep_directory
+        self._delay_s = self.membership.lease_timeout_s / DELAYS_PER_TIMEOUT
+        super().__post_init__()
+
+    def begin_generation(self, generation: Generation, is_first: bool) -> None:
+        self.generation = generation
+        self._claim_s = time.monotonic() + START_DELAY_S * is_first
+        self._apply_journal()
+
+    def list_leased_jobs(self) -> list[ScheduledJob]:
+        """Return those that other commands hold."""
+        leases = self._journal.state.leases
+        return [job for job in self.jobs if job.name in leases and job.name not in self._held]
+
+    def publish_table(self, content: bytes) -> None:
+        """One command updates results.csv until the last job has ended."""
+        state = self._journal.state
+        is_first = next(iter(state.commands), None) == self.membership.command_id
+        if is_first and REPORT_LEASE not in {*state.leases, *state.ended_names}:
+            with contextlib.suppress(OSError):
+                self.membership.publish_file(layout.RESULTS_FILE, content)
+
+    def publish_remaining_work(self, deadline_s: float) -> None:
+        """Publish each held job's result, or else its last checkpoint. The executor is closed."""
+        for task, job in self._active.items():
+            with contextlib.suppress(OSError, InputError, JobError):
+                if task.kind == "job" and _is_complete(Run(job.directory).summary):
+                    self._end_attempt(job, TaskResult(task=task, outcome="completed"))
+        self._active.clear()
+        for held in self._held.values():
+            held.is_stopping, held.retry_s = True, 0.0
+        while self._held and time.monotonic() < deadline_s:
+            for held in list(self._held.values()):
+                try:
+                    self._update_held_job(held)
+                except (OSError, InputError, JobError) as error:
+                    _logger.warning("Job %s cannot be published: %s", held.job.name, error)
+                    self._held.pop(held.job.name, None)
+            time.sleep(TRANSFER_POLL_INTERVAL_S)
+
+    def _open_job(self, job: ScheduledJob) -> None:
+        """A failure from before this command's start is retried, as without `--join`."""
+        state = self._journal.state
+        result = state.results.get(job.name)
+        if result and result.failure:
+            self._accepted_results[job.name] = result
+        elif state.commands and job.name in state.ended_names:
+            return  # `_apply_journal` reads it without a hash of its records.
+        self._load_shared_job(job)
+
+    def _load_shared_job(self, job: ScheduledJob) -> None:
+        _reset_job(job, self._get_shared_directory(job))
+        self._load_job(job)
+        if job.continuation.action == "relabel":  # That changes its files, and so needs its lease.
+            _reset_job(job, job.directory)
+
+    def _accept_complete_job(self, job: ScheduledJob) -> None:
+        if job.name in self._held:
+            super()._accept_complete_job(job)
+
+    def _update_jobs(self) -> None:
+        self._claimable_count = 0
+        with self._tolerate_storage_errors():
+            self.membership.update_state()
+            for held in list(self._held.values()):
+                with self._tolerate_storage_errors(held):
+                    self._update_held_job(held)
+            self._apply_journal()
+            self._balance_jobs()
+        if time.monotonic() >= self._activity_s:
+            self._activity_s = time.monotonic() + min(ACTIVITY_INTERVAL_S, self._delay_s)
+            self.membership.heartbeat.activity = self._describe_own_activity()
+
+    def _is_available(self, job: ScheduledJob) -> bool:
+        if held := self._held.get(job.name):
+            return not held.is_stopping
+        if self._claimable_count <= 0 or job.name in self._journal.state.leases:
+            return False
+        if original := self.originals.get(job.name):
+            return original.state == "ended" and original.name not in self._held
+        failures = self._journal.state.failures.get(job.name, ())
+        return not (
+            any(failure.command_id == self.membership.command_id for failure in failures)
+            and any(activity.has_room for activity in self.membership.activities.values())
+        )
+
+    def _acquire_job(self, job: ScheduledJob, task: Task) -> Task | None:
+        state = job.state
+        if job.name not in self._held:
+            lease = None
+            with self._tolerate_storage_errors():
+                lease = self.membership.claim_lease(job.name)
+            if lease is None:
+                return None
+            self._claimable_count -= 1
+            self._held[job.name] = held = HeldJob(job, self._journal, lease)
+            self._fetch_job(held)
+        if job.state != state:
+            return None
+        if task.kind == "job":
+            self._require_same_data(job)
+            self._held[job.name].attempt_id = uuid.uuid4().hex
+        return super()._acquire_job(job, self.create_task(task.kind, job.directory, job))
+
+    def _fetch_job(self, held: HeldJob) -> None:
+        job = held.job
+        self._load_shared_job(job)
+        if job.continuation.action == "keep":
+            return
+        sources = [job, *filter(None, [self.originals.get(job.name)])]
+        source = next(filter(has_entry, map(self._get_shared_directory, sources)), None)
+        _reset_job(job, self.local_directory / layout.JOB_DIRECTORY / job.name)
+        shutil.rmtree(job.directory, ignore_errors=True)
+        job.directory.mkdir(parents=True)
+        if source:
+            fetch_job(source, job.directory)
+        super()._open_job(job)
+        if job.state != "pending":
+            self._accept_complete_job(job)
+        elif checkpoint_directory := held.inherit_checkpoint():
+            self.adopt_checkpoint(job, checkpoint_directory)
+            held.skip_inherited_files()
+        held.is_local = True
+
+    def _skip_job(self, job: ScheduledJob, reason: str) -> None:
+        raise InputError(f"job {job.name}: {reason}")
+
+    def _require_same_data(self, job: ScheduledJob) -> None:
+        """The job is not to blame, and another command may have the right file."""
+        current = job.inputs | describe_inputs(job.scenario, {})
+        require_same_inputs(job.inputs, current, f"job {job.name}", "Restore them to continue.")
+
+    def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
+        held = self._held[job.name]
+        if held.is_stopping and result.outcome != "completed":
+            job.state = "pending"
+            return
+        if result.is_disk_full:
+            raise DiskFullError(f"job {job.name}: {result.reason}")
+        self._require_same_data(job)
+        super()._end_attempt(job, result)
+        held.is_stopping = held.is_handed_over = False
+
+    def _end_verification(self, job: ScheduledJob, result: TaskResult) -> None:
+        if result.is_system_error or result.is_disk_full:
+            raise OSError(f"job {job.name} cannot be verified: {result.reason}")
+        super()._end_verification(job, result)
+
+    def _update_held_job(self, held: HeldJob) -> None:
+        job = held.job
+        is_transferring = held.is_transferring()
+        task = next((task for task, other in self._active.items() if other is job), None)
+        if not self._journal.state.is_held(held.lease):
+            if is_transferring or (not held.is_stopping and self._claim_again(held)):
+                return
+            if task is None:
+                self._drop_job(held)
+            elif not held.is_stopping and task.kind == "job":
+                self.cancel_task(task)
+            held.is_stopping = True
+            return
+        is_saved = not (job.directory / layout.CHECKPOINT_REQUEST_FILE).exists()
+        if task and task.kind == "job" and held.is_handed_over and is_saved:
+            held.is_stopping, held.is_handed_over = True, False
+            self.cancel_task(task)
+        if is_transferring or not held.can_transfer():
+            return
+        has_ended = task is None and (job.state == "ended" or held.is_stopping)
+        if has_ended and _is_complete(job.summary):
+            self._publish_result(held)
+        elif job.state != "verifying" and held.has_new_checkpoint():
+            require_pinned_files(self.generation, job)
+            held.start_checkpoint_transfer()
+        elif has_ended and job.summary and job.state == "ended":
+            self._publish_failure(held, str(job.summary.get("reason")))
+        elif has_ended:
+            self._release_job(held)
+
+    def _claim_again(self, held: HeldJob) -> bool:
+        """Keep a job whose lease has expired, if it is still free and without a later result."""
+        state, name = self._journal.state, held.job.name
+        result = state.results.get(name)
+        if name in state.leases or (result and result.epoch >= held.lease.epoch):
+            return False
+        if lease := self.membership.claim_lease(name):
+            held.assign_lease(lease)
+            if held.is_local:
+                held.inherit_checkpoint()
+        return lease is not None
+
+    def _publish_result(self, held: HeldJob) -> None:
+        job = held.job
+        if held.is_local and not held.has_result:
+            require_pinned_files(self.generation, job)
+            if not (job.verdict and job.verdict.passed) and (
+                defect := find_result_defect(self._get_shared_directory(job), job.directory)
+            ):
+                self._publish_failure(held, f"its result {defect}", has_records=False)
+                return
+            held.has_result = True
+        if held.is_local and not held.is_staged:
+            held.start_result_transfer()
+            return
+        has_verdict = job.verdict is not None and (job.directory / layout.VERDICT_FILE).exists()
+        self._append_result(held, has_verdict)
+
+    def _publish_failure(self, held: HeldJob, reason: str, has_records: bool = True) -> None:
+        """The first may be the machine's fault. No failure replaces a job's directory."""
+        job = held.job
+        if not self._journal.state.failures.get(job.name):
+            job.restart_reasons.append(f"it failed: {reason}")
+            self._release_job(held, reason)
+        elif has_records and not held.is_staged and not has_entry(self._get_shared_directory(job)):
+            held.start_result_transfer()
+        else:
+            has_verdict = held.is_staged and (job.directory / layout.VERDICT_FILE).exists()
+            self._append_result(held, has_verdict, reason)
+
+    def _append_result(self, held: HeldJob, has_verdict: bool, failure: str = "") -> None:
+        job, lease, verdict = held.job, held.lease, held.job.verdict
+        result = Published(lease.command_id, job.name, lease.epoch, has_verdict, failure)
+        if self._journal.append_entry(result):
+            self.has_published = True
+            self._drop_job(held)
+            self.membership.install_results()
+            remove_superseded_files(self._sweep_directory, result)
+            self._accept_result(job, result)
+            if verdict and not failure:  # That of a verification which failed has no file.
+                job.state, job.verdict = "ended", verdict
+
+    def _release_job(self, held: HeldJob, failure: str = "") -> None:
+        lease = held.lease
+        self._journal.append_entry(Released(lease.command_id, lease.job_name, lease.epoch, failure))
+        self._drop_job(held)
+
+    def _drop_job(self, held: HeldJob) -> None:
+        job = held.job
+        del self._held[job.name]
+        self._unlock_job(job)
+        if held.is_local:
+            shutil.rmtree(job.directory, ignore_errors=True)
+        _reset_job(job, self._get_shared_directory(job))
+        job.state, job.attempt_count, self._applied_position = "leased", 0, None
+
+    def _apply_journal(self) -> None:
+        """Derive the state of each job that this command does not hold."""
+        state, position = (
+            self._journal.state,
+            (self.membership.command_id, self._journal.entry_count),
+        )
+        if position == self._applied_position:
+            return
+        self.membership.install_results()
+        for lease in list(state.leases.values()):  # An append can fail after it has had its effect.
+            if lease.command_id == self.membership.command_id and lease.job_name not in self._held:
+                self._journal.append_entry(Released(lease.command_id, lease.job_name, lease.epoch))
+                return
+        for job in self.jobs:
+            result = state.results.get(job.name) if job.name in state.ended_names else None
+            if job.name in self._held:
+                continue
+            if job.name in state.leases:
+                job.state = "leased"
+            elif result and result != self._accepted_results.get(job.name):
+                self._accept_result(job, result)
+            elif job.state == "leased":
+                _reset_job(job, job.directory)
+        self._applied_position = position
+
+    def _accept_result(self, job: ScheduledJob, result: Published) -> None:
+        summary = Run(job.directory).summary if has_entry(job.directory) else None
+        _reset_job(job, job.directory)
+        if result.failure and not (summary and summary.get("reason") == result.failure):
+            job.state, job.summary = "ended", create_failure_summary(result.failure)
+        elif summary:  # Otherwise the user has deleted the job, to run it again.
+            self._accept_summary(job, summary, result.has_verdict)
+            self._record_cpu_time(job)
+        self._accepted_results[job.name] = result
+
+    def _balance_jobs(self) -> None:
+        own, others = self.membership.measure_loads(counts_starting=True)
+        open_count = sum(job.state != "ended" or job.name in self._held for job in self.jobs)
+        if time.monotonic() >= self._claim_s:
+            self._claimable_count = count_claimable_jobs(own, others, open_count)
+        if not should_hand_over(*self.membership.measure_loads(counts_starting=False)):
+            self._imbalance_s = math.inf
+            return
+        self._imbalance_s = min(self._imbalance_s, time.monotonic())
+        if any(job.state == "pending" for job in self.jobs) or any(
+            held.is_handed_over or held.is_stopping for held in self._held.values()
+        ):
+            return
+        candidates = [
+            held
+            for held in self._held.values()
+            if held.job.state == "running" and held.job.size and not held.job.size.is_central
+        ]
+        if candidates and time.monotonic() - self._imbalance_s >= self._delay_s:
+            (candidates[-1].job.directory / layout.CHECKPOINT_REQUEST_FILE).touch()
+            candidates[-1].is_handed_over = True
+
+    def _describe_own_activity(self) -> Activity:
+        jobs = [held.job for held in self._held.values()]
+        open_jobs = (job for job in self.jobs if job.state != "ended" and job.size)
+        job = next((job for job in open_jobs if job.name not in self._held), None)
+        return Activity(
+            has_room=job is None
+            or self.executor.has_capacity(self.create_task("job", job.directory, job)),
+            is_starting=False,
+            jobs={job.name: _describe_job(job) for job in jobs},
+        )
+
+    def _is_finished(self) -> bool:
+        """Whichever command first finds that all jobs have ended writes the table and the report."""
+        state = self._journal.state
+        if self._held or self._active or any(job.state != "ended" for job in self.jobs):
+            return False
+        if self._applied_position != (self.membership.command_id, self._journal.entry_count):
+            return False
+        if REPORT_LEASE in state.ended_names and (
+            state.results[REPORT_LEASE].has_verdict or not self.report
+        ):
+            self.report_path = self._sweep_directory / layout.REPORT_FILE if self.report else None
+            return True
+        if REPORT_LEASE not in state.leases:
+            with self._tolerate_storage_errors():
+                self._publish_report()
+        return False
+
+    def _publish_report(self) -> None:
+        membership, journal = self.membership, self._journal
+        if (lease := membership.claim_lease(REPORT_LEASE, journal.entry_count)) is None:
+            return
+        membership.remove_drafts(layout.RESULTS_FILE)
+        content = encode_table(format_rows(self.jobs))
+        while not membership.publish_file(layout.RESULTS_FILE, content):
+            if not journal.state.is_held(lease) or self._has_unseen_changes():
+                return
+        try:
+            if self.report:
+                self.write_report(self._sweep_directory)
+        except JobError as error:
+            if journal.state.failures.get(REPORT_LEASE):
+                raise
+            journal.append_entry(Released(lease.command_id, REPORT_LEASE, lease.epoch, str(error)))
+            return
+        membership.remove_superseded_files()
+        journal.read_entries()
+        if not self._has_unseen_changes():
+            entry = Published(lease.command_id, REPORT_LEASE, lease.epoch, self.report)
+            journal.append_entry(entry, journal.entry_count)
+
+    def _has_unseen_changes(self) -> bool:
+        """Return whether a new command has claimed a job that had ended, to run it again."""
+        state = self._journal.state
+        return any(
+            job.name in state.leases
+            or (
+                job.name in state.ended_names
+                and state.results[job.name] != self._accepted_results.get(job.name)
+            )
+            for job in self.jobs
+        )
+
+    @contextlib.contextmanager
+    def _tolerate_storage_errors(self, held: HeldJob | None = None) -> Iterator[None]:
+        """Raise StorageUnavailableError if they have lasted for `runtime.cluster_timeout_s`."""
+        try:
+            yield
+        except (OSError, InputError) as error:
+            if not _is_shared_storage_error(error, self.local_directory):
+                raise
+            now_s, (first_s, last_s) = time.monotonic(), self._error_times_s
+            if now_s - last_s > self.membership.lease_timeout_s:
+                first_s = now_s
+                _logger.warning("Waiting for %s: %s", self._sweep_directory, error)
+            self._error_times_s, self._claimable_count = (first_s, now_s), 0
+            if held:
+                held.retry_s = now_s + self._delay_s
+            if now_s - first_s > (timeout_s := self.jobs[0].scenario.runtime.cluster_timeout_s):
+                raise StorageUnavailableError(
+                    f"{self._sweep_directory} has failed for runtime.cluster_timeout_s = "
+                    f"{timeout_s:g}: {error}"
+                ) from error
+
+    def _get_shared_directory(self, job: ScheduledJob) -> Path:
+        return self._sweep_directory / layout.JOB_DIRECTORY / job.name
+
+
+def _reset_job(job: ScheduledJob, directory: Path) -> None:
+    job.directory, job.state, job.summary, job.verdict = directory, "pending", None, None
+
+
+def _is_complete(summary: dict[str, object] | None) -> bool:
+    return summary is not None and summary.get("status") in COMPLETE_STATUSES
+
+
+def _is_shared_storage_error(error: Exception, local_directory: Path) -> bool:
+    if isinstance(error, FileNotFoundError):
+        return not Path(error.filename or "").is_relative_to(local_directory)
+    return is_caused_by_storage(error)
+
+
+def _describe_job(job: ScheduledJob) -> dict[str, object]:
+    status: dict[str, object] = {}
+    with contextlib.suppress(InputError, OSError):
+        status = Run(job.directory).status or {}
+    states = {"pending": "starting", "verifying": "verifying", "ended": "publishing"}
+    return status | {"state": states.get(job.state, "running"), "processes": []}
