@@ -17,6 +17,10 @@ class InputError(ValueError):
     """The user's input is invalid (exit status 2). The message names the file, key and value."""
 
 
+class InfeasibleError(InputError):
+    """Each value is valid, but together they give no working system. A sweep runs its other jobs."""
+
+
 class JobError(RuntimeError):
     """A job cannot continue (exit status 1). The message gives the reason."""
 

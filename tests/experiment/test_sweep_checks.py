@@ -1,11 +1,12 @@
 """A sweep checks each job with its own settings, before any is trained."""
 
+import csv
 import shutil
 
 import pytest
 from tests.experiment.releases import resume_sweep
 
-from orbitsplit import InputError
+from orbitsplit import InputError, run_sweep
 from orbitsplit.experiment import sweep_checks
 
 CENTRAL_JOBS = 'training.scheme = "central"\nmodel.hidden_units = [2048]\n[grid]\nseed = [1, 2]\n'
@@ -26,9 +27,8 @@ def count_version_bytes(directory):
     [
         'energy.deplete_batteries = true\ngrid."energy.battery_wh" = [1, 1e-9]\n',
         'stop.target_value = 0.01\ngrid."stop.target_metric" = ["auroc_1", "auroc_2"]\n',
-        'links.crosslink_kbit_s = 1000\ngrid."links.crosslink_range_km" = [9000, 100]\n',
     ],
-    ids=["energy", "stop", "replica_set"],
+    ids=["energy", "stop"],
 )
 def test_invalid_job_refuses_the_sweep_before_any_training(tables, tmp_path):
     with pytest.raises(InputError, match=r"^job "):
@@ -45,14 +45,46 @@ def test_large_sweep_checks_every_swept_value_before_any_training(tmp_path, monk
     assert not (tmp_path / "sweep").exists()
 
 
-def test_late_check_refuses_the_sweep_and_keeps_the_started_jobs(tmp_path, monkeypatch):
+def test_late_check_fails_its_job_and_stops_no_other(tmp_path, monkeypatch):
     monkeypatch.setattr(sweep_checks, "FIRST_CHECK_COUNT", 1)
-    tables = "data.replacement = false\nstop.max_versions = 1\n[grid]\nseed = [3, {}]\n"
-    with pytest.raises(InputError, match=r"^job seed-4: data\.replacement.*started are kept"):
-        resume_sweep(tmp_path / "sweep", tables=tables.format(4))
-    assert [path.name for path in tmp_path.glob("sweep/jobs/*")] == ["seed-3"]
-    (row,) = resume_sweep(tmp_path / "sweep", tables=tables.format("")).rows
-    assert row["status"] == "finished"
+    tables = "data.replacement = false\nstop.max_versions = 1\n[grid]\nseed = [3, 4]\n"
+    valid, invalid = resume_sweep(tmp_path / "sweep", tables=tables).rows
+    assert (valid["status"], invalid["status"]) == ("finished", "failed")
+    assert invalid["reason"].startswith("data.replacement")
+
+
+@pytest.mark.parametrize("first_check_count", [1, 64])
+def test_infeasible_points_are_rows_with_their_reasons(
+    repository_directory, tmp_path, monkeypatch, first_check_count
+):
+    monkeypatch.setattr(sweep_checks, "FIRST_CHECK_COUNT", first_check_count)
+    path = tmp_path / "sweep.toml"
+    path.write_text(
+        f'base = "{repository_directory}/tests/scenarios/ground.toml"\nstop.max_versions = 1\n'
+        "[variants.feasible]\n"
+        "[variants.staleness]\nround.max_staleness_versions = 0\n"
+        "[variants.buffer]\nconstellation.buffer_bytes = 100\n"
+        "[variants.no_pass]\nconstellation.min_elevation_deg = 89\n"
+    )
+    causes = ["excludes region", "cannot hold one payload", "no relay ever sees"]
+    for _ in range(2):  # The second command finds only the infeasible jobs incomplete.
+        result = run_sweep(path, tmp_path / "sweep", process_limit=1)
+        with (tmp_path / "sweep/results.csv").open() as stream:
+            feasible, *rows = csv.DictReader(stream)
+        assert (feasible["status"], feasible["verified"].lower()) == ("finished", "true")
+        for row, cause in zip(rows, causes, strict=True):
+            assert row["status"] == "failed"
+            assert row["reason"].startswith("infeasible: ")
+            assert cause in row["reason"]
+            assert cause in result.report_path.read_text()
+
+
+def test_sweep_without_a_feasible_job_is_refused(tmp_path):
+    with pytest.raises(InputError, match=r"^job seed-1: infeasible: links\.crosslink_kbit_s"):
+        resume_sweep(
+            tmp_path / "sweep", tables="links.crosslink_kbit_s = 0.01\ngrid.seed = [1, 2]\n"
+        )
+    assert not (tmp_path / "sweep").exists()
 
 
 def test_jobs_with_late_checks_get_their_sizes_and_results(tmp_path, monkeypatch):

@@ -46,7 +46,7 @@ from orbitsplit.contacts.sources import (
 )
 from orbitsplit.contacts.splits import is_split
 from orbitsplit.contacts.writers import write_plan
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InfeasibleError
 from orbitsplit.fleet.geodesy import IntArray
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.stations import load_stations
@@ -490,7 +490,7 @@ def build_contact_plan(
     is_onboard = scenario.fleet.is_onboard()
     durations_us = _list_pass_durations(blocks, is_onboard)
     if len(durations_us) == 0 and not links.always_connected:
-        raise InputError(_explain_missing_passes(scenario, relays))
+        raise InfeasibleError(_explain_missing_passes(scenario, relays))
     window_us = round(np.median(durations_us)) if len(durations_us) else FALLBACK_PASS_WINDOW_US
     window_us = min(window_us, MAX_PASS_WINDOW_US)
     if links.always_connected:

@@ -81,6 +81,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     resume: bool = False
     stored_directory: str = ""  # For a check: the job that the scenario would continue.
     archive_directory: str = ""  # For `unpack`: the parts of a run, from a cluster's worker.
+    simulated_s: float | None = None  # For a plan: how long its protocol runs.
     is_in_sweep: bool = False
     is_verified: bool = False  # For a job: a long one is verified as it runs.
     process_limit: int | None = None
@@ -114,6 +115,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     inspection: Inspection | None = None  # For a check with a `stored_directory`.
     report_path: str | None = None
     is_preempted: bool = False
+    is_infeasible: bool = False  # For invalid input: it raised `InfeasibleError`.
     is_system_error: bool = False  # For a failed task: a system call failed, such as a write.
     is_disk_full: bool = (
         False  # The cause of its failure or refusal, or of its job's failed summary.

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InfeasibleError
 from orbitsplit.experiment.capacity import (
     Resources,
     check_disk_space,
@@ -38,7 +38,7 @@ MAX_TRAINING_DAY_COUNT = 100  # Sensors' moves are computed this far ahead.
 
 def check_training_duration(world: World) -> None:
     if world.timing.max_training_us > MAX_TRAINING_DAY_COUNT * 86400 * SECOND_US:
-        raise InputError(
+        raise InfeasibleError(
             f"a relay's training can last longer than the limit of {MAX_TRAINING_DAY_COUNT} "
             f"simulated days; raise links.sensor_kbit_s (the slowest sensor has "
             f"{world.sensors.kbit_s.min():g}), or lower round.step_timeout_s, "
@@ -73,16 +73,16 @@ def explain_short_step_timeout(world: World) -> str | None:
 
 
 def check_new_job(world: World) -> None:
-    """Raise InputError if the job could never commit a version. A run that has begun may finish."""
+    """Raise InfeasibleError if the job could never commit a version. A run that has begun may finish."""
     if reason := explain_short_step_timeout(world):
-        raise InputError(reason)
+        raise InfeasibleError(reason)
     check_crosslinks(world)
     if world.node_table.has_carriers:
         refuse_exclusion(world.scenario, explain_excluded_regions(world, forecast_regions(world)))
 
 
 def check_replica_set(world: World) -> None:
-    """Raise InputError if no satellite has routes to enough others for the first replica set."""
+    """Raise InfeasibleError if no satellite has routes to enough others for the first replica set."""
     scenario, satellites = world.scenario, set(world.node_table.core_nodes)
     other_count = REPLICA_COUNT - 1
     if (
@@ -100,14 +100,14 @@ def check_replica_set(world: World) -> None:
         else f"raise links.crosslink_range_km = {scenario.links.crosslink_range_km:g}, "
         "constellation.altitude_km or the number of satellites"
     )
-    raise InputError(
+    raise InfeasibleError(
         f"no {REPLICA_COUNT} satellites can reach each other over crosslinks at the start, so no "
         f"round can be replicated; {remedy}, or add ground stations (docs/ground.md)"
     )
 
 
 def check_crosslinks(world: World) -> None:
-    """Raise InputError if the crosslinks cannot carry a new job's replication."""
+    """Raise InfeasibleError if the crosslinks cannot carry a new job's replication."""
     check_replica_set(world)
     check_crosslink_rate(
         world.scenario,

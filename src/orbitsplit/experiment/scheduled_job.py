@@ -45,6 +45,7 @@ class ScheduledJob:
     settings: dict[str, object] = field(default_factory=dict)
     size: JobSize | None = None
     is_checked: bool = True  # A sweep's job waits for the check that finds its `size`.
+    refusal: str = ""  # From that check. The job then fails with this reason, without a process.
     # With `--join`, a job is `leased` while another command has it, or this one publishes it.
     state: Literal["pending", "running", "leased", "verifying", "ended"] = "pending"
     summary: dict[str, Any] | None = None

@@ -144,7 +144,7 @@ class Scheduler:
         """Return when every job has ended. Jobs that are already complete are not run again.
 
         The report's figures of `sweep_directory` are drawn while the last jobs are verified. The
-        remaining `checks` run beside the jobs, and raise InputError for an invalid one.
+        remaining `checks` run beside the jobs, and raise JobError if those cannot fit the disk.
         """
         self._has_large_model = any(job.size and job.size.shares_blobs for job in self.jobs)
         key_indices: dict[str, int] = {}  # by `hosts_key`, in order of appearance
@@ -297,7 +297,7 @@ class Scheduler:
     def _accept_check(self, checks: SweepChecks, result: TaskResult) -> None:
         try:
             checks.accept_result(result)
-        except InputError:
+        except JobError:
             self.executor.save_checkpoints()
             raise
 
@@ -379,12 +379,12 @@ class Scheduler:
                 if job.state != state or job.name in active_names or not self._is_available(job):
                     continue
                 offer = self.create_task("job" if kind == "job" else "verify", job.directory, job)
-                if not self.executor.has_capacity(offer):
+                if not (job.refusal or self.executor.has_capacity(offer)):
                     break
                 if (task := self._acquire_job(job, offer)) is None:
                     continue
                 if kind == "job":
-                    reason = self._input_monitors[job.name].find_change()
+                    reason = job.refusal or self._input_monitors[job.name].find_change()
                     if reason and job.stored.summary and job.continuation.action == "extend":
                         if not self.is_sweep:
                             raise InputError(f"{job.directory}: {reason}")

@@ -23,7 +23,7 @@ from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.result_table import ResultTable
 from orbitsplit.experiment.scheduled_job import ProgressCallback
 from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, Scheduler, fit_process_limit
-from orbitsplit.experiment.sweep_checks import SweepChecks
+from orbitsplit.experiment.sweep_checks import SweepChecks, require_feasible_job
 from orbitsplit.experiment.sweep_record import (
     JobRecord,
     SweepResult,
@@ -52,10 +52,10 @@ def run_sweep(
     join: bool = False,
     progress_callback: ProgressCallback | None = None,
 ) -> SweepResult:
-    """Run the jobs that `output_directory` does not yet hold. A failed job stops no other.
+    """Run the jobs that `output_directory` does not yet hold. A failed or infeasible job stops no other.
 
-    Raises InputError if a job's scenario is invalid, or if `output_directory` holds anything but a
-    sweep. No new directory stays behind, unless a large sweep has started before that job's check.
+    Raises InputError if a job's scenario is invalid, if no job is feasible, or if `output_directory`
+    holds anything but a sweep. No new directory then stays behind.
     An earlier sweep may gain jobs or keys, and its
     incomplete jobs may change. It cannot lose a job, or change the inputs of a complete one except
     to raise a limit or target of `[stop]`, which extends that job. With `use_snapshot`, all jobs run
@@ -125,6 +125,7 @@ def run_sweep(
             executor, scheduler.create_scenario_task, pending_jobs, not cluster, directory
         )
         checks.check_first_jobs()
+        require_feasible_job(scheduler.jobs)
         scheduler.inspect_jobs()
         output.is_disposable = False
         remove_temporary_files(directory)

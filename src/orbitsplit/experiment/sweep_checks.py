@@ -1,6 +1,7 @@
 """Builds the world of each job of a sweep, which finds invalid input and the job's size.
 
 A large sweep starts once a sample of its jobs is checked. The other checks run beside the first jobs.
+A job that is infeasible, or that a late check refuses, gets a `refusal` and stops no other.
 """
 
 from collections import deque
@@ -9,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import (
     check_disk_space,
     check_memory,
@@ -24,7 +25,7 @@ from orbitsplit.scenario import SEED_KEYS
 
 FIRST_CHECK_COUNT = 64
 LATE_CORE_FRACTION = 0.5  # for the checks beside this machine's jobs
-LATE_REFUSAL = "The jobs that had started are kept; correct the sweep and repeat the command."
+LATE_REFUSAL = "The jobs that had started are kept; make room and repeat the command."
 
 
 class SweepChecks:
@@ -79,7 +80,10 @@ class SweepChecks:
         self._executor.prepare_jobs(replace(task, pending_count=len(self._jobs)))
         results = run_tasks(self._executor, [*contact_tasks, *check_tasks])
         for job, task in zip(jobs, check_tasks, strict=True):
-            self._accept_check(job, results[task])
+            try:
+                self._accept_check(job, results[task])
+            except InputError as error:
+                raise InputError(f"job {job.name}: {error}") from error
         self._check_disk_space()
 
     def start_tasks(self) -> None:
@@ -92,7 +96,7 @@ class SweepChecks:
             self._executor.start_task(task)
 
     def accept_result(self, result: TaskResult) -> None:
-        """Take the result of a task of `start_tasks`. Raise InputError like `check_first_jobs`."""
+        """Take the result of a task of `start_tasks`. Raise JobError if the jobs cannot fit the disk."""
         job = self._running.pop(result.task)
         count = self._attempt_counts[job.name] = self._attempt_counts.get(job.name, 0) + 1
         if result.outcome == "lost" and not result.is_preempted and count < MAX_ATTEMPT_COUNT:
@@ -100,31 +104,39 @@ class SweepChecks:
             return
         try:
             self._accept_check(job, result)
+        except InputError as error:
+            job.refusal = str(error)
+        try:
             if self.is_complete:
                 self._check_disk_space()
         except InputError as error:
-            raise InputError(f"{str(error).rstrip('.')}. {LATE_REFUSAL}") from error
+            raise JobError(f"{str(error).rstrip('.')}. {LATE_REFUSAL}") from error
 
     def _create_check(self, job: ScheduledJob) -> Task:
         return replace(self._create_task("check", job), resume=job.continuation.is_replayed)
 
     def _accept_check(self, job: ScheduledJob, result: TaskResult) -> None:
         job.size, job.is_checked = result.size, True  # A job of unknown size runs alone.
-        try:
-            if result.outcome == "invalid_input":
-                require_completion(result)
-            if job.size and self._is_local:
-                check_memory(job.size, self._machine)
-        except InputError as error:
-            raise InputError(f"job {job.name}: {error}") from error
+        if result.is_infeasible:
+            job.refusal = f"infeasible: {result.reason}"
+        elif result.outcome == "invalid_input":
+            require_completion(result)
+        elif job.size and self._is_local:
+            check_memory(job.size, self._machine)
         stored_byte_count = count_job_bytes(job.directory) if job.continuation.is_replayed else 0
         self._disk_byte_counts[job.name] = max(result.disk_byte_count - stored_byte_count, 0)
 
     def _check_disk_space(self) -> None:
         """Each job also checks the room for itself, and for its temporary files, as it starts."""
         jobs = [job for job in self._jobs if job.is_checked and job.state == "pending"]
-        byte_count = sum(self._disk_byte_counts[job.name] for job in jobs)
+        byte_count = sum(self._disk_byte_counts.get(job.name, 0) for job in jobs)
         check_disk_space(self._output_directory, byte_count, f"{len(jobs):,} jobs")
+
+
+def require_feasible_job(jobs: Sequence[ScheduledJob]) -> None:
+    """Raise InputError if the checks have refused all of `jobs`, so that nothing would run."""
+    if all(job.refusal for job in jobs):
+        raise InputError(f"job {jobs[0].name}: {jobs[0].refusal}")
 
 
 def order_checks(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:

@@ -2,7 +2,7 @@
 
 import math
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InfeasibleError
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.units import to_seconds
 
@@ -45,13 +45,13 @@ def explain_insufficient_rate(
 def check_crosslink_rate(
     scenario: Scenario, version_byte_count: int, pass_window_us: int, plan_kbit_s: float
 ) -> None:
-    """Raise InputError for an insufficient rate, unless `links.allow_insufficient_rate`."""
+    """Raise InfeasibleError for an insufficient rate, unless `links.allow_insufficient_rate`."""
     reason = explain_insufficient_rate(scenario, version_byte_count, pass_window_us, plan_kbit_s)
     if reason and not scenario.links.allow_insufficient_rate:
-        raise InputError(reason)
+        raise InfeasibleError(reason)
 
 
 def refuse_exclusion(scenario: Scenario, reason: str | None) -> None:
-    """Raise InputError if there is a `reason` why carriers exclude a region, and inputs are strict."""
+    """Raise InfeasibleError if there is a `reason` why carriers exclude a region, and inputs are strict."""
     if reason and scenario.runtime.strict_inputs and scenario.training.scheme != "central":
-        raise InputError(f"{reason}. With runtime.strict_inputs = false, the job runs anyway")
+        raise InfeasibleError(f"{reason}. With runtime.strict_inputs = false, the job runs anyway")

@@ -14,7 +14,7 @@ Without `round.handoff`, a rotation closes any round that holds a contribution. 
 an empty round leaves all uploads in the queue while a reservation is due and its upload is not there.
 """
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InfeasibleError
 from orbitsplit.protocol.aggregation.closing import CloseSchedule
 from orbitsplit.protocol.aggregation.commit_plugin import (
     BufferedContribution,
@@ -32,7 +32,9 @@ def check_buffer_size(environment: Environment) -> None:
     """A relay trains once on each version, so a larger buffer would never fill."""
     size, relay_count = environment.scenario.round.buffer_size, environment.relays.count
     if environment.scenario.round.commit_rule == "buffer" and size > relay_count:
-        raise InputError(f"round.buffer_size = {size} exceeds the fleet's {relay_count} relays")
+        raise InfeasibleError(
+            f"round.buffer_size = {size} exceeds the fleet's {relay_count} relays"
+        )
     scenario = environment.scenario
     count = scenario.round.get_contribution_count(relay_count)
     if count is None or scenario.round.commit_deadline:
@@ -40,7 +42,7 @@ def check_buffer_size(environment: Environment) -> None:
     homes = environment.sensors.home_relay[environment.partition.clip_counts > 0]
     is_fixed = not (scenario.mobility.mobile_fraction or scenario.mobility.trace_path)
     if is_fixed and (holder_count := len(set(homes.tolist()))) < count:
-        raise InputError(
+        raise InfeasibleError(
             f"with round.commit_deadline = false, a round waits for {count} contributions, but "
             f"only {holder_count} relays have a sensor with clips"
         )

@@ -2,7 +2,7 @@
 
 from orbitsplit.contacts.carrier_routes import CarrierRoutes
 from orbitsplit.contacts.plan import ContactPlan
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InfeasibleError
 from orbitsplit.learning.learner import Learner
 from orbitsplit.protocol.timing import Timing, get_max_latency_us
 from orbitsplit.scenario import Scenario
@@ -19,7 +19,7 @@ def build_carrier_routes(
         return None
     payload_byte_count = learner.max_update_byte_count
     if scenario.constellation.buffer_bytes < payload_byte_count:
-        raise InputError(
+        raise InfeasibleError(
             f"constellation.buffer_bytes = {scenario.constellation.buffer_bytes} cannot hold one "
             f"payload of {payload_byte_count:,} bytes"
         )
