@@ -96,6 +96,10 @@ def print_plan(
     job_name: Annotated[
         str | None, typer.Option("--job", metavar="NAME", help="Only this job of a sweep.")
     ] = None,
+    simulate_s: Annotated[
+        float | None,
+        typer.Option(metavar="S", help="Also run the protocol for S simulated seconds."),
+    ] = None,
     process_limit: ProcessLimit = None,
     as_json: JsonFlag = False,
 ) -> None:
@@ -111,18 +115,19 @@ def print_plan(
     from orbitsplit.scenario import is_sweep_file
 
     format_text = format_preview
+    options: dict[str, Any] = {"process_limit": process_limit, "simulate_s": simulate_s}
     with (
         divert_standard_output(as_json),
         show_elapsed_time("Computing the contact plan and the estimates"),
     ):
         if job_name is not None:
             scenario = load_job_scenario(path, job_name, overrides or ())
-            preview = plan_job(scenario, process_limit=process_limit)
+            preview = plan_job(scenario, **options)
         elif is_sweep_file(path):
-            preview = plan_sweep(path, overrides=overrides or (), process_limit=process_limit)
+            preview = plan_sweep(path, overrides=overrides or (), **options)
             format_text = format_sweep_preview
         else:
-            preview = plan_job(path, overrides=overrides or (), process_limit=process_limit)
+            preview = plan_job(path, overrides=overrides or (), **options)
     print(_format_json(preview) if as_json else format_text(preview))
 
 

@@ -49,6 +49,7 @@ from orbitsplit.user_code.task_workspace import write_plan
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
 
+MAX_SIMULATED_S = 366 * 86400  # of `plan --simulate-s`
 PathLike = str | os.PathLike[str]
 
 
@@ -151,21 +152,35 @@ def run_job(
 
 
 def plan_job(
-    scenario: Scenario | PathLike, *, overrides: Overrides = (), process_limit: int | None = None
+    scenario: Scenario | PathLike,
+    *,
+    overrides: Overrides = (),
+    process_limit: int | None = None,
+    simulate_s: float | None = None,
 ) -> dict[str, Any]:
-    """Return the dry run of `orbitsplit plan --json`: passes, gaps, skew, bytes and memory."""
+    """Return the dry run of `orbitsplit plan --json`: passes, gaps, skew, bytes and memory.
+
+    With `simulate_s`, the protocol also runs for that many simulated seconds, without training.
+    """
     scenario = _resolve_scenario(scenario, overrides)
-    preview = plan_scenarios({"": scenario}, process_limit)[""]
+    preview = plan_scenarios({"": scenario}, process_limit, simulate_s)[""]
     for reason in preview.get("ground", {}).get("reasons", ()):
         refuse_exclusion(scenario, reason)
     return preview
 
 
 def plan_scenarios(
-    scenarios: Mapping[str, Scenario], process_limit: int | None
+    scenarios: Mapping[str, Scenario], process_limit: int | None, simulate_s: float | None = None
 ) -> dict[str, dict[str, Any]]:
-    """Return the dry runs by job name, computed in parallel. An error gives a non-empty name."""
+    """Return the dry runs by job name, computed in parallel. An error gives a non-empty name.
+
+    An infeasible job with a name has only the key `infeasible`, with the reason.
+    """
     check_process_limit(process_limit)
+    if simulate_s is not None and not 0 < simulate_s <= MAX_SIMULATED_S:
+        raise InputError(
+            f"--simulate-s {simulate_s:g}: expected more than 0 and at most {MAX_SIMULATED_S:,}"
+        )
     with (
         contextlib.closing(LocalExecutor()) as executor,
         tempfile.TemporaryDirectory(prefix="orbitsplit-plan-") as cache_directory,
@@ -184,14 +199,17 @@ def plan_scenarios(
                 cache_directory=cache_directory,
                 hang_timeout_s=scenario.runtime.hang_timeout_s,
                 process_limit=process_limit,
+                simulated_s=simulate_s,
             )
         results = run_tasks(executor, tasks.values())
+        plans: dict[str, dict[str, Any]] = {}
         for name, task in tasks.items():
+            if name and results[task].is_infeasible:
+                plans[name] = {"infeasible": results[task].reason}
+                continue
             require_completion(results[task], f"job {name}: " if name else "")
-        return {
-            name: read_json(Path(task.directory, PLAN_FILE), dict[str, Any])
-            for name, task in tasks.items()
-        }
+            plans[name] = read_json(Path(task.directory, PLAN_FILE), dict[str, Any])
+        return plans
 
 
 def create_executor(cluster: str | None, verify: bool) -> Executor:

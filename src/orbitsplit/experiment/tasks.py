@@ -20,6 +20,7 @@ from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import (
+    InfeasibleError,
     InputError,
     JobError,
     MachineFullError,
@@ -159,7 +160,11 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
 
 def _convert_error(task: Task, error: Exception, outcome: TaskOutcome = "failed") -> TaskResult:
     failure = create_failure(task, str(error), outcome)
-    return msgspec.structs.replace(failure, is_disk_full=is_caused_by_full_disk(error))
+    return msgspec.structs.replace(
+        failure,
+        is_disk_full=is_caused_by_full_disk(error),
+        is_infeasible=isinstance(error, InfeasibleError),
+    )
 
 
 def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> TaskResult:
@@ -193,7 +198,10 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "plan":
             from orbitsplit.experiment.preview.job import preview_scenario
 
-            preview = preview_scenario(_load_task_scenario(task), task.process_limit, machine)
+            scenario, cache_directory = _load_task_scenario(task), Path(task.cache_directory)
+            preview = preview_scenario(
+                scenario, task.process_limit, machine, task.simulated_s, cache_directory
+            )
             write_json(directory / PLAN_FILE, preview)
         case "job":
             summary = _execute_job_task(task, machine, hosts_directory)

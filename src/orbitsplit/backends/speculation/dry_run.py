@@ -1,14 +1,14 @@
 """Simulates a job without its training, to learn its plans and manifests in advance.
 
 No size or time depends on a computed value, so placeholders give the job's own timeline. It ends
-at whatever it does not model, and writes no file of the run.
+at whatever it does not model, and writes no file of the run. `plan --simulate-s` uses it too.
 """
 
 import contextlib
 import dataclasses
 import socket
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 import msgspec
@@ -47,8 +47,7 @@ def simulate_timeline(world: World, files: Files, checkpoint: str, stream: socke
     It receives the highest version number after which it may continue.
     """
     observer = _Observer(stream, world.scenario.stop.max_versions)
-    create_client = partial(_PlaceholderClient, world, observer.connection)
-    backend = InProcessBackend(world, _MemoryStorage(files), create_client)
+    backend = create_dry_backend(world, _RestoredStorage(files), observer.connection.send_frame)
     with contextlib.suppress(JobError):  # The job itself reports a real one.
         if checkpoint:
             simulation = restore_simulation(world, backend, observer, files, checkpoint)
@@ -59,18 +58,31 @@ def simulate_timeline(world: World, files: Files, checkpoint: str, stream: socke
             simulation.run_slot()
 
 
+def create_dry_backend(
+    world: World,
+    storage: "MemoryStorage",
+    show_request: Callable[[RoundRequest], None] = lambda _: None,
+) -> InProcessBackend:
+    return InProcessBackend(world, storage, partial(_PlaceholderClient, world, show_request))
+
+
 class _PlaceholderClient:
     """Each base version has its own placeholder: a replica is not sent a sum that it already has."""
 
-    def __init__(self, world: World, connection: Connection, handle_result: ResultHandler) -> None:
+    def __init__(
+        self,
+        world: World,
+        show_request: Callable[[RoundRequest], None],
+        handle_result: ResultHandler,
+    ) -> None:
         self._world = world
-        self._connection = connection
+        self._show_request = show_request
         self._handle_result = handle_result
         self._base_version = -1
         self._update, self._digest = Update(b"", None, ()), b""
 
     def submit_round(self, request: RoundRequest, version_file: bytes) -> None:
-        self._connection.send_frame(request)
+        self._show_request(request)
         if (base_version := request.plan.base_version) != self._base_version:
             merger = self._world.get_learner(request.job, base_version).merger
             change = np.random.default_rng(base_version).random(
@@ -83,20 +95,8 @@ class _PlaceholderClient:
         self._handle_result(result, memoryview(self._update.payload))
 
 
-class _Observer:
-    def __init__(self, stream: socket.socket, max_versions: int) -> None:
-        self.connection = Connection(stream, Poller(), self._receive_limit)
-        self._max_versions = max_versions
-        self._limit = -1
-
-    def publish_version(self, published: VersionPublished) -> str | None:
-        version = published.version
-        number = version.info.number
-        self.connection.send_frame(ExpectedManifest(number, decode_manifest(version.manifest)))
-        self.connection.flush_backlog()
-        while number > self._limit and not self.connection.is_closed:
-            self.connection.wait_for_input()
-        return "max_versions" if number >= self._max_versions or number > self._limit else None
+class DryObserver:
+    """A `JobObserver` that records nothing. A subclass adds `publish_version`."""
 
     def list_disks(self) -> list[Reader]:
         raise JobError("a dry run makes no cold start")
@@ -117,15 +117,30 @@ class _Observer:
 
     def show_progress(self) -> None: ...
 
+
+class _Observer(DryObserver):
+    def __init__(self, stream: socket.socket, max_versions: int) -> None:
+        self.connection = Connection(stream, Poller(), self._receive_limit)
+        self._max_versions = max_versions
+        self._limit = -1
+
+    def publish_version(self, published: VersionPublished) -> str | None:
+        version = published.version
+        number = version.info.number
+        self.connection.send_frame(ExpectedManifest(number, decode_manifest(version.manifest)))
+        self.connection.flush_backlog()
+        while number > self._limit and not self.connection.is_closed:
+            self.connection.wait_for_input()
+        return "max_versions" if number >= self._max_versions or number > self._limit else None
+
     def _receive_limit(self, header: memoryview, payload: memoryview) -> None:
         self._limit = msgspec.msgpack.decode(header, type=int)
 
 
-class _MemoryStorage:
-    """Disks without snapshots, and no logs. It reads a checkpoint from `files`."""
+class MemoryStorage:
+    """Disks without snapshots, and no logs."""
 
-    def __init__(self, files: Files) -> None:
-        self._files = files
+    def __init__(self) -> None:
         self._disks: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
 
     def read(self, node: int, key: str) -> bytes | None:
@@ -168,7 +183,7 @@ class _MemoryStorage:
         self._disks[node] = dict(values)
 
     def read_file(self, name: str) -> bytes:
-        return self._files.read_file(name)
+        raise JobError("this dry run has no checkpoint")
 
     def read_log(self, name: str) -> Iterator[Row]:
         return iter(())
@@ -178,3 +193,14 @@ class _MemoryStorage:
     def append_log(self, name: str, rows: Sequence[Row]) -> None: ...
 
     def close(self) -> None: ...
+
+
+class _RestoredStorage(MemoryStorage):
+    """It reads a checkpoint from `files`."""
+
+    def __init__(self, files: Files) -> None:
+        super().__init__()
+        self._files = files
+
+    def read_file(self, name: str) -> bytes:
+        return self._files.read_file(name)

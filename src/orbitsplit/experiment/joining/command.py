@@ -31,7 +31,7 @@ from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.result_table import ResultTable
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, fit_process_limit
-from orbitsplit.experiment.sweep_checks import SweepChecks
+from orbitsplit.experiment.sweep_checks import SweepChecks, require_feasible_job
 from orbitsplit.experiment.sweep_record import (
     SweepRecord,
     SweepResult,
@@ -248,6 +248,7 @@ class JoinedCommand:
             scheduler.executor, scheduler.create_scenario_task, open_jobs, True, self.directory
         )
         checks.check_first_jobs()
+        require_feasible_job(jobs)
         scheduler.inspect_jobs()
         self._publish_generation(scheduler, bool(open_jobs))
         table = ResultTable(table_path, jobs, self.progress_callback)

@@ -1,6 +1,7 @@
 """The dry run of `orbitsplit plan`: what a scenario implies, without training."""
 
 import math
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,7 @@ from orbitsplit.experiment.preview.costs import (
 )
 from orbitsplit.experiment.preview.cuts import describe_cuts
 from orbitsplit.experiment.preview.partitions import summarize_cut_off_relays
+from orbitsplit.experiment.preview.simulation import simulate_protocol
 from orbitsplit.experiment.preview.workload import estimate_shortest_round_us
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
@@ -43,11 +45,16 @@ from orbitsplit.verify.inclusion_bound import (
 
 
 def preview_scenario(
-    scenario: Scenario, process_limit: int | None = None, machine: Resources | None = None
+    scenario: Scenario,
+    process_limit: int | None = None,
+    machine: Resources | None = None,
+    simulated_s: float | None = None,
+    cache_directory: Path | None = None,
 ) -> dict[str, Any]:
     """Return the JSON values of `orbitsplit plan --json`. docs/reports.md describes them."""
     machine = machine or measure_machine()
-    world = build_world(scenario)
+    # Only a simulation reads the plan's hours more than once, and so gains from a cache.
+    world = build_world(scenario, cache_directory if simulated_s else None)
     check_training_duration(world)
     horizon_us = choose_horizon_us(world)
     contacts = load_contacts(world.plan, horizon_us)
@@ -81,6 +88,8 @@ def preview_scenario(
         "costs": estimate_costs(world, process_limit, machine),
         "three_window_promise": _assess_promise(world, cycles, crosslinks, ground),
     }
+    if simulated_s:
+        preview["simulation"] = simulate_protocol(world, simulated_s)
     capacity_warnings = list_capacity_warnings(world, process_limit, machine)
     return preview | {"warnings": capacity_warnings + _list_warnings(world, preview) + cut_warnings}
 

@@ -1,19 +1,28 @@
 """The dry run of a sweep: one job of each setting, and the estimated total."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.launcher import PathLike, plan_scenarios
-from orbitsplit.experiment.preview.text import format_duration
+from orbitsplit.experiment.preview.text import (
+    SIMULATION_TITLES,
+    format_duration,
+    list_simulation_cells,
+)
 from orbitsplit.scenario import SEED_KEYS, Overrides, Scenario, SweepJob, load_sweep
 from orbitsplit.scenario.keys import format_suggestion
 from orbitsplit.units import format_bytes
 
 
 def plan_sweep(
-    path: PathLike, *, overrides: Overrides = (), process_limit: int | None = None
+    path: PathLike,
+    *,
+    overrides: Overrides = (),
+    process_limit: int | None = None,
+    simulate_s: float | None = None,
 ) -> dict[str, Any]:
     """Return the dry run of the first job in each group of jobs that differ only in their seeds."""
     jobs = load_sweep(Path(path), overrides).jobs
@@ -23,14 +32,18 @@ def plan_sweep(
             job
         )
     plans = plan_scenarios(
-        {group[0].name: group[0].scenario for group in groups.values()}, process_limit
+        {group[0].name: group[0].scenario for group in groups.values()}, process_limit, simulate_s
     )
     settings: list[dict[str, Any]] = [
         {"jobs": [job.name for job in group], "plan": plans[group[0].name]}
         for group in groups.values()
     ]
     totals = {
-        key: sum(len(setting["jobs"]) * setting["plan"]["costs"][key] for setting in settings)
+        key: sum(
+            len(setting["jobs"]) * setting["plan"]["costs"][key]
+            for setting in settings
+            if "costs" in setting["plan"]
+        )
         for key in ("disk_byte_count", "wall_time_s")
     }
     return {"job_count": len(jobs), **totals, "settings": settings}
@@ -50,9 +63,18 @@ def load_job_scenario(path: Path, job_name: str, overrides: Overrides) -> Scenar
 def format_sweep_preview(preview: dict[str, Any]) -> str:
     """Return the result of `plan_sweep` as a table, followed by each distinct warning."""
     rows = [("First job", "Jobs", "Versions", "Memory", "Disk", "Wall time", "P4")]
+    simulation_rows: list[tuple[str, ...]] = [("First job", *SIMULATION_TITLES)]
     names_by_warning: dict[str, list[str]] = defaultdict(list)
     for setting in preview["settings"]:
         name, plan = setting["jobs"][0], setting["plan"]
+        if reason := plan.get("infeasible"):
+            rows.append((name, f"{len(setting['jobs']):,}", "-", "-", "-", "-", "infeasible"))
+            names_by_warning[reason].append(name)
+            continue
+        if simulation := plan.get("simulation"):
+            simulation_rows.append((name, *list_simulation_cells(simulation)))
+            if failure := simulation["failure"]:
+                names_by_warning[failure].append(name)
         costs, promise = plan["costs"], plan["three_window_promise"]
         rows.append(
             (
@@ -67,10 +89,10 @@ def format_sweep_preview(preview: dict[str, Any]) -> str:
         )
         for warning in (*promise["reasons"], *plan["warnings"]):
             names_by_warning[warning].append(name)
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join(
         [
-            *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows),
+            *_format_table(rows),
+            *(["", *_format_table(simulation_rows)] if simulation_rows[1:] else []),
             "",
             "Costs are for one job that runs to its limit; --job NAME prints a job's whole plan.",
             f"Total for {preview['job_count']:,} jobs: {format_bytes(preview['disk_byte_count'])} "
@@ -81,3 +103,8 @@ def format_sweep_preview(preview: dict[str, Any]) -> str:
             ),
         ]
     )
+
+
+def _format_table(rows: Sequence[Sequence[str]]) -> list[str]:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]

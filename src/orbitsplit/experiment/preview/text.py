@@ -11,6 +11,14 @@ from orbitsplit.units import format_bytes
 LINE_WIDTH = 100
 LABEL_WIDTH = 20
 MAX_LISTED_REGION_COUNT = 20
+SIMULATION_TITLES = (
+    "Versions a day",
+    "Longest commit gap",
+    "Merges a relay-day",
+    "Staleness",
+    "Refused",
+    "Peak buffer",
+)
 MAX_LISTED_RANGE_COUNT = 8
 
 _Lines = list[tuple[str, str]]
@@ -25,6 +33,7 @@ def format_preview(preview: dict[str, Any]) -> str:
         "Data": _list_skew(preview["skew"]),
         "Model": _list_model(preview["model"], preview["bytes"]),
         "Rounds": _list_rounds(preview),
+        **(_describe_simulation(preview["simulation"]) if "simulation" in preview else {}),
         "Estimated costs": _list_costs(preview["costs"]),
     }
     lines = [
@@ -125,6 +134,41 @@ def _describe_ground(ground: dict[str, Any]) -> dict[str, _Lines]:
             ground["regions"], _describe_cycles
         ),
     }
+
+
+def list_simulation_cells(simulation: dict[str, Any]) -> list[str]:
+    """Return the values of SIMULATION_TITLES."""
+    merges, staleness = simulation["merges_per_relay_day"], simulation["staleness"]
+    peak_count = simulation["peak_buffer_byte_count"]
+    return [
+        f"{simulation['versions_per_day']:,.1f}",
+        format_duration(simulation["longest_commit_gap_s"]),
+        f"mean {merges['mean']:,.1f}, minimum {merges['min']:,.1f}",
+        f"median {staleness['median']}, at most {staleness['max']}" if staleness else "-",
+        f"{simulation['refused_count']:,} ({simulation['refused_fraction']:.1%})",
+        "-" if peak_count is None else format_bytes(peak_count),
+    ]
+
+
+def _describe_simulation(simulation: dict[str, Any]) -> dict[str, _Lines]:
+    lines = list(zip(SIMULATION_TITLES, list_simulation_cells(simulation), strict=True))
+    if failure := simulation["failure"]:
+        lines.append(("Ended early", failure))
+    regions = sorted(simulation["regions"], key=lambda item: item["merges_per_relay_day"]["mean"])
+    return {
+        f"The protocol without training, for {format_duration(simulation['simulated_s'])}": lines,
+        "Simulated merges a relay-day by region, fewest first": _list_named(
+            regions, _describe_merges
+        ),
+    }
+
+
+def _describe_merges(region: dict[str, Any]) -> str:
+    merges, staleness = region["merges_per_relay_day"], region["staleness"]
+    text = f"mean {merges['mean']:,.1f}, minimum {merges['min']:,.1f}"
+    if staleness:
+        text += f"; staleness {staleness['median']}, at most {staleness['max']}"
+    return text + (f"; {region['refused_fraction']:.1%} refused" if region["refused_count"] else "")
 
 
 def _describe_cycles(region: dict[str, Any]) -> str:
