@@ -30,7 +30,7 @@ def preview_two_groups(directory, bridge_periods_s):
     )
 
 
-def test_relay_of_the_larger_group_is_cut_off_from_the_first_aggregator(tmp_path):
+def test_relay_of_another_group_has_no_route(tmp_path):
     preview = preview_two_groups(tmp_path, [])
     assert preview["crosslinks"]["cut_off"] == {
         "relays": ["relay-1"],
@@ -38,7 +38,7 @@ def test_relay_of_the_larger_group_is_cut_off_from_the_first_aggregator(tmp_path
         "longest_s": 7400,
     }
     assert not preview["three_window_promise"]["feasible"]
-    assert "1 of 2 relays, first relay-1" in preview["three_window_promise"]["reasons"][0]
+    assert "relay-1 ever reaches the core" in preview["three_window_promise"]["reasons"][0]
     assert "1 relay without one in any pass: relay-1" in format_preview(preview)
 
 
@@ -47,6 +47,25 @@ def test_temporary_partition_cuts_off_a_relay(tmp_path):
     expected = {"relays": ["relay-1"], "never_connected_relays": [], "longest_s": 2400}
     assert preview["crosslinks"]["cut_off"] == expected
     assert "for up to 40.0 min: relay-1" in format_preview(preview)
+    assert preview["three_window_promise"]["feasible"]
+    assert preview["ground"]["split_core"] == {
+        "first_group": [f"satellite-{index}" for index in range(5)],
+        "group_change_count": 0,
+        "quorum_fraction": 1,
+    }
+
+
+def test_partition_within_half_a_window_needs_no_carriers(tmp_path):
+    preview = preview_two_groups(tmp_path, [(0, 2850), (3000, END_S)])
+    assert "ground" not in preview
+    (reason,) = preview["three_window_promise"]["reasons"]
+    assert "commits wait while the replicas and gateways are apart" in reason
+
+
+@pytest.mark.parametrize(("topology", "is_fragile"), [("intra_plane", True), ("grid", False)])
+def test_plan_says_when_two_losses_could_split_every_quorum(topology, is_fragile):
+    preview = preview_small_scenario({"links.crosslink_topology": topology})
+    assert any("split every quorum" in text for text in preview["warnings"]) == is_fragile
 
 
 @pytest.mark.parametrize("bridge_periods_s", [[(0, END_S)], [(0, 2000), (2950, END_S)]])

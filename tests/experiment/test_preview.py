@@ -125,7 +125,7 @@ def test_shared_budget_lengthens_the_wait(tmp_path):
     ("overrides", "expected"),
     [
         ({"links.crosslink_range_km": 10}, "no usable crosslinks"),
-        ({"links.crosslink_range_km": 2500}, "raise links.crosslink_range_km = 2500"),
+        ({"links.crosslink_range_km": 10}, "raise links.crosslink_range_km = 10,"),
         ({"links.crosslink_kbit_s": 0.7}, "two takeovers"),
         ({"training.sensor_step_s": 1000}, "no relay can fetch, train"),
         (

@@ -1,4 +1,4 @@
-"""The forecast for a job with ground stations: their passes, and each region's cycle and staleness."""
+"""The forecast for a job with carriers: its stations' passes, and each region's cycle and staleness."""
 
 import math
 from typing import Any
@@ -7,6 +7,7 @@ import numpy as np
 
 from orbitsplit.contacts.rows import Rows, join_adjacent, order_contacts, select_rows
 from orbitsplit.experiment.job.summary import describe_stations
+from orbitsplit.experiment.preview.partitions import summarize_core
 from orbitsplit.protocol.custody.forecast import (
     RegionForecast,
     explain_excluded_regions,
@@ -38,6 +39,7 @@ def summarize_carriers(world: World, contacts: Rows, horizon_us: int) -> dict[st
     ]
     reason = explain_excluded_regions(world, forecasts)
     return {
+        "split_core": summarize_core(world, horizon_us),
         "stations": stations,
         "satellites_without_station": node_table.satellite_count - len(np.unique(passes["source"])),
         "regions": [

@@ -26,7 +26,10 @@ from orbitsplit.experiment.preview.costs import (
     list_capacity_warnings,
 )
 from orbitsplit.experiment.preview.cuts import describe_cuts
-from orbitsplit.experiment.preview.partitions import summarize_cut_off_relays
+from orbitsplit.experiment.preview.partitions import (
+    explain_fragile_quorum,
+    summarize_cut_off_relays,
+)
 from orbitsplit.experiment.preview.simulation import simulate_protocol
 from orbitsplit.experiment.preview.workload import estimate_shortest_round_us
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
@@ -61,8 +64,8 @@ def preview_scenario(
     cycles = estimate_cycles(contacts, world, horizon_us)
     crosslinks = summarize_crosslinks(contacts, world.plan, horizon_us)
     crosslinks["cut_off"] = summarize_cut_off_relays(world, contacts, horizon_us)
-    is_on_ground = world.node_table.has_ground_core
-    ground = summarize_carriers(world, contacts, horizon_us) if is_on_ground else None
+    has_carriers = world.node_table.has_carriers
+    ground = summarize_carriers(world, contacts, horizon_us) if has_carriers else None
     cuts, cut_warnings = describe_cuts(world)
     preview = {
         "satellite_count": world.node_table.satellite_count,
@@ -91,6 +94,7 @@ def preview_scenario(
     if simulated_s:
         preview["simulation"] = simulate_protocol(world, simulated_s)
     capacity_warnings = list_capacity_warnings(world, process_limit, machine)
+    capacity_warnings += filter(None, [explain_fragile_quorum(world, contacts, horizon_us)])
     return preview | {"warnings": capacity_warnings + _list_warnings(world, preview) + cut_warnings}
 
 
@@ -152,9 +156,9 @@ def _assess_promise(
     window_s, shortest_s = to_seconds(timing.pass_window_us), cycles.shortest_cycle_s.min()
     takeover_us = timing.takeover_us + timing.write_us
     round_us = min(timing.round_us, timing.max_round_us)  # a long round closes early if it must
-    reasons = list(ground["reasons"]) if ground else []
+    reasons = []
     if reason := (
-        None if ground else _explain_crosslinks(world, crosslinks)
+        None if world.node_table.has_ground_core else _explain_crosslinks(world, crosslinks)
     ) or explain_insufficient_rate(
         world.scenario,
         world.learner.version_byte_count,
@@ -171,6 +175,7 @@ def _assess_promise(
             f"{to_seconds(takeover_us):,.0f} s exceed 3W = {3 * window_s:,.0f} s; raise "
             "links.crosslink_kbit_s, lower links.slot_ms or use a smaller model"
         )
+    reasons += ground["reasons"] if ground and not reasons else []
     if reason := explain_short_step_timeout(world):
         reasons.append(reason)
     if not ground and cycles.covered_interval_fraction == 0:
@@ -209,20 +214,14 @@ def _explain_crosslinks(world: World, crosslinks: dict[str, Any]) -> str | None:
             f"replicas, but no {QUORUM_SIZE} satellites are ever linked, so no version can "
             f"commit; {remedy}"
         )
-    causes = []
-    if relays := crosslinks["cut_off"]["relays"]:
-        causes.append(
-            f"{len(relays):,} of {world.relays.count:,} relays, first {relays[0]}, are cut off from "
-            "the satellites that can hold the replicas"
-        )
-    if crosslinks["connected_fraction"] < 1:
-        causes.append(
+    if crosslinks["connected_fraction"] < 1 and not world.node_table.has_carriers:
+        return (
             f"crosslinks connect all {count} satellites only {crosslinks['connected_fraction']:.0%} "
             f"of the time, and at worst the largest group has "
             f"{crosslinks['min_largest_component_size']}; commits wait while the replicas and "
-            "gateways are apart"
+            f"gateways are apart; {remedy}"
         )
-    return "; ".join([*causes, remedy]) if causes else None
+    return None
 
 
 def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
@@ -237,6 +236,11 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         warnings.append(
             "round.commit_deadline = false turns off P4's rules 1 to 3 and 5, and a round can "
             "last far longer than estimated here; --simulate-s measures it"
+        )
+    if world.node_table.stations and not world.node_table.has_carriers:
+        warnings.append(
+            "the ground stations are idle, because the crosslinks connect every relay's satellites "
+            'to the aggregator; round.aggregator_site = "ground" uses them'
         )
     if world.timing.has_long_rounds():
         warnings.append(

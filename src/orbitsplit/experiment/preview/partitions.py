@@ -1,19 +1,27 @@
-"""Forecasts which relays the contact plan's partitions separate from the replicas."""
+"""Forecasts a split core: where its replicas are, and which relays are separated from them."""
 
-from collections.abc import Iterable, Iterator
+import itertools
+import operator
 from typing import Any
 
 import numpy as np
 
-from orbitsplit.contacts.graph import iterate_components
-from orbitsplit.contacts.rows import Rows, select_crosslinks, select_overlapping, select_uplinks
-from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
-from orbitsplit.simulation.cold_start import rank_first_replicas
+from orbitsplit.contacts.graph import label_components
+from orbitsplit.contacts.rows import (
+    Rows,
+    select_overlapping,
+    select_packet_links,
+    select_rows,
+    select_uplinks,
+)
+from orbitsplit.protocol.consensus.record import QUORUM_SIZE
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, to_seconds
 
 SAMPLES_PER_PASS_WINDOW = 8
 MAX_SAMPLE_COUNT = 1500
+QUORUM_SAMPLE_COUNT = 8
+MAX_VICTIM_COUNT = 32  # In a larger component, only the loss of replicas is tried.
 
 
 def summarize_cut_off_relays(world: World, contacts: Rows, horizon_us: int) -> dict[str, Any]:
@@ -22,22 +30,21 @@ def summarize_cut_off_relays(world: World, contacts: Rows, horizon_us: int) -> d
     A relay is cut off from a pass without a path to the replicas, until a pass has one.
     """
     node_table, window_us = world.node_table, world.timing.pass_window_us
-    crosslinks, router_count = select_crosslinks(contacts, node_table), len(node_table.routers)
     step_us = max(window_us // SAMPLES_PER_PASS_WINDOW, horizon_us // MAX_SAMPLE_COUNT, 2)
-    times_us = range(step_us // 2, horizon_us, step_us)
-    samples = iterate_components(crosslinks, router_count, times_us[::SAMPLES_PER_PASS_WINDOW])
-    if node_table.has_ground_core or all(len(components) == 1 for components in samples):
+    times_us = np.arange(step_us // 2, horizon_us, step_us)
+    if (schedule := world.plan.core_schedule) is None:
         return {"relays": [], "never_connected_relays": [], "longest_s": 0.0}
     uplinks = select_uplinks(contacts, node_table)
     since_us = np.full(node_table.relay_count, NEVER_US)
     longest_us = np.zeros(node_table.relay_count, dtype=np.int64)
     was_connected = np.zeros(node_table.relay_count, dtype=bool)
-    samples = iterate_components(crosslinks, router_count, times_us)
-    for time_us, component in zip(times_us, _track_replicas(world, samples), strict=True):
+    for time_us, is_connected in zip(
+        times_us.tolist(), schedule.mark_connected(times_us), strict=True
+    ):
         start_us, end_us = time_us - step_us // 2, time_us + step_us // 2
         rows = select_overlapping(uplinks, start_us, end_us)
         relays = node_table.get_relay_index(rows["source"])
-        connected = relays[np.isin(rows["destination"], component)]
+        connected = relays[is_connected[rows["destination"]]]
         since_us[connected], was_connected[connected] = NEVER_US, True
         isolated = np.setdiff1d(relays, connected)
         since_us[isolated] = np.minimum(since_us[isolated], start_us)
@@ -53,17 +60,48 @@ def summarize_cut_off_relays(world: World, contacts: Rows, horizon_us: int) -> d
     }
 
 
-def _track_replicas(world: World, samples: Iterable[list[list[int]]]) -> Iterator[list[int]]:
-    """Yield the component that holds the replicas in each sample. It is empty without a quorum.
+def summarize_core(world: World, horizon_us: int) -> dict[str, Any] | None:
+    """Return how the plan holds a split core together, or None if the core is not split."""
+    if (schedule := world.plan.core_schedule) is None:
+        return None
+    times_us = np.arange(0, horizon_us, schedule.step_us)
+    groups = [schedule.list_members(time_us) for time_us in times_us.tolist()]
+    return {
+        "first_group": [f"satellite-{satellite}" for satellite in groups[0]],
+        "group_change_count": sum(itertools.starmap(operator.ne, itertools.pairwise(groups))),
+        "quorum_fraction": float(schedule.mark_connected(times_us).any(axis=1).mean()),
+    }
 
-    The replicas start as in a job, and move only over crosslinks. When their component splits, they
-    are assumed to be in its largest part.
-    """
-    first_replicas = rank_first_replicas(world, 0, list(world.node_table.core_nodes))
-    holders = set(first_replicas[:REPLICA_COUNT])
-    for components in samples:
-        holder_counts = [len(holders.intersection(nodes)) for nodes in components]
-        has_quorum = max(holder_counts) >= QUORUM_SIZE
-        component = components[int(np.argmax(holder_counts))] if has_quorum else []
-        holders = set(component) or holders
-        yield component
+
+def explain_fragile_quorum(world: World, contacts: Rows, horizon_us: int) -> str | None:
+    """Return a message if the loss of two satellites can leave no three replicas connected."""
+    node_table, schedule = world.node_table, world.plan.core_schedule
+    if node_table.has_ground_core:
+        return None
+    crosslinks = select_packet_links(contacts, node_table)
+    for time_us in range(0, horizon_us, horizon_us // QUORUM_SAMPLE_COUNT + 1):
+        links = select_overlapping(crosslinks, time_us, time_us + 1)
+        if schedule and schedule.has_quorum(time_us):
+            members = schedule.list_members(time_us)
+            is_fragile = _can_split_quorum(links, members, node_table.satellite_count)
+        else:  # Any other core spreads its replicas, which fails only in one ring or chain.
+            is_fragile = schedule is None and 0 < np.bincount(links["source"]).max(initial=0) <= 2
+        if is_fragile:
+            return (
+                f"two lost satellites could split every quorum of the replicas, as at "
+                f"{to_seconds(time_us):,.0f} s; commits would wait for their return. More crosslinks "
+                'avoid that, and so does round.aggregator_site = "ground"'
+            )
+    return None
+
+
+def _can_split_quorum(links: Rows, members: list[int], satellite_count: int) -> bool:
+    labels = label_components(links, satellite_count)
+    component = np.flatnonzero(labels == np.median(labels[members])).tolist()
+    victims = component if len(component) <= MAX_VICTIM_COUNT else members
+    for pair in itertools.combinations(victims, 2):
+        is_lost = np.isin(links["source"], pair) | np.isin(links["destination"], pair)
+        labels = label_components(select_rows(links, ~is_lost), satellite_count)
+        if np.bincount(labels[members]).max() < QUORUM_SIZE:
+            return True
+    return False

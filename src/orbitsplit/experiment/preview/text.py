@@ -126,9 +126,10 @@ def _describe_ground(ground: dict[str, Any]) -> dict[str, _Lines]:
         ground["stations"],
         lambda item: f"{item['pass_count']:,} passes, {format_duration(item['contact_s'])} in all",
     )
-    if count := ground["satellites_without_station"]:
+    if stations and (count := ground["satellites_without_station"]):
         stations.append(("Without a pass", _format_count(count, "satellite")))
     return {
+        "Split constellation, whose satellites store and forward": _list_core(ground["split_core"]),
         "Ground stations": stations,
         "Cycles by region, from a version to its contribution's arrival on idle links": _list_named(
             ground["regions"], _describe_cycles
@@ -169,6 +170,16 @@ def _describe_merges(region: dict[str, Any]) -> str:
     if staleness:
         text += f"; staleness {staleness['median']}, at most {staleness['max']}"
     return text + (f"; {region['refused_fraction']:.1%} refused" if region["refused_count"] else "")
+
+
+def _list_core(core: dict[str, Any] | None) -> _Lines:
+    if core is None:
+        return []
+    changes = _format_count(core["group_change_count"], "change")
+    return [
+        ("Replicas", f"first near {', '.join(core['first_group'])}; {changes} of that group"),
+        ("Quorum", f"connected {core['quorum_fraction']:.0%} of the time"),
+    ]
 
 
 def _describe_cycles(region: dict[str, Any]) -> str:

@@ -64,7 +64,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             f"{node_table.satellite_count:,} satellites. Server optimiser: "
             f"{_describe_optimizer(run)}."
         )
-        if node_table.has_ground_core:
+        if node_table.stations:
             facts["Ground stations"] = format_number(len(node_table.stations))
         facts |= {
             "With the drain": format_number(end_s if has_stopped else None, "{:,.2f} h", HOUR_S),

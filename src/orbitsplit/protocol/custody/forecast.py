@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from orbitsplit.contacts.blocks import BLOCK_US
+from orbitsplit.contacts.rows import select_uplinks
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.custody.cycles import FORECAST_US, Cycles, list_cycles
@@ -109,7 +111,7 @@ def forecast_regions(environment: Environment) -> list[RegionForecast]:
 def explain_excluded_regions(
     environment: Environment, forecasts: list[RegionForecast]
 ) -> str | None:
-    """Return why no version would have a contribution of some region, if none would."""
+    """Return why no version would have a contribution of some region or relay, if none would."""
     limit = environment.scenario.round.get_max_staleness()
     for name, forecast in zip(environment.relays.region_names, forecasts, strict=True):
         if forecast.cycles_us.size and not forecast.stalenesses:
@@ -124,7 +126,27 @@ def explain_excluded_regions(
                 f"contributions arrive {min(forecast.stalenesses)} to {max(forecast.stalenesses)} "
                 'versions late; set it to "auto", or add stations'
             )
+    if relays := list_unroutable_relays(environment):
+        return (
+            f"no satellite that passes over relay-{relays[0]} ever reaches the core (relays without "
+            f"a route: {len(relays):,}); add stations, satellites or crosslinks"
+        )
     return None
+
+
+def list_unroutable_relays(environment: Environment) -> list[int]:
+    """Return those that have passes, but none with a route, in a plan file or a day of orbits."""
+    plan, node_table, routes = environment.plan, environment.node_table, environment.get_routes()
+    has_pass, has_route = np.zeros((2, node_table.relay_count), bool)
+    for start_us in range(0, plan.get_coverage_end_us() or FORECAST_US, BLOCK_US):
+        contacts = plan.list_ground_contacts(start_us, start_us + BLOCK_US)
+        uplinks = select_uplinks(contacts, node_table)
+        relays = node_table.get_relay_index(uplinks["source"])
+        arrivals_us = routes.list_arrivals_us(uplinks["destination"], uplinks["start_us"])
+        has_pass[relays] = has_route[relays[np.isfinite(arrivals_us)]] = True
+        if has_route.all():
+            break
+    return np.flatnonzero(has_pass & ~has_route).tolist()
 
 
 def _list_durations_us(relays: list[Cycles]) -> FloatArray:
