@@ -13,7 +13,9 @@ pytest.importorskip("distributed")
 from tests.experiment.interruptions import run_until_killed
 
 from orbitsplit import load_run, read_status
-from orbitsplit.backends.cluster.remote_pools import RemotePools, _PoolNetwork
+from orbitsplit.backends.cluster.pool_list import PoolAccess
+from orbitsplit.backends.cluster.remote_pools import RemotePools
+from orbitsplit.backends.cluster.wire import Credentials
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.measures import get_end_time_s
 
@@ -46,10 +48,9 @@ def test_stored_records_keep_their_metrics_and_their_end(tmp_path):
 
 
 def test_failed_write_of_the_pools_report_leaves_no_part(tmp_path):
-    pools = SimpleNamespace(
-        report_path=tmp_path / "report.json", identity={"CPU": "cpu"}, cached_round_count=0
-    )
-    network = _PoolNetwork(pools, Mock(count_workers=lambda: 1), None)
+    access = PoolAccess(Credentials(b"secret"))
+    pools = RemotePools({"CPU": "cpu"}, access, bytes(tmp_path / "pools.json"), 60, 0)
+    network = pools.create_network(Mock(count_workers=lambda: 1), None)
     handler = signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (10, limits[1]))
@@ -58,4 +59,4 @@ def test_failed_write_of_the_pools_report_leaves_no_part(tmp_path):
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
         signal.signal(signal.SIGXFSZ, handler)
-    assert RemotePools.summarize_machines(pools)["cpu_types"] == ["cpu"]
+    assert pools.summarize_machines()["cpu_types"] == ["cpu"]

@@ -9,6 +9,8 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 from orbitsplit.backends.assignment import Assignment, write_assignment
+from orbitsplit.backends.cluster.remote_pools import RemotePools
+from orbitsplit.backends.cluster.standing_network import write_pool_settings
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
@@ -30,7 +32,11 @@ from orbitsplit.simulation.control import Horizon
 
 class PooledBackend(InProcessBackend):
     def __init__(
-        self, hosts_directory: Path, assignment: Assignment, handle_idle: Callable[[], None]
+        self,
+        hosts_directory: Path,
+        assignment: Assignment,
+        handle_idle: Callable[[], None],
+        remote_pools: RemotePools | None = None,
     ) -> None:
         """`handle_idle` is called while the clock waits for a round or a sync."""
         world, _, run_directory = assignment
@@ -45,6 +51,7 @@ class PooledBackend(InProcessBackend):
             job_directory = get_job_directory(hosts_directory, job_id)
             self._resources.callback(shutil.rmtree, job_directory, ignore_errors=True)
             write_assignment(job_directory / ASSIGNMENT_NAME, assignment, includes_learner=True)
+            write_pool_settings(job_directory, remote_pools)
             directory = self._resources.enter_context(open_short_path(hosts_directory))
         client = PoolClient(directory, self._poller, self._accept_result)
         self._resources.callback(client.close)

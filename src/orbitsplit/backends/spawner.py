@@ -58,7 +58,7 @@ class ForkSpawner:
         settings = PoolSettings(
             self.pool_directory, size, world.get_learner, create_network, can_share_blobs(world)
         )
-        self._pool = WorkerPool(settings, self.poller)
+        self._pool = WorkerPool(settings._replace(can_pause=not create_network), self.poller)
         self.start_request = StartJob()
         self._descriptions: dict[int, dict[str, Any]] = {}
 

@@ -21,6 +21,8 @@ from orbitsplit.backends.assignment import (
     LearnerReader,
     write_assignment,
 )
+from orbitsplit.backends.cluster.remote_pools import RemotePools
+from orbitsplit.backends.cluster.standing_network import StandingNetwork, write_pool_settings
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
@@ -59,18 +61,19 @@ class StandingSettings(NamedTuple):
     host_count: int
     pool_size: PoolSize
     is_pool_lazy: bool  # A job with the user's code has workers of its own, so none may be needed.
+    has_network: bool = False  # Other machines may compute the jobs' rounds.
 
 
 def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> None:
     """Start the hosts, and a pool for the jobs that train on `dataset`. Return when one exits."""
     forbid_factories()
-    directory, host_count, pool_size, is_lazy = settings
+    directory, host_count, pool_size, is_lazy, has_network = settings
     pool = dataset and WorkerPool(
         PoolSettings(
             directory,
             pool_size,
             LearnerReader(directory, dataset).get_learner,
-            None,
+            partial(StandingNetwork, directory) if has_network else None,
             has_blob_sharing(directory),
             is_lazy,
         ),
@@ -137,7 +140,9 @@ def watch_syncs(poller: Poller) -> Callable[[], None]:
 class StandingSpawner:
     """Connects one job to the standing hosts whose sockets are in `directory`."""
 
-    def __init__(self, directory: Path, assignment: Assignment) -> None:
+    def __init__(
+        self, directory: Path, assignment: Assignment, remote_pools: RemotePools | None = None
+    ) -> None:
         self._directory = directory
         self._assignment = assignment
         world, placement, run_directory = assignment
@@ -149,7 +154,8 @@ class StandingSpawner:
             self._job_directory = get_job_directory(directory, job_id)
             path = self._job_directory / ASSIGNMENT_NAME
             calls_plugins = write_assignment(path, assignment, includes_learner=not has_own_pool)
-            self._pool = self._start_pool() if has_own_pool else None
+            write_pool_settings(self._job_directory, remote_pools)
+            self._pool = self._start_pool(remote_pools) if has_own_pool else None
         self.start_request = StartJob(job_id, True, has_own_pool, calls_plugins)
         create_history_logs(world, len(placement.group_hosts), run_directory)
         self._streams: list[socket.socket] = []
@@ -197,13 +203,14 @@ class StandingSpawner:
         if not has_open_host(self._job_directory):  # Otherwise the fork server needs the flags.
             shutil.rmtree(self._job_directory, ignore_errors=True)
 
-    def _start_pool(self) -> WorkerPool:
+    def _start_pool(self, remote_pools: RemotePools | None) -> WorkerPool:
         """Fork workers that inherit the user's code. Return once the hosts can connect."""
         world, placement, _ = self._assignment
         directory = self._job_directory
         size = choose_pool_size(count_cores(), placement.host_count, world.node_table.relay_count)
+        create_network = remote_pools.create_network if remote_pools else None
         settings = PoolSettings(
-            directory, size, world.get_learner, None, has_blob_sharing(self._directory)
+            directory, size, world.get_learner, create_network, has_blob_sharing(self._directory)
         )
         settings = settings._replace(count_allowed_workers=self._count_allowed_workers)
         pool = WorkerPool(settings, self.poller)

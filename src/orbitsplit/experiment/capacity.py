@@ -83,6 +83,11 @@ def count_step_clips(scenario: Scenario) -> int:
 
 def estimate_resources(task: Task, machine: Resources, is_finishing: bool = False) -> Resources:
     """Return what `task` occupies. A finishing job's node processes have already exited."""
+    if task.kind == "pool" and task.size:  # It ends when a job starts, so it reserves no core.
+        pool_size = choose_remote_pool(task.size, task, machine)
+        byte_count = pool_size.worker_count * _estimate_round_bytes(task.size)
+        byte_count += pool_size.process_count * PROCESS_BYTE_COUNT + task.size.cache_byte_count
+        return Resources(1 + pool_size.process_count, 0.0, TASK_BYTE_COUNT + byte_count)
     if task.kind != "job":  # An `unpack` task waits for the disk for half of its time.
         return Resources(1, 0.5 if task.kind == "unpack" else 1.0, TASK_BYTE_COUNT)
     if task.size is None:
@@ -101,6 +106,14 @@ def count_pool_processes(size: JobSize, host_count: int, machine: Resources) -> 
     """A job of one process trains in that process."""
     pool_size = choose_pool_size(machine.core_count, host_count, size.relay_count)
     return pool_size.process_count if host_count > 1 else 0
+
+
+def choose_remote_pool(size: JobSize, task: Task, machine: Resources) -> PoolSize:
+    """Return the pool that computes another machine's rounds, whose halves are placed as there."""
+    host_count = fit_process_count(size, task.process_limit, machine)
+    if task.process_limit == 1:  # A sweep's jobs of one process share a worker for each core.
+        return choose_standing_pool(task, machine)
+    return choose_pool_size(machine.core_count, host_count, size.relay_count)
 
 
 def choose_standing_pool(task: Task, machine: Resources) -> PoolSize:

@@ -15,7 +15,6 @@ from orbitsplit.backends.cluster.pool_server import serve_pool
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.machine_identity import describe_machine
 from orbitsplit.backends.standing_hosts import StandingSettings, run_standing_hosts
-from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
@@ -32,9 +31,9 @@ from orbitsplit.errors import (
 )
 from orbitsplit.experiment.capacity import (
     Resources,
+    choose_remote_pool,
     choose_standing_pool,
     count_standing_hosts,
-    fit_process_count,
 )
 from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.continuation.inspection import inspect_job
@@ -63,7 +62,7 @@ from orbitsplit.scenario.files import list_data_files, list_factories
 from orbitsplit.scenario.loading import read_task_scenario
 from orbitsplit.simulation.world import World
 from orbitsplit.user_code.input_check import check_reads, check_task_inputs
-from orbitsplit.user_code.task_workspace import enter_workspace
+from orbitsplit.user_code.task_workspace import enter_workspace, read_plan
 
 MAX_REASON_LENGTH = 4000
 FIGURE_LIST_FILE = "figures.json"
@@ -123,8 +122,9 @@ def run_hosts(task: Task, machine: Resources, directory: Path) -> None:
             count_standing_hosts(task, machine),
             choose_standing_pool(task, machine),
         )
+        has_network = bool(task.encoded_pool_access)
         run_standing_hosts(
-            StandingSettings(directory, host_count, pool_size, size.runs_user_code),
+            StandingSettings(directory, host_count, pool_size, size.runs_user_code, has_network),
             dataset,
         )
 
@@ -280,8 +280,10 @@ def _read_pool_access(task: Task) -> PoolAccess:
 
 def _serve_pool_task(task: Task, machine: Resources) -> None:
     world = build_isolated_world(_load_checked_scenario(task), Path(task.cache_directory))
-    host_count = fit_process_count(measure_job_size(world), task.process_limit, machine)
-    size = choose_pool_size(machine.core_count, host_count, world.node_table.relay_count)
+    plan = read_plan(Path(task.directory))
+    if runs_user_code(world) and plan and not plan.destination:
+        raise JobError("the job runs the user's code, whose artifacts this pool cannot deliver")
+    size = choose_remote_pool(task.size or measure_job_size(world), task, machine)
     serve_pool(world, size, _read_pool_access(task), Path(task.directory, POOL_ADDRESS_NAME))
 
 

@@ -19,6 +19,8 @@ MAX_ROUNDS_PER_WORKER = 2  # The second hides the network's latency.
 # The root's cores run the hosts, for which every slot waits. They train only if the other
 # machines need longer for the queue than this, times the square of their share of all workers.
 MIN_ROOT_BACKLOG_S = 1.3
+# In a sweep, other jobs' rounds delay a job's own, and a copy takes a core from one of them.
+SWEEP_LATE_MARGIN_S = 1.0
 PROBE_INTERVAL_S = 1.0  # between the copies that time a machine that is too slow to get rounds
 SMOOTHING_WEIGHT = 0.2
 
@@ -57,8 +59,11 @@ class Machine:
 class Balancer:
     """The first result of a round's copies goes to its client. `root` is never removed."""
 
-    def __init__(self, root: Machine) -> None:
+    def __init__(self, root: Machine, is_in_sweep: bool = False) -> None:
+        """A sweep needs every core, so its roots train even while the queue is short."""
         self._root = root
+        self._root_backlog_s = 0.0 if is_in_sweep else MIN_ROOT_BACKLOG_S
+        self._late_margin_s = SWEEP_LATE_MARGIN_S if is_in_sweep else LATE_MARGIN_S
         self._machines = [root]
         self._queue: deque[_Future] = deque()
         self._late_futures: list[_Future] = []
@@ -66,6 +71,9 @@ class Balancer:
 
     def add_machine(self, machine: Machine) -> None:
         self._machines.append(machine)
+
+    def has_other_machine(self) -> bool:
+        return len(self._machines) > 1
 
     def remove_machine(self, machine: Machine) -> None:
         self._machines.remove(machine)
@@ -80,6 +88,18 @@ class Balancer:
         size = max(sum(map(len, entry.request.plan.steps)), 1)
         self._mean_size = _smooth_value(self._mean_size, size)
         self._queue.append(_Future(entry, max(size / self._mean_size, 1.0)))
+
+    def cancel_rounds(self, failure: str) -> None:
+        """Answer every open round, so that a client which serves other jobs releases its request."""
+        for future in (
+            *self._queue,
+            *self._late_futures,
+            *(copy.future for machine in self._machines for copy in machine.copies.values()),
+        ):
+            if not future.is_done:
+                future.is_done = True
+                result = RoundResult(future.round.request.key, failure=failure)
+                future.round.client.send_frame(result, [b""])
 
     def accept_result(
         self, machine: Machine, result: RoundResult, payload: bytes | memoryview, now_s: float
@@ -98,7 +118,7 @@ class Balancer:
         for machine in self._machines:
             for copy in machine.copies.values():
                 expected_s = (copy.round_s or fastest_s) * copy.depth * copy.future.relative_size
-                if now_s - copy.sent_s > LATE_FACTOR * expected_s + LATE_MARGIN_S:
+                if now_s - copy.sent_s > LATE_FACTOR * expected_s + self._late_margin_s:
                     self._repeat_round(machine, copy)
 
     def assign_rounds(self, now_s: float) -> None:
@@ -133,7 +153,7 @@ class Balancer:
         remote_rate = sum(other.worker_count / times_s[other] for other in others)
         remote_count = sum(other.worker_count for other in others)
         remote_share = remote_count / (remote_count + self._root.worker_count)
-        if not is_late and len(self._queue) < MIN_ROOT_BACKLOG_S * remote_share**2 * remote_rate:
+        if not is_late and len(self._queue) < self._root_backlog_s * remote_share**2 * remote_rate:
             usable = others
         worker_count = sum(machine.worker_count for machine in usable)
         max_depth = MAX_ROUNDS_PER_WORKER if len(self._queue) > worker_count else 1

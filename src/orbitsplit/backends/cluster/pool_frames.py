@@ -1,16 +1,15 @@
 """What a job's root and the pools of other machines exchange, beside `workers/frames.py`."""
 
-import sys
-
-from orbitsplit.backends.build_identity import BUILD_DIGEST
+from orbitsplit.backends.build_identity import BUILD_DIGEST, read_package_versions
 from orbitsplit.backends.machine_identity import compute_step_digest
 from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.learning import kernels
+from orbitsplit.scenario import list_factories
 from orbitsplit.simulation.control import Frame
 from orbitsplit.simulation.world import World
 
 POLL_INTERVAL_S = 0.02
 HEARTBEAT_INTERVAL_S = 0.25
-_LIBRARIES = ("numpy", "torch")
 
 
 class PoolDescription(Frame):
@@ -26,10 +25,11 @@ class PoolHeartbeat(Frame):
 
 def describe_identity(world: World) -> dict[str, str]:
     """Return all that is known to change a round's result from one machine to another."""
-    step_digest = compute_step_digest(world.learner)  # It may import PyTorch.
+    may_use_pytorch = list_factories(world.scenario) or not kernels.is_available()
+    names = ("numpy", "torch") if may_use_pytorch else ("numpy",)
     return {
         "CPU": read_cpu_name(),
         "build": BUILD_DIGEST[:16],
-        **{name: str(getattr(sys.modules.get(name), "__version__", "")) for name in _LIBRARIES},
-        "digest of a training step": step_digest,
+        **{name: read_package_versions(*names).get(name, "") for name in names},
+        "digest of a training step": compute_step_digest(world.learner),
     }

@@ -38,7 +38,8 @@ def serve_pool(world: World, size: PoolSize, access: PoolAccess, address_path: P
     create_server = partial(_PoolServer, description, access, address_path)
     with contextlib.closing(SocketDirectory()) as directory:
         poller = Poller()
-        WorkerPool(PoolSettings(directory.path, size, world.get_learner, create_server), poller)
+        settings = PoolSettings(directory.path, size, world.get_learner, create_server)
+        WorkerPool(settings._replace(can_pause=False), poller)
         while True:
             poller.dispatch_events(None)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -21,7 +22,7 @@ from orbitsplit.backends.cluster.pool_frames import (
     PoolHeartbeat,
     describe_identity,
 )
-from orbitsplit.backends.cluster.pool_list import POOL_LIST_NAME, PoolAccess, PoolList
+from orbitsplit.backends.cluster.pool_list import PoolAccess, PoolList, format_list_name
 from orbitsplit.backends.speculation.round_cache import RoundCache
 from orbitsplit.backends.speculation.speculator import CACHED_VERSION_COUNT, can_speculate
 from orbitsplit.backends.step_progress import RemoteSteps
@@ -32,46 +33,64 @@ from orbitsplit.records.files import write_atomically
 from orbitsplit.records.packing import unpack_words
 from orbitsplit.records.shared_blobs import create_blob
 from orbitsplit.simulation.world import World
+from orbitsplit.system_limits import count_cores
 from orbitsplit.threads import map_in_threads
 
 SILENCE_TIMEOUT_S = 2.0  # after which a pool's rounds get second copies, however long they take
 CONNECT_TIMEOUT_S = 5.0
 RETRY_INTERVAL_S = 1.0
 MIN_PARALLEL_BYTE_COUNT = 400_000  # of a packed result, which then takes milliseconds to unpack
-REPORT_NAME = "pool-report.json"
+UNCONNECTED_POLL_INTERVAL_S = 0.2  # of a sweep's job, until it has a pool
 _decode = msgspec.msgpack.Decoder(
     RoundResult | VersionRequest | PoolHeartbeat | PoolDescription
 ).decode
 
 
-class RemotePools:
-    """A job's other machines. The launcher lists them in a file of `directory`."""
+class RemotePools(msgspec.Struct):
+    """A job's other machines. The launcher lists them in the file `list_path`."""
 
-    def __init__(self, world: World, access: PoolAccess, directory: Path) -> None:
-        self.identity = describe_identity(world)
-        self.credentials = access.credentials
-        self.hang_timeout_s = world.scenario.runtime.hang_timeout_s
-        self.can_speculate = can_speculate(world)
-        cached_version_count = CACHED_VERSION_COUNT if self.can_speculate else 0
-        self.cached_round_count = cached_version_count * world.node_table.relay_count
-        self.list_path = directory / POOL_LIST_NAME
-        self.report_path = directory / REPORT_NAME
-        self.report_path.unlink(missing_ok=True)
+    identity: dict[str, str]
+    access: PoolAccess
+    list_path: bytes
+    hang_timeout_s: float
+    cached_round_count: int  # 0 unless the job speculates
 
-    def create_network(self, dispatcher: Dispatcher, poller: Poller) -> "_PoolNetwork":
-        return _PoolNetwork(self, dispatcher, poller)
+    @property
+    def report_path(self) -> Path:
+        return Path(os.fsdecode(self.list_path)).with_suffix(".report")
+
+    def create_network(self, dispatcher: Dispatcher, poller: Poller) -> "JobNetwork":
+        """Return the network of a dispatcher that serves only this job."""
+        network = JobNetwork(self, dispatcher, poller)
+        dispatcher.route_round = network.add_round
+        return network
 
     def summarize_machines(self) -> dict[str, Any]:
-        """Return the keys of summary.json, once the dispatcher has exited."""
-        summary = {"cpu_types": [self.identity["CPU"]]}
-        with contextlib.suppress(FileNotFoundError):  # The job had no dispatcher.
+        """Return the keys of summary.json, once the job has all its results."""
+        summary = {} if self.access.is_in_sweep else {"cpu_types": [self.identity["CPU"]]}
+        with contextlib.suppress(FileNotFoundError):  # The job had no dispatcher, or no pool.
             summary |= msgspec.json.decode(self.report_path.read_bytes())
         return summary
 
 
+def prepare_remote_pools(world: World, access: PoolAccess, cache_directory: Path) -> RemotePools:
+    """A sweep's job does not speculate, because other jobs can use the cores of a dry run."""
+    version_count = 0 if access.is_in_sweep or not can_speculate(world) else CACHED_VERSION_COUNT
+    list_name = format_list_name(access.credentials.secret, access.is_in_sweep)
+    pools = RemotePools(
+        describe_identity(world),
+        access,
+        os.fsencode(cache_directory / list_name),
+        world.scenario.runtime.hang_timeout_s,
+        version_count * world.node_table.relay_count,
+    )
+    pools.report_path.unlink(missing_ok=True)
+    return pools
+
+
 @dataclass(slots=True, eq=False)
 class _Link:
-    """The state of the connection to one Dask worker's pool."""
+    """The state of the connection to one machine's pool."""
 
     name: str
     pending_stream: Future[RequestStream] | None = None
@@ -83,23 +102,27 @@ class _Link:
     exclusion_reason: str = ""
     connection_error: str = ""  # of the last attempt
 
+    def count_results(self) -> int:
+        return self.result_count + (self.machine.result_count if self.machine else 0)
 
-class _PoolNetwork:
+
+class JobNetwork:
     """Runs in the root's dispatcher, whose own workers are one of the balancer's machines."""
 
-    poll_interval_s = POLL_INTERVAL_S
     is_closed = False  # as the client of the root's own copies
 
     def __init__(self, settings: RemotePools, dispatcher: Dispatcher, poller: Poller) -> None:
         self._settings = settings
+        self._is_in_sweep = settings.access.is_in_sweep
+        self._dispatcher = dispatcher
         self._poller = poller
         self._root = Machine(
-            dispatcher.count_workers(),
+            dispatcher.count_workers() or math.ceil(count_cores()),  # An elastic pool starts empty.
             lambda entry: dispatcher.queue_round(PendingRound(self, entry.request, entry.file)),
         )
-        self._balancer = Balancer(self._root)
+        self._balancer = Balancer(self._root, self._is_in_sweep)
         self._cache = RoundCache(self._balancer.add_round, settings.cached_round_count)
-        dispatcher.route_round = self._cache.add_round
+        self._report = b""  # as last written
         self._links: dict[str, _Link] = {}
         self._pool_list = PoolList()
         self._threads = ThreadPoolExecutor(MAX_THREAD_COUNT)
@@ -108,6 +131,23 @@ class _PoolNetwork:
         self._cpu_time_s = 0.0  # of the rounds that other machines have returned
         self._packed_results: list[tuple[Machine, RoundResult, memoryview]] = []
 
+    @property
+    def poll_interval_s(self) -> float:
+        is_unconnected = self._is_in_sweep and not self._links
+        return UNCONNECTED_POLL_INTERVAL_S if is_unconnected else POLL_INTERVAL_S
+
+    def has_links(self) -> bool:
+        return bool(self._links)
+
+    def add_round(self, entry: PendingRound) -> None:
+        if not self._is_in_sweep:
+            self._cache.add_round(entry)
+        elif self._balancer.has_other_machine():
+            self._balancer.add_round(entry)
+        else:
+            self._root.result_count += 1
+            self._dispatcher.queue_round(entry)
+
     def send_frame(self, header: Any, buffers: Sequence[Buffer] = ()) -> None:
         """Accept a result of the root's own workers."""
         payload = memoryview(buffers[0] if buffers else b"")
@@ -115,42 +155,55 @@ class _PoolNetwork:
 
     def exchange_rounds(self) -> None:
         self._accept_results()
-        if (now_s := time.monotonic()) - self._polled_s >= POLL_INTERVAL_S:
+        if (now_s := time.monotonic()) - self._polled_s >= self.poll_interval_s:
             self._polled_s = now_s
             self._read_pool_list()
             for link in self._links.values():
                 self._supervise_link(link, now_s)
             self._balancer.repeat_late_rounds(now_s)
+            if self._is_in_sweep:  # A standing dispatcher outlives the job.
+                self._write_report()
         self._balancer.assign_rounds(now_s)
 
     def close(self) -> None:
-        joined = [link for link in self._links.values() if link.has_joined]
-        lost_count = sum(
-            not link.machine or self._polled_s - link.heard_s > SILENCE_TIMEOUT_S for link in joined
-        )
-        for link in joined:
+        self._write_report()
+        for link in self._links.values():
             self._disconnect_link(link)
+        self._balancer.cancel_rounds("its job has ended")
+        self._threads.shutdown(wait=False, cancel_futures=True)
+
+    def _write_report(self) -> None:
+        if self._is_in_sweep and not (self._links or self._pool_list.failures):
+            return
+        joined = [link for link in self._links.values() if link.has_joined]
         reasons = {
             name: link.exclusion_reason or ("" if link.has_joined else link.connection_error)
             for name, link in self._links.items()
         }
         report = {
-            "machine_count": len(joined),
-            "lost_machine_count": lost_count,
             "round_counts": {"root": self._root.result_count}
-            | {link.name: link.result_count for link in joined},
+            | {link.name: link.count_results() for link in joined},
             "pool_cpu_time_s": self._cpu_time_s,
-            "speculated_round_count": self._cache.hit_count,
             "excluded_machines": self._pool_list.failures
             | {name: reason for name, reason in reasons.items() if reason},
         }
-        with contextlib.suppress(OSError):  # A full disk fails the job with its own error.
-            write_atomically(self._settings.report_path, msgspec.json.encode(report))
+        if not self._is_in_sweep:  # There, a pool also ends when its machine gets a job.
+            report |= {
+                "machine_count": len(joined),
+                "lost_machine_count": sum(
+                    not link.machine or self._polled_s - link.heard_s > SILENCE_TIMEOUT_S
+                    for link in joined
+                ),
+                "speculated_round_count": self._cache.hit_count,
+            }
+        if (content := msgspec.json.encode(report)) != self._report:
+            self._report = content
+            with contextlib.suppress(OSError):  # A full disk fails the job with its own error.
+                write_atomically(self._settings.report_path, content)
 
     def _read_pool_list(self) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            content = self._settings.list_path.read_bytes()
-            self._pool_list = msgspec.json.decode(content, type=PoolList)
+        with contextlib.suppress(FileNotFoundError), open(self._settings.list_path, "rb") as stream:
+            self._pool_list = msgspec.json.decode(stream.read(), type=PoolList)
         for name in self._pool_list.addresses.keys() - self._links.keys():
             self._links[name] = _Link(name)
 
@@ -174,8 +227,9 @@ class _PoolNetwork:
                 )
                 link.connection.read_input()  # TLS may have buffered a frame.
         elif address and not (pending or link.exclusion_reason) and silence_s > RETRY_INTERVAL_S:
+            credentials = self._settings.access.credentials
             link.pending_stream = self._threads.submit(
-                wire.connect_listener, *address, self._settings.credentials, CONNECT_TIMEOUT_S
+                wire.connect_listener, *address, credentials, CONNECT_TIMEOUT_S
             )
 
     def _disconnect_link(self, link: _Link) -> None:

@@ -2,6 +2,7 @@
 
 import errno
 import functools
+import os
 import socket
 import ssl
 import tempfile
@@ -23,6 +24,22 @@ class TlsSettings(msgspec.Struct, frozen=True):
     ciphers: str | None
     min_version: int
     max_version: int | None
+
+
+def convert_dask_security(security: Any, role: str) -> TlsSettings:
+    """Return the settings of `role` in a `distributed.Security`."""
+    settings, max_version = security.get_tls_config_for_role(role), security.tls_max_version
+    for name in ("ca_file", "cert", "key"):  # A task may run in another working directory.
+        if settings[name] and os.path.exists(settings[name]):
+            settings[name] = os.path.abspath(settings[name])
+    return TlsSettings(
+        settings["ca_file"],
+        settings["cert"],
+        settings["key"],
+        settings["ciphers"],
+        int(security.tls_min_version),
+        None if max_version is None else int(max_version),
+    )
 
 
 class TlsStream(ssl.SSLSocket):

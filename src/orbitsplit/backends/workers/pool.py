@@ -27,7 +27,8 @@ MAX_RESTART_COUNT = 100
 class PoolNetwork(Protocol):
     """A dispatcher's connections to other machines, which it serves in its own process."""
 
-    poll_interval_s: float
+    @property
+    def poll_interval_s(self) -> float: ...
 
     def exchange_rounds(self) -> None:
         """Called after each batch of events, and at least once in `poll_interval_s`."""
@@ -45,6 +46,7 @@ class PoolSettings(NamedTuple):
     create_network: NetworkFactory | None = None
     shares_blobs: bool = False  # as its clients' pollers do
     is_lazy: bool = False  # The workers are forked only when a client connects.
+    can_pause: bool = True  # to replace its workers. Other machines would repeat its rounds.
     # With it, the number of workers follows the demand, up to its result.
     count_allowed_workers: Callable[[], int] | None = None
 
@@ -92,7 +94,9 @@ def _run_dispatcher(settings: PoolSettings, parent_stream: socket.socket) -> Non
     timeout_s: float | None = None
     parent = Connection(parent_stream, poller, _ignore_frame)
     while not parent.is_closed:
-        poller.dispatch_events(network.poll_interval_s if network else timeout_s)
+        if network:
+            timeout_s = min(timeout_s or network.poll_interval_s, network.poll_interval_s)
+        poller.dispatch_events(timeout_s)
         if network:
             network.exchange_rounds()
         timeout_s = workers.assign_rounds()
@@ -108,7 +112,7 @@ def _start_workers(settings: PoolSettings, dispatcher: Dispatcher) -> Workers:
         return ElasticWorkers(
             dispatcher, serve_rounds, worker_count, settings.count_allowed_workers
         )
-    return FixedWorkers(dispatcher, serve_rounds, worker_count, settings.create_network is None)
+    return FixedWorkers(dispatcher, serve_rounds, worker_count, settings.can_pause)
 
 
 def _ignore_frame(header: memoryview, payload: memoryview) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.data_transfer import is_streamed, send_data
 from orbitsplit.experiment.cluster.inputs import (
@@ -40,6 +41,8 @@ class WorkerCalls:
         self.outboxes = OutboxCollector(workers, self.call_function)
         self._scattered: dict[tuple[str, str], Any] = {}  # by worker and SHA-256
         self._scatter_locks: dict[str, threading.Lock] = {}
+        self.pool_addresses: dict[tuple[str, str], tuple[str, int]] = {}  # by list name and worker
+        workers.subscribe_topic(tasks.POOL_TOPIC, self._receive_pool_address)
 
     def is_lost(self, worker: str, task: Task) -> bool:
         timeout_s = max(task.hang_timeout_s, MIN_LOSS_TIMEOUT_S)
@@ -62,7 +65,7 @@ class WorkerCalls:
         relocated = relocate_inputs(scenario, inputs)
         if plan := read_plan(directory):
             relocated = add_snapshot(relocated, plan)
-        if plan and plan.destination:  # A sweep's job has no pools or agents.
+        if plan and plan.destination:  # A sweep's job collects its outboxes itself.
             interval_s = None if task.is_in_sweep else scenario.runtime.checkpoint_interval_s
             self.outboxes.add_outbox(worker, directory, list(map(Path, plan.stores)), interval_s)
         scenario_text, files, descriptions = relocated
@@ -98,3 +101,10 @@ class WorkerCalls:
             return future.result(timeout=TRANSFER_TIMEOUT_S)
         finally:
             future.release()
+
+    def _receive_pool_address(self, event: tuple[float, Any]) -> None:
+        session_id, list_name, worker, address = event[1]
+        if session_id == self._workers.session_id:
+            self.pool_addresses[list_name, worker] = msgspec.json.decode(
+                address, type=tuple[str, int]
+            )

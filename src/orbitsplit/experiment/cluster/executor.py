@@ -19,8 +19,10 @@ from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.balance import WorkerSpeeds, adjust_machines
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
+from orbitsplit.experiment.cluster.idle_workers import IdleWorkers
 from orbitsplit.experiment.cluster.job_key import create_job_key
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
+from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, RetainedAttempts
 from orbitsplit.experiment.cluster.spanning import SpanningJob
@@ -33,6 +35,7 @@ from orbitsplit.experiment.heartbeat import (
 )
 from orbitsplit.experiment.job.checkpoint_request import CHECKPOINT_TIMEOUT_S
 from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.pooling.allocation import can_use_pools
 from orbitsplit.records.machine import (
     Platform,
 )
@@ -54,6 +57,8 @@ class ClusterExecutor:
         self._matcher = WorkerMatcher(self._workers)
         self._retained = RetainedAttempts(self._workers)
         self._speeds = WorkerSpeeds()
+        self._idle_workers = IdleWorkers(self._workers)
+        self._has_pending_job = False
         self._preload_task: Task | None = None
         self._preloaded_workers: set[str] = set()
         self._spanning: SpanningJob | None = None
@@ -98,6 +103,8 @@ class ClusterExecutor:
         self._local.prepare_report()
 
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
+        if not self._spanning:
+            self._idle_workers.update_pools(self._jobs, self._has_pending_job)
         results = list(map(self._convert_local_result, self._local.wait_for_results(timeout_s)))
         if self._jobs:
             self._preload_task = None
@@ -141,6 +148,7 @@ class ClusterExecutor:
             job.end_attempts()
         if self._spanning:
             self._spanning.close()
+        self._idle_workers.close()
         self._local.close()
         if self._client.is_connected():
             self._calls.outboxes.close()
@@ -197,6 +205,9 @@ class ClusterExecutor:
 
     def _start_remote_job(self, task: Task) -> None:
         pools = self._spanning.pools if self._spanning else None
+        if task.is_in_sweep and can_use_pools(task):
+            pools = PoolGroup(self._workers, self._calls, task)
+        self._has_pending_job = task.pending_count > 1
         lost_count = None if task.is_in_sweep else self._lost_machine_count
         request = tasks.JobRequest(
             task,

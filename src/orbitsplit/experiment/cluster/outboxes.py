@@ -94,7 +94,7 @@ class OutboxCollector:
         def collect_periodically() -> None:
             while not self._is_closed.wait(max(interval_s or 0, MIN_INTERVAL_S)):
                 with contextlib.suppress(JobError):  # `close` reports it.
-                    self._collect_if_timely(worker, directory)
+                    self.collect_if_timely(worker, directory)
 
         with self._lock:
             if (worker, directory) not in self._stores and interval_s is not None:
@@ -131,7 +131,7 @@ class OutboxCollector:
         self._is_closed.set()
         with ThreadPoolExecutor() as threads:
             futures = {
-                threads.submit(self._collect_if_timely, *key): key for key in list(self._stores)
+                threads.submit(self.collect_if_timely, *key): key for key in list(self._stores)
             }
             while wait(futures, POLL_INTERVAL_S).not_done:
                 with contextlib.suppress(JobError):
@@ -141,7 +141,7 @@ class OutboxCollector:
                 cause = future.exception() or "it does not answer"
                 _logger.warning("worker %s may keep artifacts of %s: %s", worker, directory, cause)
 
-    def _collect_if_timely(self, worker: str, directory: Path) -> bool:
+    def collect_if_timely(self, worker: str, directory: Path) -> bool:
         def is_timely() -> bool:
             return worker in self._workers.list_timely_workers()
 

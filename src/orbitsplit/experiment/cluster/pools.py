@@ -1,22 +1,21 @@
-"""Keeps a pool running on every worker that does not run the job itself."""
+"""Keeps one job's pools running on the selected workers."""
 
 import os
 import threading
 import time
 from collections.abc import Collection
-from typing import Any
 
 import msgspec
 
 from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.pool_list import PoolList
+from orbitsplit.backends.cluster.pool_list import PoolList, format_list_name
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.pooling.allocation import MAX_START_COUNT, create_pool_task
 
-MAX_START_COUNT = 5  # for each worker
 CLOSE_TIMEOUT_S = 1.0
 
 
@@ -27,13 +26,12 @@ class PoolGroup:
         self.secret = os.urandom(wire.TOKEN_BYTES)
         self._workers = workers
         self._calls = calls
-        self._task = msgspec.structs.replace(job, kind="pool")
+        self.task = create_pool_task(job)
+        self.list_name = format_list_name(self.secret, job.is_in_sweep)
         self._selected: frozenset[str] = frozenset()
         self._threads: dict[str, threading.Thread] = {}
         self._start_counts: dict[str, int] = {}
-        self._addresses: dict[str, tuple[str, int]] = {}
         self._failures: dict[str, str] = {}
-        workers.subscribe_topic(tasks.POOL_TOPIC, self._receive_address)
 
     def select_workers(self, workers: Collection[str]) -> None:
         """Start the pools that `workers` lack, and stop all others."""
@@ -47,11 +45,17 @@ class PoolGroup:
                 thread.start()
 
     def is_starting(self) -> bool:
-        pending = self._selected.difference(self._addresses, self._failures)
+        pending = self._selected.difference(self._list_addresses(), self._failures)
         return not all(map(self._workers.is_late, pending))
 
+    def list_used_workers(self) -> set[str]:
+        return set(self._threads.copy())
+
+    def list_failed_workers(self) -> set[str]:
+        return set(self._failures.copy())
+
     def encode_list(self) -> bytes:
-        return msgspec.json.encode(PoolList(self._addresses.copy(), self._failures.copy()))
+        return msgspec.json.encode(PoolList(self._list_addresses(), self._failures.copy()))
 
     def close(self) -> None:
         """Stop the pools. Only a thread that is sending to a lost worker outlasts this call."""
@@ -66,21 +70,23 @@ class PoolGroup:
                 worker,
                 lambda: worker in self._selected,
                 tasks.run_pool,
-                *self._calls.send_inputs(worker, self._task),
+                *self._calls.send_inputs(worker, self.task),
                 self._workers.session_id,
-                msgspec.msgpack.encode(self._task),
+                msgspec.msgpack.encode(self.task),
                 self.secret,
             )
             reason = msgspec.msgpack.decode(encoded, type=TaskResult).reason
         except (InputError, *tasks.WORKER_LOSS_ERRORS) as error:
             reason = str(error)
-        self._addresses.pop(worker, None)
+        self._calls.pool_addresses.pop((self.list_name, worker), None)
         if worker in self._selected:
             self._start_counts[worker] = self._start_counts.get(worker, 0) + 1
             if self._start_counts[worker] >= MAX_START_COUNT:
                 self._failures[worker] = f"its pool ended {MAX_START_COUNT} times: {reason}"
 
-    def _receive_address(self, event: tuple[float, Any]) -> None:
-        session_id, worker, address = event[1]
-        if session_id == self._workers.session_id and worker in self._selected:
-            self._addresses[worker] = msgspec.json.decode(address, type=tuple[str, int])
+    def _list_addresses(self) -> dict[str, tuple[str, int]]:
+        return {
+            worker: address
+            for worker in sorted(self._selected)
+            if (address := self._calls.pool_addresses.get((self.list_name, worker)))
+        }

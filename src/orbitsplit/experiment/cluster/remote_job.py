@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.backends.cluster.archive import pack_files
+from orbitsplit.backends.cluster.pool_list import PoolList
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.calls import WorkerCalls
@@ -32,6 +33,7 @@ from orbitsplit.records.ownership import list_entries
 from orbitsplit.units import to_seconds
 from orbitsplit.user_code.task_workspace import read_plan
 
+EMPTY_POOL_LIST = msgspec.json.encode(PoolList())
 MAX_TRANSFER_COUNT = 8  # of one result's parts at once, which the worker compresses in parallel
 
 
@@ -50,7 +52,7 @@ class Attempt:
     is_mismatched: bool = False  # the latter
     requested_checkpoint_name: str = ""
     has_inputs: bool = False
-    pool_list: bytes = b""  # the last one that its worker has stored
+    pool_list: bytes = EMPTY_POOL_LIST  # the last one that its worker has stored
 
     def get_rank(self) -> tuple[bool, float]:
         return self.progress.is_computed, self.progress.time_s
@@ -79,7 +81,7 @@ class RemoteJob:
         self.loss = self._create_failure("lost", "")  # the result if every attempt ends without one
         self.request = request
         self._calls = calls
-        self._pools = pools
+        self.pools = pools
         self._all_attempts = attempts
         self._attempts: list[Attempt] = []
         self._directory = Path(request.task.directory)
@@ -282,8 +284,7 @@ class RemoteJob:
             _write_part(directory, self._calls.call_function(worker, should_wait, *arguments))
 
         _write_part(directory, first_part)
-        outboxes = self._calls.outboxes
-        outboxes.collect_outbox(worker, self._directory, should_wait, is_last=self._pools is None)
+        self._collect_outboxes(worker, should_wait, self.task.is_in_sweep or not self.pools)
         with ThreadPoolExecutor(MAX_TRANSFER_COUNT) as threads:
             list(threads.map(receive_part, part_names))
 
@@ -315,8 +316,13 @@ class RemoteJob:
         return True
 
     def _send_pool_list(self, attempt: Attempt) -> None:
-        if self._pools and (content := self._pools.encode_list()) != attempt.pool_list:
-            arguments = (tasks.write_pool_list, self.request.session_id, content)
+        if self.pools and (content := self.pools.encode_list()) != attempt.pool_list:
+            arguments = (
+                tasks.write_pool_list,
+                self.request.session_id,
+                self.pools.list_name,
+                content,
+            )
             self._calls.call_function(attempt.worker, lambda: not attempt.is_ended, *arguments)
             attempt.pool_list = content
 
@@ -336,11 +342,18 @@ class RemoteJob:
             msgspec.msgpack.encode(byte_counts),
         )
         update = msgspec.msgpack.decode(encoded, type=CheckpointUpdate | None)
-        outboxes = self._calls.outboxes
-        outboxes.collect_outbox(worker, self._directory, should_wait)
+        self._collect_outboxes(worker, should_wait, is_last=False)
         with self._lock, _report_storage_error("the job's checkpoint cannot be stored"):
             if update and not (attempt.is_ended or self.result):
                 self._checkpoint.save_update(attempt_id, byte_counts, update)
+
+    def _collect_outboxes(self, root: str, should_wait: Callable[[], bool], is_last: bool) -> None:
+        """The outboxes of a single job's pools are collected periodically instead."""
+        outboxes = self._calls.outboxes
+        outboxes.collect_outbox(root, self._directory, should_wait, is_last)
+        if self.pools and self.task.is_in_sweep:
+            for worker in self.pools.list_used_workers() - {root}:
+                outboxes.collect_if_timely(worker, self._directory)
 
     def _finish_job(
         self, attempt: Attempt, result: TaskResult, archive: Path | None, attempt_id: str = ""

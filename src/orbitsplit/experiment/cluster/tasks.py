@@ -28,8 +28,8 @@ from orbitsplit.backends.build_identity import (
 )
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.archive import Archive, divide_files, pack_files, unpack_files
-from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, POOL_LIST_NAME, PoolAccess
-from orbitsplit.backends.cluster.tls import TlsSettings
+from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess, format_list_name
+from orbitsplit.backends.cluster.tls import TlsSettings, convert_dask_security
 from orbitsplit.backends.instruction_sets import (
     limit_instruction_set,
 )
@@ -171,19 +171,8 @@ def serve_session(session_id: str) -> None:
 
 def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | None:
     """Return the settings with which `role` connects to the scheduler at `address`, if it uses TLS."""
-    if not address.startswith(("tls://", "wss://")):
-        return None
-    settings, max_version = security.get_tls_config_for_role(role), security.tls_max_version
-    for name in ("ca_file", "cert", "key"):  # A task may run in another working directory.
-        if settings[name] and os.path.exists(settings[name]):
-            settings[name] = os.path.abspath(settings[name])
-    return TlsSettings(
-        settings["ca_file"],
-        settings["cert"],
-        settings["key"],
-        settings["ciphers"],
-        int(security.tls_min_version),
-        None if max_version is None else int(max_version),
+    return (
+        convert_dask_security(security, role) if address.startswith(("tls://", "wss://")) else None
     )
 
 
@@ -195,7 +184,7 @@ def preload_inputs(
     directory = session.directory / f"preload-{uuid.uuid4().hex}"
     with session.input_lock:
         _write_inputs(directory, scenario_text, inputs)
-    task = _relocate_task(msgspec.msgpack.decode(encoded_task, type=Task), session, directory, b"")
+    task = _relocate_task(msgspec.msgpack.decode(encoded_task, type=Task), session, directory)
     _run_task(session, task, lambda: None)
 
 
@@ -213,7 +202,8 @@ def run_remote_job(
         request.attempt_id, request.key, request.start_checkpoint_name, input_names
     )
     directory = attempt_store.create_attempt(session.directory, record)
-    task = _relocate_task(request.task, session, directory, request.pool_secret)
+    is_in_sweep = request.lost_machine_count is None
+    task = _relocate_task(request.task, session, directory, request.pool_secret, is_in_sweep)
     publish_progress = partial(_publish_progress, request.attempt_id, directory)
     part_names: list[bytes] = []
     try:
@@ -279,24 +269,24 @@ def run_pool(
     """
     session, worker = wait_for_session(session_id), distributed.get_worker()
     directory, published_address = session.directory / f"pool-{uuid.uuid4().hex}", b""
-    task = _relocate_task(
-        msgspec.msgpack.decode(encoded_task, type=Task), session, directory, secret
-    )
+    task = msgspec.msgpack.decode(encoded_task, type=Task)
+    task = _relocate_task(task, session, directory, secret, task.is_in_sweep)
+    list_name = format_list_name(secret, task.is_in_sweep)
 
     def publish_address() -> None:
         nonlocal published_address
         path = directory / POOL_ADDRESS_NAME
         if path.exists() and (address := path.read_bytes()) != published_address:
             published_address = address
-            worker.log_event(POOL_TOPIC, (session_id, worker.address, address))
+            worker.log_event(POOL_TOPIC, (session_id, list_name, worker.address, address))
 
     with session.input_lock:
         _write_inputs(directory, scenario_text, inputs)
     return msgspec.msgpack.encode(_run_task(session, task, publish_address, interval_s=0))
 
 
-def write_pool_list(session_id: str, content: bytes) -> None:
-    write_atomically(wait_for_session(session_id).directory / POOL_LIST_NAME, content)
+def write_pool_list(session_id: str, list_name: str, content: bytes) -> None:
+    write_atomically(wait_for_session(session_id).directory / list_name, content)
 
 
 def get_outbox(name: str) -> Path:
@@ -355,9 +345,15 @@ def _create_credentials(secret: bytes) -> wire.Credentials:
     return wire.Credentials(secret, tls)
 
 
-def _relocate_task(task: Task, session: Session, directory: Path, pool_secret: bytes) -> Task:
+def _relocate_task(
+    task: Task,
+    session: Session,
+    directory: Path,
+    pool_secret: bytes = b"",
+    is_in_sweep: bool = False,
+) -> Task:
     """Return the launcher's `task` as it runs on this worker."""
-    access = PoolAccess(_create_credentials(pool_secret), distributed.get_worker().ip)
+    access = PoolAccess(_create_credentials(pool_secret), distributed.get_worker().ip, is_in_sweep)
     return msgspec.structs.replace(
         task,
         directory=str(directory),
@@ -421,6 +417,8 @@ def _stop_attempt(attempt_id: str) -> Path | None:
     while directory := attempt_store.find_attempt(scratch_directory, attempt_id):
         if attempt_store.is_retained(directory) or time.monotonic() > deadline_s:
             break
+        if not (directory / attempt_store.RECORD_FILE).exists():
+            return None  # It is being deleted, which a new CANCELLATION_FILE would prevent.
         with contextlib.suppress(OSError):
             (directory / attempt_store.CANCELLATION_FILE).touch()
         remove_orphaned_sessions(scratch_directory)

@@ -15,7 +15,7 @@ from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.machines import ClusterSpawner
 from orbitsplit.backends.cluster.pool_list import PoolAccess
-from orbitsplit.backends.cluster.remote_pools import RemotePools
+from orbitsplit.backends.cluster.remote_pools import RemotePools, prepare_remote_pools
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
@@ -143,13 +143,13 @@ def execute_job(
         migrate_job(world, directory, start.cold_start_us)
     if not (directory / RUN_FILE).exists():  # Only now do a fork's records show that it replays.
         _write_json(directory / RUN_FILE, describe_run(world))
-    spans_machines = bool(pool_access or agents)
+    spans_machines = bool(agents or (pool_access and not pool_access.is_in_sweep))
     evaluator_count = count_evaluators(process_limit, is_in_sweep, spans_machines)
     coordinator = JobCoordinator(
         world, directory, store, start, started, is_in_sweep, spans_machines, evaluator_count
     )
     pools = (
-        RemotePools(world, pool_access, cache_directory)
+        prepare_remote_pools(world, pool_access, cache_directory)
         if pool_access and cache_directory
         else None
     )
@@ -294,7 +294,9 @@ class JobCoordinator:
         machines = cluster or pools
         machine_summary = machines.summarize_machines() if machines else {}
         machine_summary |= summarize_machine_record(self._directory)
-        remote_cpu_s = self._hosts_cpu_s + machine_summary.pop("pool_cpu_time_s", 0.0)
+        pool_cpu_s = machine_summary.pop("pool_cpu_time_s", 0.0)
+        is_counted = hosts_directory and not runs_user_code(world)  # by the standing hosts
+        remote_cpu_s = self._hosts_cpu_s + (0.0 if is_counted else pool_cpu_s)
         summary = summarize_job(world, self._results, self._events, failure, end_us) | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
             "cpu_time_s": round(sum(os.times()[:4]) + remote_cpu_s - self._started_cpu_s, 3),
@@ -434,14 +436,14 @@ class JobCoordinator:
         assignment = Assignment(world, placement, self._directory)
         if placement.host_count == 1:
             if hosts_directory and not runs_user_code(world):
-                return PooledBackend(hosts_directory, assignment, self.show_progress)
+                return PooledBackend(hosts_directory, assignment, self.show_progress, self._pools)
             files = RunFiles(world, self._directory, count_free_descriptors(1))
             return InProcessBackend(world, files)
         if hosts_directory:
-            standing = StandingSpawner(hosts_directory, assignment)
+            standing = StandingSpawner(hosts_directory, assignment, self._pools)
             return ProcessBackend(placement, standing, self.show_progress, standing.answer_call)
         spawner = ForkSpawner(assignment, self._pools.create_network if self._pools else None)
-        if self._pools and self._pools.can_speculate and not self._start.cold_start_us:
+        if self._pools and self._pools.cached_round_count and not self._start.cold_start_us:
             name = format_checkpoint_name(self._start_us) if self._start.checkpoint else ""
             with contextlib.suppress(BlockingIOError):  # The process limit has been reached.
                 self._speculator = Speculator(

@@ -1,0 +1,1 @@
+"""Has the idle machines of a sweep compute rounds for its remaining jobs."""
