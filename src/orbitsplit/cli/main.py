@@ -198,6 +198,10 @@ def launch_sweep(
         bool,
         typer.Option("--join", help="Share the jobs with equal commands on any machines."),
     ] = False,
+    host: Annotated[
+        str | None,
+        typer.Option(metavar="ADDRESS", help="With --join: where the others reach this machine."),
+    ] = None,
     verify: VerifyFlag = True,
     report: ReportFlag = True,
 ) -> None:
@@ -216,6 +220,7 @@ def launch_sweep(
             report=report,
             cluster=cluster,
             join=join,
+            host=host,
             progress_callback=progress_callback,
         )
     statuses = [job.get_status() for job in result.jobs]

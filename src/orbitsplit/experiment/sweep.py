@@ -50,6 +50,7 @@ def run_sweep(
     report: bool = True,
     cluster: str | None = None,
     join: bool = False,
+    host: str | None = None,
     progress_callback: ProgressCallback | None = None,
 ) -> SweepResult:
     """Run the jobs that `output_directory` does not yet hold. A failed or infeasible job stops no other.
@@ -60,10 +61,13 @@ def run_sweep(
     incomplete jobs may change. It cannot lose a job, or change the inputs of a complete one except
     to raise a limit or target of `[stop]`, which extends that job. With `use_snapshot`, all jobs run
     the factories' files that the sweep has stored, even if the study's differ. With `join`, any
-    number of equal calls, on any machines, share the jobs of `output_directory`.
+    number of equal calls, on any machines, share the jobs of `output_directory`. One that has no
+    job computes rounds for the others, which reach it at the address `host`.
     """
     check_process_limit(process_limit)
     directory = Path(output_directory).absolute()
+    if host is not None and not join:
+        raise InputError(f"--host {host} needs --join")
     if join:
         if cluster is not None:
             raise InputError(f"--cluster {cluster} cannot be combined with --join")
@@ -78,6 +82,7 @@ def run_sweep(
             verify,
             report,
             progress_callback,
+            host,
         ).run_sweep()
     with contextlib.ExitStack() as stack:
         # The executor's processes start while the scenarios load.

@@ -23,11 +23,13 @@ from orbitsplit.experiment.joining.commands import describe_command
 from orbitsplit.experiment.joining.generation import Generation
 from orbitsplit.experiment.joining.journal import Departure
 from orbitsplit.experiment.joining.membership import GenerationEndedError, Membership
+from orbitsplit.experiment.joining.pool_exchange import PoolExchange
 from orbitsplit.experiment.joining.scheduler import JoinedScheduler
 from orbitsplit.experiment.launcher import PathLike
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.output_directory import lock_output_directory, read_json, remove_report
 from orbitsplit.experiment.platform_choice import PlatformChoice
+from orbitsplit.experiment.pooling.executor import PoolingExecutor
 from orbitsplit.experiment.result_table import ResultTable
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, fit_process_limit
@@ -67,6 +69,7 @@ class JoinedCommand:
     verify: bool
     report: bool
     progress_callback: ProgressCallback | None
+    host: str | None = None
     _lease_timeout_s: float = Runtime().lease_timeout_s
     _restart_count: int = 0
 
@@ -97,7 +100,8 @@ class JoinedCommand:
         local_directory = stack.enter_context(contextlib.closing(PrivateDirectory(LOCAL_KIND))).path
         (local_directory / layout.CACHE_DIRECTORY).mkdir()
         executor_stack = stack.enter_context(contextlib.ExitStack())
-        executor = executor_stack.enter_context(contextlib.closing(LocalExecutor()))
+        local_executor = executor_stack.enter_context(contextlib.closing(LocalExecutor()))
+        executor = PoolingExecutor(local_executor, self.host)
         record = read_sweep_record(self.directory)
         with accept_absent_code(self.use_snapshot):
             jobs = load_jobs(self.sweep, self.overrides, self.directory, record)
@@ -143,7 +147,7 @@ class JoinedCommand:
     def _join_generation(
         self,
         membership: Membership,
-        executor: LocalExecutor,
+        executor: PoolingExecutor,
         local_directory: Path,
         jobs: list[ScheduledJob],
     ) -> JoinedScheduler:
@@ -211,7 +215,7 @@ class JoinedCommand:
     def _create_scheduler(
         self,
         membership: Membership,
-        executor: LocalExecutor,
+        executor: PoolingExecutor,
         local_directory: Path,
         jobs: list[ScheduledJob],
     ) -> JoinedScheduler:
@@ -228,6 +232,7 @@ class JoinedCommand:
             membership=membership,
             local_directory=local_directory,
             cancel_task=executor.cancel_task,
+            pool_exchange=PoolExchange(membership, executor),
             originals=find_duplicates(jobs),
         )
 

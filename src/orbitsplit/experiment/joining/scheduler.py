@@ -25,6 +25,7 @@ from orbitsplit.experiment.joining.generation import Generation, require_pinned_
 from orbitsplit.experiment.joining.held_job import HeldJob
 from orbitsplit.experiment.joining.journal import REPORT_LEASE, Published, Released
 from orbitsplit.experiment.joining.membership import Membership
+from orbitsplit.experiment.joining.pool_exchange import PoolExchange
 from orbitsplit.experiment.joining.results import fetch_job, has_entry, remove_superseded_files
 from orbitsplit.experiment.joining.shares import count_claimable_jobs, should_hand_over
 from orbitsplit.experiment.result_table import format_rows
@@ -53,6 +54,7 @@ class JoinedScheduler(Scheduler):
     membership: Membership
     local_directory: Path
     cancel_task: Callable[[Task], None]
+    pool_exchange: PoolExchange
     originals: dict[str, ScheduledJob]  # by the name of each job that copies another
     generation: Generation = field(init=False)
     report_path: Path | None = None
@@ -76,11 +78,6 @@ class JoinedScheduler(Scheduler):
         self.generation = generation
         self._claim_s = time.monotonic() + START_DELAY_S * is_first
         self._apply_journal()
-
-    def list_leased_jobs(self) -> list[ScheduledJob]:
-        """Return those that other commands hold."""
-        leases = self._journal.state.leases
-        return [job for job in self.jobs if job.name in leases and job.name not in self._held]
 
     def publish_table(self, content: bytes) -> None:
         """One command updates results.csv until the last job has ended."""
@@ -140,6 +137,11 @@ class JoinedScheduler(Scheduler):
         if time.monotonic() >= self._activity_s:
             self._activity_s = time.monotonic() + min(ACTIVITY_INTERVAL_S, self._delay_s)
             self.membership.heartbeat.activity = self._describe_own_activity()
+        self.pool_exchange.exchange_states(self._create_pool_task)
+
+    def _create_pool_task(self, job_name: str) -> Task:
+        job = next(job for job in self.jobs if job.name == job_name)
+        return self.create_scenario_task("pool", job)
 
     def _is_available(self, job: ScheduledJob) -> bool:
         if held := self._held.get(job.name):

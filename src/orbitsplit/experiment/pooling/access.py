@@ -57,8 +57,9 @@ def read_configured_tls() -> TlsSettings | None:
 
 
 def _resolve_own_address(host: str) -> str:
-    with wire.create_listener(host) as listener:
-        address: str = listener.getsockname()[0]
+    with socket.socket(wire.get_family(host)) as stream:
+        stream.bind((host, 0))
+        address: str = stream.getsockname()[0]
     if ipaddress.ip_address(address).is_unspecified:
         raise OSError("other machines cannot connect to it")
     return address

@@ -65,7 +65,7 @@ def _read_stop(job_directory: Path) -> Stop:
 
 def can_use_pools(job: Task) -> bool:
     """Return whether a dispatcher gets the rounds of the sweep's `job`."""
-    if job.size is None or job.size.is_central:
+    if job.kind != "job" or job.size is None or job.size.is_central:
         return False
     return job.process_limit != 1 or job.has_standing_pool
 

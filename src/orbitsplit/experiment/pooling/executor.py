@@ -74,19 +74,13 @@ class _OwnJob:
 class PoolingExecutor:
     """An `Executor` that offers its jobs to its peers, and serves theirs while it runs none."""
 
-    def __init__(
-        self,
-        local: LocalExecutor,
-        host: str | None,
-        get_job_name: Callable[[Task], str] = lambda task: Path(task.directory).name,
-    ) -> None:
+    def __init__(self, local: LocalExecutor, host: str | None) -> None:
         """Raise InputError for a `host` that is not this machine's, or for invalid TLS settings."""
         self._local = local
-        self._get_job_name = get_job_name
         self._address = choose_listener_address(host)
         self._tls = read_configured_tls()
         self._machine = measure_machine()
-        self._jobs: dict[Task, _OwnJob | None] = {}  # by the task as started
+        self._tasks: dict[Task, _OwnJob | None] = {}  # all but the pools, as started
         self._pools: dict[Task, str] = {}  # the key of each one's offer, until it has ended
         self._cancelled_pools: set[Task] = set()
         self._failure_counts: Counter[str] = Counter()  # of the pools, by key
@@ -94,10 +88,10 @@ class PoolingExecutor:
 
     def describe_pools(self) -> PoolState:
         offers = {}
-        for job in filter(None, self._jobs.values()):
+        for job in filter(None, self._tasks.values()):
             task, time_s = job.task, job.remaining_time.estimate_time_s()
             offers[format_list_name(job.secret, True)] = JobOffer(
-                self._get_job_name(task),
+                Path(task.directory).name,
                 job.secret,
                 task.size,
                 task.process_limit,
@@ -115,7 +109,7 @@ class PoolingExecutor:
         `create_task` takes a job's name, and returns a task in a new directory with its scenario.
         """
         peers = {name: peer for name, peer in peers.items() if peer.uses_tls == bool(self._tls)}
-        for job in filter(None, self._jobs.values()):
+        for job in filter(None, self._tasks.values()):
             _write_pool_list(job, peers)
         offers = {
             key: offer
@@ -124,7 +118,7 @@ class PoolingExecutor:
             for key, offer in peer.offers.items()
         }
         self._cancel_pools(lambda key: key not in offers)
-        if offers and not self._jobs:
+        if offers and all(task.kind != "job" for task in self._tasks):
             pool_counts = Counter(key for peer in peers.values() for key in peer.pools)
             self._add_pool(offers, pool_counts, create_task)
 
@@ -132,26 +126,24 @@ class PoolingExecutor:
         return self._local.select_platform(task)
 
     def has_capacity(self, task: Task) -> bool:
-        if self._pools and not self._local.has_capacity(task):
+        return not self._tasks or self._local.has_capacity(task)
+
+    def start_task(self, task: Task) -> None:
+        if task.kind == "job" or not self._local.has_capacity(task):
             self._cancel_pools(lambda _: True)
             while self._pools:
                 self._results += self._receive_results(POLL_INTERVAL_S)
-        return self._local.has_capacity(task)
-
-    def start_task(self, task: Task) -> None:
-        if task.kind == "job":
-            self._cancel_pools(lambda _: True)
-            job = None
-            # A peer has no place for the artifacts of the user's code.
-            if can_use_pools(task) and not (task.size and task.size.runs_user_code):
-                secret = os.urandom(wire.TOKEN_BYTES)
-                job = _OwnJob(task, secret, RemainingTime(Path(task.directory)), PoolList())
-                task = replace(task, encoded_pool_access=self._encode_access(secret))
-            self._jobs[task] = job
+        job = None
+        # A peer cannot deliver the artifacts of the user's code.
+        if can_use_pools(task) and not (task.size and task.size.runs_user_code):
+            secret = os.urandom(wire.TOKEN_BYTES)
+            job = _OwnJob(task, secret, RemainingTime(Path(task.directory)), PoolList())
+            task = replace(task, encoded_pool_access=self._encode_access(secret))
+        self._tasks[task] = job
         self._local.start_task(task)
 
     def cancel_task(self, task: Task) -> None:
-        started = (key for key, job in self._jobs.items() if job and job.task == task)
+        started = (key for key, job in self._tasks.items() if job and job.task == task)
         self._local.cancel_task(next(started, task))
 
     def prepare_jobs(self, task: Task) -> None:
@@ -179,7 +171,7 @@ class PoolingExecutor:
                 self._cancelled_pools.discard(task)
                 shutil.rmtree(task.directory, ignore_errors=True)
             else:
-                job = self._jobs.pop(task, None)
+                job = self._tasks.pop(task, None)
                 results.append(replace(result, task=job.task) if job else result)
         return results
 

@@ -1,0 +1,141 @@
+"""A joined command without a job computes the others' rounds, behind the same authentication."""
+
+import os
+import signal
+import socket
+import stat
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+pytest.importorskip("distributed")
+
+from tests.cluster.loopback import WAIT_TIMEOUT_S, kill_tree, wait_for_version, wait_until
+from tests.cluster.test_idle_workers import write_sweep
+from tests.cluster.test_pools import assert_same_records, count_remote_rounds, run_locally
+
+from orbitsplit import InputError, load_run, run_sweep
+from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.transport import receive_exactly
+from orbitsplit.experiment.pooling import access
+from orbitsplit.experiment.pooling.executor import PoolState
+
+
+@pytest.fixture
+def start_command(tmp_path, version_gate):
+    processes = []
+
+    def start_process(study, environment):
+        """Return the process and its own temporary directory."""
+        (directory := tmp_path / f"machine-{len(processes)}").mkdir()
+        options = ["--output=out", "--join", "--host=127.0.0.1", "--processes=16", "--no-report"]
+        environment = os.environ | version_gate.environment | environment
+        command = [sys.executable, "-m", "orbitsplit", "sweep", "sweep.toml", *options]
+        processes.append(
+            subprocess.Popen(
+                command,
+                cwd=study,
+                env=environment | {"TMPDIR": str(directory)},
+                start_new_session=True,
+            )
+        )
+        return processes[-1], directory
+
+    yield start_process
+    for process in processes:
+        if process.poll() is None:
+            kill_tree(process.pid)
+        process.wait()
+
+
+def find_local_job(directory):
+    return next(directory.glob("orbitsplit-jobs-*/jobs/long"), None)
+
+
+def find_pool_address(study):
+    for path in study.glob("out/.*/commands/*/pools"):
+        assert stat.S_IMODE(path.stat().st_mode) == 0o600
+        for address in msgspec.msgpack.decode(path.read_bytes(), type=PoolState).pools.values():
+            return address
+    return None
+
+
+@pytest.mark.parametrize("uses_tls", [False, True], ids=["plain", "tls"])
+def test_idle_command_computes_rounds_until_it_is_killed(
+    start_command, create_certificate, scenario_path, version_gate, tmp_path, uses_tls
+):
+    certificate, key = create_certificate("cluster")
+    paths = {"CA_FILE": certificate, "WORKER__CERT": certificate, "WORKER__KEY": key}
+    environment = {f"DASK_DISTRIBUTED__COMM__TLS__{name}": path for name, path in paths.items()}
+    study = write_sweep(tmp_path / "study", scenario_path)
+    version_gate.allow_versions(2)
+    owner, directory = start_command(study, environment if uses_tls else {})
+    wait_for_version(job_directory := wait_until(lambda: find_local_job(directory)), 2)
+    wait_until(lambda: (study / "out/jobs/short/summary.json").exists())
+    helper, _ = start_command(study, environment if uses_tls else {})
+    address = wait_until(lambda: find_pool_address(study))
+    with socket.create_connection(address, WAIT_TIMEOUT_S) as stream:
+        if not uses_tls:
+            receive_exactly(stream, wire.TOKEN_BYTES)
+        stream.sendall(bytes(wire.TOKEN_BYTES))  # neither the HMAC nor a TLS record
+        with pytest.raises(OSError):
+            receive_exactly(stream, wire.TOKEN_BYTES)
+
+    def is_connected():
+        paths = directory.glob("orbitsplit-jobs-*/*/pools-*.report")
+        return any(
+            len(msgspec.json.decode(path.read_bytes())["round_counts"]) > 1 for path in paths
+        )
+
+    wait_until(is_connected)
+    version_gate.allow_versions(15)
+    wait_for_version(job_directory, 6)
+    kill_tree(helper.pid, signal.SIGKILL)
+    version_gate.allow_versions()
+    expected = run_locally(study / "job.toml", tmp_path / "local", [])
+    assert owner.wait(WAIT_TIMEOUT_S) == 0
+    assert_same_records(study / "out/jobs/long", expected)
+    assert sum(count_remote_rounds(load_run(study / "out/jobs/long").summary)) > 0
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"host": "127.0.0.1"}, "needs --join"),
+        ({"host": "0.0.0.0", "join": True}, "no address of this machine"),
+        ({"host": "192.0.2.1", "join": True}, "no address of this machine"),
+    ],
+)
+def test_invalid_host_is_refused(scenario_path, tmp_path, options, message):
+    study = write_sweep(tmp_path / "study", scenario_path)
+    with pytest.raises(InputError, match=message):
+        run_sweep(study / "sweep.toml", study / "out", **options)
+    assert not (study / "out").exists()
+
+
+def test_encryption_without_a_certificate_is_refused():
+    import dask.config
+
+    with (
+        dask.config.set({"distributed.comm.require-encryption": True}),
+        pytest.raises(InputError, match="asks for TLS"),
+    ):
+        access.read_configured_tls()
+
+
+@pytest.mark.parametrize(
+    ("addresses", "expected"),
+    [
+        (["127.0.0.1", "192.0.2.1"], "192.0.2.1"),
+        (["127.0.0.1", "192.0.2.1", "198.51.100.1"], "127.0.0.1"),
+    ],
+)
+def test_machine_named_on_loopback_uses_only_an_unambiguous_interface(
+    monkeypatch, addresses, expected
+):
+    assert "127.0.0.1" in access._list_interface_addresses()
+    monkeypatch.setattr(socket, "gethostname", lambda: "127.0.1.1")
+    monkeypatch.setattr(access, "_list_interface_addresses", lambda: addresses)
+    assert access.choose_listener_address(None) == expected
