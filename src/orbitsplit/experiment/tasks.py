@@ -62,6 +62,7 @@ from orbitsplit.scenario.files import list_data_files, list_factories
 from orbitsplit.scenario.loading import read_task_scenario
 from orbitsplit.simulation.world import World
 from orbitsplit.user_code.input_check import check_reads, check_task_inputs
+from orbitsplit.user_code.sources import Sources
 from orbitsplit.user_code.task_workspace import enter_workspace, read_plan
 
 MAX_REASON_LENGTH = 4000
@@ -94,8 +95,8 @@ def _may_import_torch(scenario: Scenario) -> bool:
     """That import takes seconds, and each job's check, coordinator and verification would repeat it."""
     if scenario.model.factory or scenario.data.factory or not kernels.is_available():
         return True
-    paths = (Path(source) for source in list_factories(scenario).values())
-    return any(path.is_file() and b"torch" in path.read_bytes() for path in paths)
+    sources = map(Sources, list_factories(scenario).values())
+    return any("torch" in each.list_imported_names() for each in sources)
 
 
 def preload_report() -> None:

@@ -14,6 +14,7 @@ from orbitsplit.user_code.imports import (
     find_top_level_module,
     get_main_path,
     list_source_files,
+    parse_imported_names,
 )
 from orbitsplit.user_code.workspace import Workspace, get_workspace
 
@@ -63,6 +64,11 @@ class Sources:
             )
             self._locations[key] = location, bool(is_own)
         return self._locations[key]
+
+    def list_imported_names(self) -> set[str]:
+        """Return the top-level packages of the files' `import` statements, also within functions."""
+        contents = (self.contents[path] for path in self.files.values())
+        return {name for content in contents for name in parse_imported_names(content)}
 
     def list_names(self) -> set[str]:
         """Return the global and attribute names in the files that have been compiled."""

@@ -12,7 +12,6 @@ import numpy as np
 
 from orbitsplit.learning.layout import Array
 from orbitsplit.learning.models.stages import SplitModel
-from orbitsplit.user_code.imports import parse_imported_names
 from orbitsplit.user_code.sources import load_sources
 
 _OWN_PACKAGES = sys.stdlib_module_names | {"orbitsplit", "numpy", "safetensors", "torch"}
@@ -35,11 +34,7 @@ def imports_library(source: str) -> bool:
     """Return whether the factory's `source` imports an installed package that no copy could use."""
     sources = load_sources(source)
     own_names = {name.partition("/")[0].removesuffix(".py") for name in sources.files}
-    return any(
-        _is_user_module(name) and name not in own_names
-        for path in sources.files.values()
-        for name in parse_imported_names(sources.contents[path])
-    )
+    return any(map(_is_user_module, sources.list_imported_names() - own_names))
 
 
 class _ModelPickler(pickle.Pickler):

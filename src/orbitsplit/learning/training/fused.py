@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, cast
 
 import numpy as np
 
+from orbitsplit.data.clip_array import ClipArray, Images
 from orbitsplit.learning.kernels import allocate_array, native
 from orbitsplit.learning.layout import (
     Array,
@@ -27,6 +28,7 @@ from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.models.stages import Batch, Chain, ConvStage, LinearStage, SplitModel
 from orbitsplit.learning.training.losses import ABSENT_CLASS_COUNT, is_multilabel
 from orbitsplit.learning.training.optimizers import is_plain_sgd
+from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.scenario.sections.learning import Training
 
 FusedLayers = tuple[tuple[Any, ...], ...]
@@ -150,25 +152,35 @@ class FusedFronts:
     def __init__(
         self,
         chain: FusedChain,
-        images: FloatArray,
+        images: Images,
         labels: Array,
         batch_size: int,
         header_byte_count: int,
     ) -> None:
-        data = view_bytes(images), view_bytes(labels.view("u1")), len(labels), labels.itemsize
-        self._settings = (chain, *data, batch_size, header_byte_count)
+        self._chain, self._images, self._labels = chain, images, labels
+        self._batch_size, self._header_byte_count = batch_size, header_byte_count
 
     def start_fronts(self, starts: list[FrontStart]) -> list[Any]:
         """Return a front for each of `starts`, whose weights its buffer holds.
 
         Replace them by the activations of the first batch of `BatchSampler(clip indices, seed)`.
         """
-        pairs = [
-            (native.create_front(self._settings, clip_indices.astype("i4").tobytes(), seed), buffer)
-            for clip_indices, seed, buffer, _ in starts
-        ]
+        pairs = [(self._create_front(start), start.buffer) for start in starts]
         native.advance_fronts(pairs, False)
         return [front for front, _ in pairs]
+
+    def _create_front(self, start: FrontStart) -> Any:
+        images, labels, rows = self._images, self._labels, start.clip_indices
+        if isinstance(images, ClipArray):  # Only the clips that the sensor draws are converted.
+            # The sampler permutes positions, whatever indices they hold.
+            positions, rows = np.arange(len(rows)), np.zeros(len(rows), np.int64)
+            if 0 < (draw_count := (start.step_count or 0) * self._batch_size) < len(positions):
+                positions = BatchSampler(positions, start.seed).draw_batch(draw_count)
+            rows[positions], indices = np.arange(len(positions)), start.clip_indices[positions]
+            images, labels = images[indices], labels[indices]
+        data = view_bytes(images), view_bytes(labels.view("u1")), len(labels), labels.itemsize
+        settings = self._chain, *data, self._batch_size, self._header_byte_count
+        return native.create_front(settings, rows.astype("i4").tobytes(), start.seed)
 
     @staticmethod
     def step_fronts(pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:

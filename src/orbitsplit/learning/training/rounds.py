@@ -11,21 +11,16 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-import numpy as np
-
-from orbitsplit.data.clip_array import ClipArray
 from orbitsplit.learning.layout import Buffer, list_slices
 from orbitsplit.learning.learner import Learner, Update
 from orbitsplit.learning.plugins.recordings import declare_earlier_rounds
 from orbitsplit.learning.training.fused import (
     FrontStart,
     FusedBack,
-    FusedChain,
     FusedFronts,
     replace_learning_rate,
 )
 from orbitsplit.learning.training.plan import RoundPlan
-from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.learning.training.sessions import FrontSession
 from orbitsplit.units import round_up
 
@@ -99,29 +94,6 @@ class StagedFronts:
             buffer[layout.gradient_flag_index] = 1
 
 
-class GatheringFronts:
-    """`FusedFronts` for clips in their stored type. Each sensor converts those that it will draw."""
-
-    def __init__(self, learner: Learner, chain: FusedChain, layout: BufferLayout) -> None:
-        self._learner, self._chain, self._layout = learner, chain, layout
-
-    def start_fronts(self, starts: list[FrontStart]) -> list[Any]:
-        learner, fronts = self._learner, []
-        images, labels = learner.train_clips
-        for clip_indices, seed, buffer, step_count in starts:
-            # The sampler permutes positions, whatever indices they hold.
-            positions, rows = np.arange(len(clip_indices)), np.zeros(len(clip_indices), np.int64)
-            if step_count and (draw_count := step_count * learner.batch_size) < len(positions):
-                positions = BatchSampler(positions, seed).draw_batch(draw_count)
-            rows[positions], indices = np.arange(len(positions)), clip_indices[positions]
-            sizes = learner.batch_size, self._layout.header_byte_count
-            trainer = FusedFronts(self._chain, images[indices], labels[indices], *sizes)
-            fronts += trainer.start_fronts([FrontStart(rows, seed, buffer)])
-        return fronts
-
-    step_fronts = staticmethod(FusedFronts.step_fronts)
-
-
 class SensorRounds:
     """The front layers of a round's sensors."""
 
@@ -131,14 +103,12 @@ class SensorRounds:
         self._fronts: dict[int, Any] = {}
 
     @functools.cached_property
-    def _trainer(self) -> FusedFronts | GatheringFronts | StagedFronts:
+    def _trainer(self) -> FusedFronts | StagedFronts:
         learner, layout = self._learner, BufferLayout(self._learner)
         if learner.fused_front is None:
             return StagedFronts(learner, layout, self._plan)
         chain = replace_learning_rate(learner.fused_front, learner.get_learning_rate(self._plan))
         images, labels = learner.train_clips
-        if isinstance(images, ClipArray):
-            return GatheringFronts(learner, chain, layout)
         return FusedFronts(chain, images, labels, learner.batch_size, layout.header_byte_count)
 
     def start_fronts(self, seeds: Mapping[int, int], buffers: SensorBuffers) -> None:
