@@ -1,6 +1,7 @@
 """Simulated time is an integer number of microseconds."""
 
 SECOND_US = 1_000_000
+DAY_S = 86_400
 WATT_HOUR_J = 3600.0
 NEVER_US = 2**62
 

@@ -7,7 +7,7 @@ import safetensors.numpy
 
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import write_version
-from orbitsplit.experiment.job.summary import describe_run
+from orbitsplit.experiment.job.summary import describe_run, record_arrivals
 from orbitsplit.records.availability_digest import (
     AVAILABILITY_DIGEST_KEY,
     compute_availability_digest,
@@ -25,6 +25,7 @@ def write_run_directory(directory, world, files, logs, versions, end_us, status)
         (directory / name).mkdir(parents=True)
     (directory / "scenario.toml").write_text(format_scenario(world.scenario))
     (directory / "run.json").write_text(json.dumps(describe_run(world)))
+    record_arrivals(world, directory)
     summary = {"status": status, "simulated_time_s": to_seconds(end_us)}
     summary["pass_window_s"] = to_seconds(world.timing.pass_window_us)
     summary[AVAILABILITY_DIGEST_KEY] = compute_availability_digest(logs.get(AVAILABILITY_LOG, ()))

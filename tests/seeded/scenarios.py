@@ -5,6 +5,7 @@ import math
 from dataclasses import dataclass
 
 from tests.seeded import contact_plans, fault_schedules, ground_scenarios, split_scenarios
+from tests.seeded.season_scenarios import draw_season_settings
 
 from orbitsplit.scenario import Scenario, load_scenario
 
@@ -39,6 +40,8 @@ FIRST_GROUND_SEED = 3_000_000_000
 FIRST_SPLIT_SEED = 3_500_000_000
 # From this seed on, a trial has no stations, and sensors that differ, sleep, time out and run down.
 FIRST_FIELD_SEED = 4_000_000_000
+# These field trials also have seasons, idle drain and solar charging.
+SEASON_SEEDS = range(4_500_000_000, 5_000_000_000)
 GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more
@@ -327,6 +330,8 @@ def draw_specification(generator, seed, directory):
             settings |= draw_contention_settings(generator, settings, window_s)
     elif seed >= FIRST_FIELD_SEED:
         settings |= draw_field_settings(generator, window_s)
+        if seed in SEASON_SEEDS:
+            settings |= draw_season_settings(generator, directory, window_s)
     elif has_contention:
         settings |= draw_contention_settings(generator, settings, window_s)
     elif seed >= FIRST_COMMIT_RULE_SEED:

@@ -9,6 +9,7 @@ from tests.seeded.promises import select_rows
 
 from orbitsplit.protocol.timing import compute_step_durations
 from orbitsplit.records import events
+from orbitsplit.records.events import SensorsDepleted
 from orbitsplit.records.run import Run
 from orbitsplit.simulation import control
 from orbitsplit.simulation.availability import AvailabilityRecorder
@@ -87,7 +88,7 @@ def test_log_gives_the_earliest_result_of_any_usable_sensor(tmp_path, step_count
         SLOT_COUNT * SLOT_US,
     )
     recorder = AvailabilityRecorder(world, 0)
-    recorder.record_depletion(end_us // 2, [0])
+    recorder.record_charges(SensorsDepleted(end_us // 2, [0]))
     rows = [
         row
         for until_us in (7 * SLOT_US, end_us)

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 from tests.protocol.harness import create_ring_scenario, run_job
 from tests.seeded.promises import ViolationError
-from tests.seeded.scenarios import draw_specification, get_profile
+from tests.seeded.scenarios import SEASON_SEEDS, draw_specification, get_profile
 from tests.seeded.trial import Trial
 
 import orbitsplit
@@ -119,7 +119,7 @@ def refusing_sensors(monkeypatch):
     monkeypatch.setattr(Sensor, "can_join", refuse_some)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", [*SEEDS, *(SEASON_SEEDS[seed] for seed in SEEDS[::4])])
 def test_both_paths_give_the_same_history_and_versions(seed, refusing_sensors, monkeypatch):
     """Trials draw their faults by slot, so those with faults keep the slots of the early hold."""
     schedule_round, start_round = Cell._schedule_round, Cell.start_round

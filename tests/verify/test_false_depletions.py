@@ -33,7 +33,7 @@ def test_sensor_that_stops_with_a_full_battery_is_a_violation(tmp_path, monkeypa
     list_short_sensors = Batteries.list_short_sensors
 
     def deplete_sensor_0(batteries, *arguments):
-        batteries._spent_nj[0] = batteries._capacity_nj
+        batteries._deficits_nj[0] = batteries._environment.power.capacities_nj[0]
         return list_short_sensors(batteries, *arguments)
 
     monkeypatch.setattr(Batteries, "list_short_sensors", deplete_sensor_0)

@@ -28,7 +28,6 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.orbits.constellation import build_orbits, list_grid_pairs
-from orbitsplit.orbits.elements import DAY_S
 from orbitsplit.orbits.visibility import (
     SHORT_PASS_STEP_S,
     STEP_S,
@@ -41,7 +40,7 @@ from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.ground import Station
 from orbitsplit.scenario.sections.world import Constellation
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import DAY_S, SECOND_US
 
 LIGHT_SPEED_KM_US = 0.299792458
 DELAY_RESOLUTION_US = 100

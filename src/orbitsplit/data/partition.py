@@ -1,15 +1,18 @@
-"""Which training clips each sensor holds.
+"""Which training clips each sensor holds, and when.
 
 A generated partition has three stages, each vectorised over all sensors: the sensors' shares of
 each pool of clips (`shares.py`), whole clip counts from those shares, and the clips themselves.
 """
 
-from dataclasses import dataclass
+from bisect import bisect_right
+from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.data.arrivals import Arrivals, draw_season_times_us, read_arrivals
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.shares import Integers, Shares, draw_shares
 from orbitsplit.errors import InputError
@@ -18,29 +21,117 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLIPS_PER_SENSOR, Data, LogNormalCount
+from orbitsplit.units import NEVER_US
 
 MAX_HELD_CLIP_COUNT = 200_000_000
 
 
 @dataclass(frozen=True, eq=False)
 class Partition:
-    """Sensor `s` holds `clip_indices[offsets[s]:offsets[s + 1]]` of the training set."""
+    """Sensor `s` records `clip_indices[offsets[s]:offsets[s + 1]]` of the training set.
+
+    With `times_us`, they arrive in that order, and it holds the latest `clip_counts[s]` at most.
+    Without, it holds them all from the start.
+    """
 
     clip_indices: NDArray[np.int32]
     offsets: Integers
     clip_counts: Integers
+    times_us: Integers | None = None
 
-    def get_clip_indices(self, sensor: int) -> NDArray[np.int32]:
-        return self.clip_indices[self.offsets.item(sensor) : self.offsets.item(sensor + 1)]
+    @cached_property
+    def first_times_us(self) -> Integers:
+        """By sensor, from when it holds a clip. It then always does."""
+        has_clips = self.clip_counts > 0
+        times_us = np.where(has_clips, 0, NEVER_US)
+        if self.times_us is not None:
+            times_us[has_clips] = np.maximum(self.times_us[self.offsets[:-1][has_clips]], 0)
+        return times_us
+
+    def get_held_range(self, sensor: int, time_us: int) -> range:
+        """Return the positions in `clip_indices` of the clips that `sensor` holds at `time_us`."""
+        first, end = self.offsets.item(sensor), self.offsets.item(sensor + 1)
+        if self.times_us is None:
+            return range(first, end)
+        end = bisect_right(self.times_us.data, time_us, first, end)
+        return range(max(first, end - self.clip_counts.item(sensor)), end)
+
+    def get_clip_indices(self, sensor: int, time_us: int = NEVER_US) -> NDArray[np.int32]:
+        held = self.get_held_range(sensor, time_us)
+        return self.clip_indices[held.start : held.stop]
+
+    def count_held_clips(self, time_us: int) -> Integers:
+        """Return each sensor's count at `time_us`."""
+        if self.times_us is None:
+            return self.clip_counts
+        counts: Integers = self._find_ends(self.times_us, time_us) - self.offsets[:-1]
+        return np.minimum(counts, self.clip_counts)
+
+    def list_distinct_clips(self, time_us: int | None) -> NDArray[np.int32]:
+        """Return those that any sensor holds at `time_us` or, without it, ever records."""
+        clip_indices = self.clip_indices
+        if self.times_us is not None and time_us is not None:
+            ends, counts = self._find_ends(self.times_us, time_us), self.count_held_clips(time_us)
+            starts = np.repeat(ends - np.cumsum(counts), counts)
+            clip_indices = clip_indices[starts + np.arange(len(starts))]
+        return np.flatnonzero(np.bincount(clip_indices)).astype(np.int32)
+
+    def _find_ends(self, times_us: Integers, time_us: int) -> Integers:
+        """Return by sensor the position after its last clip up to `time_us`, by a binary search."""
+        lows, highs = self.offsets[:-1], self.offsets[1:]
+        while (is_open := lows < highs).any():
+            middles = (lows + highs) // 2
+            has_arrived = is_open & (times_us.take(middles, mode="clip") <= time_us)
+            lows, highs = (
+                np.where(has_arrived, middles + 1, lows),
+                np.where(has_arrived, highs, middles),
+            )
+        return lows
 
 
 def build_partition(
     scenario: Scenario, dataset: Dataset, relays: Relays, sensors: Sensors
 ) -> Partition:
-    """Read `data.partition_path`, or generate a partition from the world seed."""
+    """Read `data.partition_path` and `data.arrivals_path`, or generate them from the world seed."""
+    settings, parts = scenario.data, []
+    if settings.arrivals_path is not None:
+        path = Path(settings.arrivals_path)
+        parts.append(read_arrivals(path, sensors.count, len(dataset.train_labels)))
+    if settings.partition_path is not None or not parts:
+        partition = (
+            _generate_partition(scenario, dataset, relays, sensors)
+            if settings.partition_path is None
+            else _read_partition(Path(settings.partition_path), dataset, sensors.count)
+        )
+        if not settings.has_arrivals():
+            return partition
+        holders = np.repeat(np.arange(sensors.count), partition.clip_counts)
+        times_us = np.zeros_like(holders)
+        if settings.seasons:
+            regions = relays.region_index[sensors.home_relay][holders]
+            times_us = draw_season_times_us(
+                scenario, dataset, relays.region_names, regions, partition.clip_indices
+            )
+        parts.append(Arrivals(holders, partition.clip_indices, times_us))
+    return _order_arrivals(parts, sensors.count, settings.max_held_clips)
+
+
+def _order_arrivals(parts: list[Arrivals], sensor_count: int, max_count: int | None) -> Partition:
+    """Of two clips with one time, the one with the higher index counts as the later."""
+    holders, clip_indices, times_us = map(np.concatenate, zip(*parts, strict=True))
+    order = np.lexsort((clip_indices, times_us, holders))
+    partition = _create_partition(clip_indices[order], np.bincount(holders, minlength=sensor_count))
+    return replace(
+        partition,
+        clip_counts=partition.clip_counts.clip(max=max_count or len(order)),
+        times_us=times_us[order],
+    )
+
+
+def _generate_partition(
+    scenario: Scenario, dataset: Dataset, relays: Relays, sensors: Sensors
+) -> Partition:
     settings = scenario.data
-    if settings.partition_path is not None:
-        return _read_partition(Path(settings.partition_path), dataset, sensors.count)
     generator = np.random.default_rng([scenario.get_world_seed(), *b"partition"])
     is_disjoint = settings.clips_per_sensor == "all" or not settings.replacement
     clip_counts = _draw_clip_counts(generator, settings, sensors.count)

@@ -70,7 +70,7 @@ def list_class_holders(
 
 def _list_held_labels(dataset: Dataset, partition: Partition) -> tuple[Integers, Integers]:
     """Return the sensor and the class of each label of each held clip."""
-    clip_sensors = np.repeat(np.arange(len(partition.clip_counts)), partition.clip_counts)
+    clip_sensors = np.repeat(np.arange(len(partition.clip_counts)), np.diff(partition.offsets))
     labels = dataset.train_labels[partition.clip_indices]
     if dataset.is_multilabel:
         held_clips, labels = labels.nonzero()

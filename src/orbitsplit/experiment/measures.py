@@ -17,7 +17,8 @@ from orbitsplit.records.names import parse_contribution_id
 from orbitsplit.records.run import Run
 from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.scenario.forks import list_forks
-from orbitsplit.units import NEVER_US, WATT_HOUR_J, to_microseconds, to_seconds
+from orbitsplit.units import DAY_S, NEVER_US, WATT_HOUR_J, to_microseconds, to_seconds
+from orbitsplit.verify.energy import list_battery_wh
 from orbitsplit.verify.measures import compute_inclusion_waits
 
 TIER_LABELS = {
@@ -27,7 +28,6 @@ TIER_LABELS = {
     "relay_downlink": "Satellite to relay",
     "crosslink": "Crosslinks",
 }
-DAY_S = 86400.0
 
 
 def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict[str, Any]:
@@ -232,7 +232,9 @@ def _summarize_regions(relays: list[dict[str, Any]], names: list[str]) -> list[d
 def _estimate_energy(run: Run, totals: HistoryTotals, end_s: float) -> dict[str, Any]:
     energy = totals.traffic.estimate_energy(run)
     model = run.settings["energy"]
-    fraction = energy["max_sensor_j"] / (model["battery_wh"] * WATT_HOUR_J)
+    fraction = float(
+        (totals.traffic.sum_energy_j(run) / (list_battery_wh(run) * WATT_HOUR_J)).max()
+    )
     return {
         **energy,
         "max_battery_fraction_per_day": _compute_ratio(fraction * DAY_S, end_s),

@@ -1,4 +1,4 @@
-"""The sensors' home relays, link rates, compute times and duty cycles."""
+"""The sensors' home relays, link rates, compute times, duty cycles and capacities."""
 
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,6 +10,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import RATE_SYNONYMS, check_column, get_index_column, read_node_table
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.energy import MAX_BATTERY_WH
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
 from orbitsplit.tables.names import ignore_similar_names
 from orbitsplit.units import NEVER_US, SECOND_US
@@ -22,6 +23,7 @@ _TRAIT_RANGES = {
     "awake_fraction": (0.0, 1.0),
     "duty_period_s": (1.0, MAX_DURATION_S),
     "wake_time_s": (0.0, MAX_DURATION_S),
+    "battery_wh": (1e-12, MAX_BATTERY_WH),
 }
 _TRAIT_SYNONYMS = {
     "sensor_step_s": "step|compute",
@@ -29,6 +31,7 @@ _TRAIT_SYNONYMS = {
     "awake_fraction": "awake|duty(cycle|fraction|percent|$)",
     "duty_period_s": "period",
     "wake_time_s": "^wake|phase",
+    "battery_wh": "^(battery|capacity|batterycapacity)(k?wh|m?[aw]h|j)?$",
 }
 
 
@@ -44,6 +47,7 @@ class Sensors:
     wake_time_us: NDArray[np.int64]
     awake_us: NDArray[np.int64]
     has_duty_cycle: bool
+    battery_wh: NDArray[np.float64] | None = None  # NaN for `energy.battery_wh`
 
     def is_awake(self, sensor: int, time_us: int) -> bool:
         """Return whether `time_us` is within `awake_us` after one of the sensor's wake times."""
@@ -91,6 +95,7 @@ def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.
         "awake_fraction": np.full(count, settings.awake_fraction, dtype=np.float64),
         "duty_period_s": np.full(count, settings.duty_period_s, dtype=np.float64),
         "wake_time_s": np.full(count, np.nan),
+        "battery_wh": np.full(count, np.nan),
     }
     if settings.path is not None:
         with ignore_similar_names(not scenario.runtime.strict_inputs):
@@ -106,6 +111,7 @@ def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.
         wake_time_us=_convert_to_microseconds(wake_time_s),
         awake_us=_convert_to_microseconds(traits["awake_fraction"] * period_s),
         has_duty_cycle=bool((traits["awake_fraction"] < 1).any()),
+        battery_wh=None if np.isnan(traits["battery_wh"]).all() else traits["battery_wh"],
     )
 
 

@@ -14,8 +14,9 @@ from sgp4.propagation import gstime
 
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import ECCENTRICITY_SQUARED, FloatArray, IntArray
-from orbitsplit.orbits.elements import DAY_S, Elements, compute_julian_date, read_elements
+from orbitsplit.orbits.elements import Elements, compute_julian_date, read_elements
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
+from orbitsplit.units import DAY_S
 
 EARTH_ROTATION_RAD_S = 7.292115855e-5
 # With extreme drag, SGP4 can report success with a position far outside the orbit.

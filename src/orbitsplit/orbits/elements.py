@@ -16,8 +16,8 @@ from orbitsplit.orbits.text_files import decode_json, read_text
 from orbitsplit.orbits.tle import Records, parse_tle
 from orbitsplit.tables.names import normalize_column
 from orbitsplit.tables.reader import read_table
+from orbitsplit.units import DAY_S
 
-DAY_S = 86400
 MAX_FILE_BYTE_COUNT = 256 * 2**20
 _SGP4_EPOCH = datetime.datetime(1949, 12, 31, tzinfo=datetime.UTC)
 # OMM key: (field of Elements, minimum, maximum).

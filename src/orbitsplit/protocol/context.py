@@ -8,6 +8,7 @@ handler may store and reply in either order.
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -17,6 +18,7 @@ from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.partition import Partition
 from orbitsplit.fleet.mobility import Mobility
+from orbitsplit.fleet.power import PowerSupply
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.learning.learner import Learner
@@ -52,12 +54,18 @@ class Environment:
     phases: tuple["Environment", ...] = ()  # of a fork: one for each of `scenario.list_phases`
     carrier_routes: CarrierRoutes | None = None
 
-    def get_step_count(self, sensor: int) -> int:
-        """Return the steps of a whole round of `sensor`, in this phase."""
+    @cached_property
+    def power(self) -> PowerSupply:
+        relays, sensors = self.relays, self.sensors
+        coordinates = relays.latitude_deg, relays.longitude_deg
+        return PowerSupply(self.scenario, *coordinates, sensors.home_relay, sensors.battery_wh)
+
+    def get_step_count(self, sensor: int, invited_us: int) -> int:
+        """Return the steps of `sensor` in a whole round of this phase that begins at `invited_us`."""
         training = self.scenario.training
         if training.local_epochs is None:
             return training.steps_per_round
-        return int(training.count_steps(self.partition.clip_counts.item(sensor)))
+        return int(training.count_steps(len(self.partition.get_held_range(sensor, invited_us))))
 
     def get_routes(self) -> CarrierRoutes:
         if self.carrier_routes is None:

@@ -7,7 +7,6 @@ from orbitsplit.records.events import (
     HandoffStarted,
     ReplicasChanged,
     Row,
-    SensorsDepleted,
     TermStarted,
 )
 
@@ -94,8 +93,14 @@ class UploadAdvanced(Row, tag=109):
     byte_count: int
 
 
+class BatteriesObserved(Row, tag=120):
+    """A relay's new reports that can change whether a sensor counts as depleted."""
+
+    reports: dict[int, tuple[int, float]]  # by sensor: a time and its level
+
+
 Observation = (
     HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved | WitnessesRequested
     | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
-    | PayloadCreated | CorruptionDetected | CopiesMissing | SensorsDepleted | UploadAdvanced
+    | PayloadCreated | CorruptionDetected | CopiesMissing | BatteriesObserved | UploadAdvanced
 )  # fmt: skip

@@ -34,6 +34,7 @@ from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
 from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.training.trainer import TrainingResult
+from orbitsplit.protocol.training.wakes import find_next_attempt_us
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
@@ -184,14 +185,13 @@ class Relay:
         self._report_activity()
 
     def _schedule_wake_attempt(self) -> None:
-        """Train again when a sensor arrives or wakes after the start of the failed attempt."""
+        """Train again when a sensor arrives or may become usable after the start of the failed attempt."""
         context, started_us = self._context, self._training_started_us
-        sensors, mobility = context.environment.sensors, context.environment.mobility
-        horizon_us = context.now_us + context.timing.round_us
-        wake_us = mobility.find_next_arrival_us(self._relay, started_us, horizon_us)
-        if sensors.has_duty_cycle:
-            for sensor in mobility.list_attached(self._relay, context.now_us):
-                wake_us = min(wake_us, sensors.find_next_wake_us(sensor, started_us))
+        environment, horizon_us = context.environment, context.now_us + context.timing.round_us
+        wake_us = min(
+            environment.mobility.find_next_arrival_us(self._relay, started_us, horizon_us),
+            find_next_attempt_us(environment, self._relay, started_us, context.now_us),
+        )
         context.set_timer(self._handle_wake, wake_us)
 
     def _handle_wake(self) -> None:

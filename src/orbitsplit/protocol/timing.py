@@ -250,6 +250,8 @@ def derive_timing(
     # A round lasts as long as its sensor with the most steps.
     step_counts = scenario.training.count_steps(partition.clip_counts[partition.clip_counts > 0])
     step_count = int(np.quantile(step_counts, 1 - quantile, method="higher"))
+    has_arrivals = scenario.data.has_arrivals()  # A sensor then starts with one clip.
+    min_step_count = scenario.training.count_steps(1) if has_arrivals else step_counts.min()
     median_durations_us = compute_step_durations(
         scenario, learner, float(np.median(sensors.kbit_s)), int(np.median(sensors.step_us))
     ).list_durations(step_count)
@@ -261,7 +263,7 @@ def derive_timing(
     ).list_durations(step_count)
     slowest_durations_us = compute_step_durations(
         scenario, learner, float(sensors.kbit_s.min()), int(sensors.step_us.max())
-    ).list_durations(int(step_counts.max()), int(step_counts.min()))
+    ).list_durations(int(step_counts.max()), int(min_step_count))
     return Timing(
         slot_us=slot_us,
         pass_window_us=window_us,

@@ -103,7 +103,7 @@ class GradientsScheduled(RelayRow, tag=11):
 
 
 class BatteriesReported(RelayRow, tag=12):
-    """The remaining fraction of each sensor's charge. It is 0 for a depleted battery."""
+    """The remaining fraction of each sensor's charge. It is 0 for one that is depleted for good."""
 
     sensors: list[int]
     levels: list[float]
@@ -164,6 +164,23 @@ class SensorMoved(SensorRow, tag=21):
 
 class BatteryDepleted(SensorRow, tag=28):
     """The sensor cannot pay for another round, and joins none from now on."""
+
+
+class ClipsHeld(SensorRow, tag=32):
+    """If clips arrive over time: those on which the sensor trains in the round that it joins.
+
+    They are its own entries of `ARRIVALS_FILE` from `first_arrival` on, counted from 0.
+    """
+
+    base_version: int
+    first_arrival: int
+    clip_count: int
+
+
+class FrontReturned(SensorRow, tag=33):
+    """The sensor sends its layers. It is logged only where `Scenario.has_varying_steps`."""
+
+    base_version: int
 
 
 class FramesRepeated(SensorRow, tag=29):
@@ -350,6 +367,16 @@ class TrainingStopped(Row, tag=62):
 
 class SensorsDepleted(Row, tag=64):
     """A relay has learned that these sensors' batteries are depleted."""
+
+    sensors: list[int]
+
+
+class SensorsDischarged(SensorsDepleted, tag=70):
+    """With idle drain or solar charge: by their last reports, these sensors cannot pay for a round."""
+
+
+class SensorsRecharged(Row, tag=71):
+    """These discharged sensors can pay for a round again."""
 
     sensors: list[int]
 

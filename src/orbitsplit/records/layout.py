@@ -25,6 +25,7 @@ PROBE_CLIPS_FILE = "probe-clips.safetensors"
 PROBE_LOGITS_FILE = "probe-logits.csv"
 CONTACTS_FILE = "contacts.csv"
 PARTIAL_CONTACTS_FILE = "contacts.partial.csv"  # its beginning, until the job ends
+ARRIVALS_FILE = "arrivals.safetensors"  # only if clips arrive over time
 MEASURES_FILE = "measures.json"
 REPORT_FILE = "report.html"
 PLAN_FILE = "plan.json"

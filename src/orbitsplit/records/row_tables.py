@@ -25,6 +25,8 @@ _COLUMNAR_TYPES = (
     events.StepApplied,
     events.SensorAdopted,
     events.FramesRepeated,
+    events.ClipsHeld,
+    events.FrontReturned,
     events.GradientsSent,
     events.Transmission,
 )

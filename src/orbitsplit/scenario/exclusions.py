@@ -245,11 +245,14 @@ def _list_data_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("data", "root_path", "factory")
     else:
         yield Exclusion("data.synthetic", _list_names(data.synthetic), "data.factory")
-    if data.partition_path is not None:
+    if not data.has_arrivals():
+        yield Exclusion("data", "max_held_clips", "arrivals_path seasons", True)
+    if data.partition_path or data.arrivals_path:
+        cause = "data.partition_path" if data.partition_path else "data.arrivals_path"
         names = "partition zipf_exponent clips_per_sensor replacement"
-        yield Exclusion("data", f"{names} {species_keys} {dirichlet_keys}", "partition_path")
+        yield Exclusion("data", f"{names} {species_keys} {dirichlet_keys}", cause)
         for index in range(len(scenario.fleet.regions)):
-            yield Exclusion(f"fleet.regions.{index}", "exclusive_species", "data.partition_path")
+            yield Exclusion(f"fleet.regions.{index}", "exclusive_species", cause)
     if data.partition != "species":
         yield Exclusion("data", species_keys, "partition")
     if data.partition != "dirichlet":
@@ -273,6 +276,8 @@ def _list_fleet_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
             yield Exclusion("links" if name in _RELAY_RATE_KEYS else "fleet", name, causes, True)
     if sensors.awake_fraction == 1 and sensors.path is None:
         yield Exclusion("sensors", "duty_period_s", "awake_fraction", True)
+    if not scenario.energy.deplete_batteries:
+        yield Exclusion("energy", "idle_mw solar_mw", "deplete_batteries", True)
     if scenario.training.sensor_step_s == 0:
         yield Exclusion("sensors", "step_time_sigma", "training.sensor_step_s", True)
     has_move_fault = any(fault.kind == "move" for fault in scenario.list_all_faults())
@@ -411,7 +416,8 @@ def _list_format_4_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     constellation, fleet, data = scenario.constellation, scenario.fleet, scenario.data
     has_plan = constellation.kind == "contact_plan"
     # A Walker constellation's phase is a longitude, and only ION's plans have absolute times.
-    if constellation.kind != "tle" and not (has_plan and constellation.format == "ion"):
+    has_dates = constellation.kind == "tle" or data.seasons or scenario.energy.solar_mw
+    if not (has_dates or (has_plan and constellation.format == "ion")):
         yield Exclusion("constellation", "start_utc", "kind format" if has_plan else "kind")
     for index in range(len(fleet.regions)) if has_plan else ():
         yield Exclusion(f"fleet.regions.{index}", "motion", "constellation.kind")
@@ -423,7 +429,7 @@ def _list_format_4_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     has_motion = not has_plan and any(region.motion != "fixed" for region in fleet.regions)
     phase_key = "path" if constellation.path else "first_node_longitude_deg"
     world_values = (fleet.relays_path, data.partition_path, getattr(constellation, phase_key))
-    if None not in world_values and not has_motion:
+    if None not in world_values and not (has_motion or data.seasons):
         causes = f"fleet.relays_path data.partition_path constellation.{phase_key}"
         yield Exclusion("", "world_seed", causes, True)
 

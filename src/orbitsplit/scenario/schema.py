@@ -132,6 +132,10 @@ class Scenario(Section):
     def has_local_epochs(self) -> bool:
         return any(phase.training.local_epochs for phase in self.list_phases())
 
+    def has_varying_steps(self) -> bool:
+        """Return whether in this phase a sensor's step count follows the clips that it then holds."""
+        return bool(self.training.local_epochs) and self.data.has_arrivals()
+
     def resolve_epochs(self, clip_counts: list[int]) -> "Scenario":
         """Apply `Training.resolve_epochs` to each phase. `clip_counts` are the sensors'."""
         replace = msgspec.structs.replace

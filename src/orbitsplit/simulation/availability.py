@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from orbitsplit.fleet.mobility import ForcedMoves
 from orbitsplit.fleet.moves import Integers
-from orbitsplit.records.events import SensorAvailability
+from orbitsplit.records.events import SensorAvailability, SensorsDepleted, SensorsRecharged
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import ConditionCommand, MoveSensors, unpack_nodes
 from orbitsplit.simulation.exchange_times import compute_training_times
@@ -47,11 +47,20 @@ class AvailabilityRecorder:
         self._forced_moves: ForcedMoves = {}
         self._relays, self._attached_us = world.mobility.locate_sensors(start_us)
         self._depleted_us = np.full(world.sensors.count, NEVER_US)
+        # By sensor: from when it has a clip, and the charge that lasts until `_depleted_us`.
+        self._ready_us = (
+            -(-world.partition.first_times_us // world.timing.slot_us) * world.timing.slot_us
+        )
         # By rate factor: since when each sensor has run with at least that share of its link's rate.
         self._running_us = {1.0: np.full(world.sensors.count, NEVER_US)}
 
-    def record_depletion(self, time_us: int, sensors: list[int]) -> None:
-        self._depleted_us[sensors] = np.minimum(self._depleted_us[sensors], time_us)
+    def record_charges(self, row: SensorsDepleted | SensorsRecharged) -> None:
+        """The rows up to a recharge must have been taken."""
+        if isinstance(row, SensorsDepleted):
+            self._depleted_us[row.sensors] = np.minimum(self._depleted_us[row.sensors], row.time_us)
+        else:
+            self._depleted_us[row.sensors] = NEVER_US
+            self._ready_us[row.sensors] = np.maximum(self._ready_us[row.sensors], row.time_us)
 
     def advance_time(
         self, until_us: int, version: int, commands: Sequence[tuple[int, ConditionCommand]]
@@ -111,15 +120,16 @@ class AvailabilityRecorder:
             )
 
     def _list_spans(self, start_us: int, end_us: int, version: int) -> _Spans:
-        """Return when each sensor is attached, running and charged, once for each rate factor."""
+        """Return when each sensor is attached, running and charged with a clip, once for each rate factor."""
         sensors, relays, starts_us, ends_us = self._advance_attachments(start_us, end_us)
         ends_us = np.minimum(ends_us, self._depleted_us[sensors])
+        starts_us = np.maximum(starts_us, self._ready_us[sensors])
         parts, faster_us = [], ends_us
         for factor, running_us in reversed(self._running_us.items()):
             usable_us = np.maximum(starts_us, running_us[sensors])
             rows = np.flatnonzero(usable_us < faster_us)
             times = compute_training_times(
-                self._world, version, sensors[rows], relays[rows], factor
+                self._world, version, sensors[rows], relays[rows], factor, end_us
             )
             parts.append((sensors[rows], relays[rows], usable_us[rows], ends_us[rows], *times))
             faster_us = np.minimum(usable_us, faster_us)

@@ -18,23 +18,28 @@ from orbitsplit.protocol.custody.carrier import (
 from orbitsplit.protocol.custody.relay import CarriedRelay
 from orbitsplit.protocol.custody.split_satellite import SplitSatellite
 from orbitsplit.protocol.messages import Write
-from orbitsplit.protocol.observations import CopiesMissing, CorruptionDetected, Observation
+from orbitsplit.protocol.observations import (
+    BatteriesObserved,
+    CopiesMissing,
+    CorruptionDetected,
+    Observation,
+)
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.satellite import Satellite
 from orbitsplit.protocol.stored import parse_blob_keys, read_blob
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.records.events import (
+    BatteriesReported,
     BufferChanged,
     DiskChanged,
     DiskListed,
-    SensorsDepleted,
     TrainingComputed,
 )
 from orbitsplit.records.layout import HISTORY_DIRECTORY, LINK_DIRECTORY
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Horizon, Undelivered, UplinkOffer
-from orbitsplit.simulation.history import close_contributions, read_battery_levels
+from orbitsplit.simulation.history import close_contributions
 from orbitsplit.simulation.links import Links, SatelliteLinks
 from orbitsplit.simulation.storage import DiskLostError, Storage
 from orbitsplit.simulation.world import World
@@ -256,14 +261,16 @@ class RelayDriver(Driver):
         self._training_base: AdoptedVersion | None = None
         self._association_us = NEVER_US  # when silent sensors are back
         self._restarted_sensors: list[int] = []  # among them
-        self._depleted_sensors: set[int] = set()  # that the observer has been shown
         self._records_payloads = world.scenario.record.payloads
         self.machine.is_stopped = conditions.is_training_stopped
         if boot_us:
             retained = self.machine.upload.header if self.machine.upload else None
             close_contributions(storage, self._history_name, boot_us, "crash", retained)
-            if world.scenario.energy.deplete_batteries:
-                self.cell.trainer.battery_levels = read_battery_levels(storage, self._history_name)
+            # It knows the levels as it knows its sensors: from their radios' association.
+            has_batteries = world.scenario.energy.deplete_batteries
+            for row in storage.read_log(self._history_name) if has_batteries else ():
+                if isinstance(row, BatteriesReported):
+                    self.cell.trainer.batteries.add_report(row)
 
     def get_wake_us(self, now_us: int) -> int:
         return min(super().get_wake_us(now_us), self.cell.get_wake_us(now_us), self._association_us)
@@ -290,8 +297,8 @@ class RelayDriver(Driver):
             self._record_result()
             lacks_sensors = self._result is None and not self.cell.has_usable_sensor(now_us)
             self.machine.finish_training(self._result, lacks_sensors)
-            if self.cell.trainer.battery_levels:
-                self._report_depleted_sensors()
+            if reports := self.cell.trainer.batteries.take_new_reports():
+                self.context.emit_observation(BatteriesObserved(now_us, reports))
             if self._result is None and self.cell.has_new_candidates:
                 self._association_us = min(self._association_us, now_us)
             self._training_base = self._result = None
@@ -323,12 +330,6 @@ class RelayDriver(Driver):
                     self.cell.links.meter.busy_us,
                 )
             )
-
-    def _report_depleted_sensors(self) -> None:
-        depleted = {item for item, level in self.cell.trainer.battery_levels.items() if not level}
-        if sensors := sorted(depleted - self._depleted_sensors):
-            self._depleted_sensors = depleted
-            self.context.emit_observation(SensorsDepleted(self.context.now_us, sensors))
 
     def _limit_horizon_us(self, horizon: Horizon, now_us: int) -> int:
         """The cell must not run ahead of a time at which the relay may end its round.

@@ -31,9 +31,17 @@ def compute_mean_loss_us(transmission_us: _Value, loss_fraction: _Value, timeout
 
 
 def compute_training_times(
-    world: World, base_version: int, sensors: Integers, relays: Integers, rate_factor: float
+    world: World,
+    base_version: int,
+    sensors: Integers,
+    relays: Integers,
+    rate_factor: float,
+    time_us: int,
 ) -> TrainingTimes:
-    """Return the times of `sensors` at `relays`, with `rate_factor` of their rates and the mean loss."""
+    """Return the times of `sensors` at `relays`, with `rate_factor` of their rates and the mean loss.
+
+    Their step counts follow the clips that they hold at `time_us`.
+    """
     phase, timing = world.get_phase(base_version), world.timing
     traits, slot_us = phase.sensors, timing.slot_us
     sizes = measure_round_messages(StepTag(0, base_version, 0, 0), world)
@@ -49,12 +57,14 @@ def compute_training_times(
         compute_us: Integers | int, byte_count: int, has_loss: bool = True
     ) -> FloatArray:
         transmission_us = byte_count * byte_us
-        time_us: FloatArray = (
+        duration_us: FloatArray = (
             np.ceil((compute_us + transmission_us + latency_us) / slot_us) * slot_us
         )
         if has_loss and loss_fraction.any():
-            time_us += compute_mean_loss_us(transmission_us, loss_fraction, timing.link_timeout_us)
-        return time_us
+            duration_us += compute_mean_loss_us(
+                transmission_us, loss_fraction, timing.link_timeout_us
+            )
+        return duration_us
 
     activations_us = compute_message_us(traits.step_us[sensors], sizes.activations)
     gradient_us = compute_message_us(to_microseconds(phase.learner.relay_step_s), sizes.gradient)
@@ -67,7 +77,11 @@ def compute_training_times(
     lossless_us += compute_message_us(traits.step_us[sensors], sizes.activations, has_loss=False)
     first_us = np.minimum(first_us, timeout_us)
     first_us[(lossless_us > timeout_us) | (world.partition.clip_counts[sensors] == 0)] = np.inf
-    step_counts = phase.scenario.training.count_steps(world.partition.clip_counts[sensors])
+    training, partition = phase.scenario.training, world.partition
+    clip_counts = (
+        partition.count_held_clips(time_us) if training.local_epochs else partition.clip_counts
+    )
+    step_counts = training.count_steps(clip_counts[sensors])
     training_us = first_us + (step_counts - 1) * middle_us + last_us
     required_us = np.where(
         step_counts >= REQUIRED_EXCHANGE_COUNT,

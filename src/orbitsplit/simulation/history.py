@@ -54,18 +54,6 @@ def close_contributions(
     )
 
 
-def read_battery_levels(storage: Storage, name: str) -> dict[int, float]:
-    """Return the last level of each sensor in a relay's log.
-
-    A restarted relay knows them as it knows its sensors: from their radios' association.
-    """
-    levels: dict[int, float] = {}
-    for row in storage.read_log(name):
-        if isinstance(row, events.BatteriesReported):
-            levels.update(zip(row.sensors, row.levels, strict=True))
-    return levels
-
-
 def close_steps(environment: Environment, storage: Storage, name: str, time_us: int) -> None:
     """Record as abandoned each open step in a log whose writer was killed."""
     open_rows: dict[int, StepRow] = {}

@@ -6,7 +6,7 @@ from orbitsplit.scenario.sections.control import Stop
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.world import World
-from orbitsplit.units import round_up, to_microseconds, to_seconds
+from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
 
 _DEFAULT_LIMIT_S = Stop().max_commit_gap_s
 # Of the longest duty period. Later sleep counts, or sensors that never complete a step would
@@ -22,23 +22,32 @@ class LivenessMonitor:
         periods_us, awake_us = world.sensors.duty_period_us, world.sensors.awake_us
         period_us = int(periods_us[(awake_us > 0) & (awake_us < periods_us)].max(initial=0))
         self._max_sleep_us = MAX_AWAITED_PERIOD_COUNT * period_us
-        # The time in which no relay had a usable sensor, by the start of the current gap.
-        self._sleep_us: dict[int, int] = {}
+        first_times_us = world.partition.first_times_us
+        self._last_first_clip_us = int(first_times_us[first_times_us < NEVER_US].max(initial=0))
+        # By the start of the current gap, the time in which no relay had a usable sensor: while a
+        # first clip or sunlight was awaited, and otherwise.
+        self._idle_us: dict[int, tuple[int, int]] = {}
 
-    def record_availability(self, row: SensorAvailability, since_us: int) -> None:
+    def record_availability(self, row: SensorAvailability, since_us: int, recharge_us: int) -> None:
         """Exclude from the commit gap the time in `row` in which no relay could start a training."""
-        if not self._max_sleep_us:
+        is_awaited = row.time_us < max(self._last_first_clip_us, recharge_us)
+        if not (self._max_sleep_us or is_awaited):
             return
         gap_start_us = self._get_gap_start_us(since_us)
-        sleep_us, time_us = self._sleep_us.get(gap_start_us, 0), max(row.time_us, gap_start_us)
+        time_us = max(row.time_us, gap_start_us)
         periods = sorted((start_us, end_us) for _, start_us, end_us, _ in row.iterate_periods())
         # A row's periods precede its range by the duration of the required exchanges.
         usable_us, covered_us = 0, gap_start_us
         for start_us, end_us in periods:
             usable_us += max(end_us - max(start_us, covered_us), 0)
             covered_us = max(covered_us, end_us)
-        sleep_us += max(row.end_us - time_us - usable_us, 0)
-        self._sleep_us = {gap_start_us: min(sleep_us, self._max_sleep_us)}
+        idle_us = max(row.end_us - time_us - usable_us, 0)
+        awaited_us, sleep_us = self._idle_us.get(gap_start_us, (0, 0))
+        if is_awaited:
+            awaited_us += idle_us
+        else:
+            sleep_us = min(sleep_us + idle_us, self._max_sleep_us)
+        self._idle_us = {gap_start_us: (awaited_us, sleep_us)}
 
     def _get_gap_start_us(self, since_us: int) -> int:
         """Version 0 is not a commit."""
@@ -50,7 +59,7 @@ class LivenessMonitor:
         The drain also gets the time that its last round needs to close.
         """
         timing, start_us = self._world.timing, self._get_gap_start_us(since_us)
-        start_us += self._sleep_us.get(start_us, 0)
+        start_us += sum(self._idle_us.get(start_us, ()))
         limit_s = self._world.scenario.stop.max_commit_gap_s
         limit_us = to_microseconds(limit_s)
         # The default must not end a job because its rounds are long, so nor must a higher limit.

@@ -21,7 +21,7 @@ from orbitsplit.simulation.cold_start import (
     create_first_write,
     find_highest_record,
 )
-from orbitsplit.simulation.depletion import DepletionMonitor
+from orbitsplit.simulation.depletion import ChargeRow, DepletionMonitor
 from orbitsplit.simulation.drain import Drain
 from orbitsplit.simulation.faults import FaultSchedule, get_trigger
 from orbitsplit.simulation.liveness import LivenessMonitor
@@ -115,13 +115,16 @@ class Simulation:
             else:
                 self._apply_fault(row)
         for event in past_events:
-            if isinstance(event, events.SensorsDepleted):
-                self._availability.record_depletion(event.time_us, event.sensors)
+            if isinstance(event, ChargeRow):
+                self._availability.record_charges(event)
             elif isinstance(event, events.TrainingStopped):
                 self.stop_reason, self._is_stopped, self._stop_us = event.reason, True, start_us
                 self.faults.cancel_faults()
                 self.supervisor.apply_commands(start_us, [control.StopTraining()])
+        if self.world.scenario.energy.deplete_batteries:
+            self._depletion.restore_state(start_us, past_events, self.observer.read_history())
         self._install_record("resume" if start_us else None, ground_boot_us=start_us)
+        self._settle_charges()
 
     def run(self, finish_slot: Callable[[], None] = lambda: None) -> None:
         """Run until training has stopped and the fleet has drained.
@@ -147,6 +150,7 @@ class Simulation:
             self._check_us,
             self._get_timeout_us(),
             self._get_pending_stop_us(),
+            self._depletion.get_next_us(),
         )
         self.now_us = max(min(self.backend.get_wake_us(), scheduled_us), self.now_us)
         if self.now_us >= scheduled_us:
@@ -229,6 +233,8 @@ class Simulation:
 
     def _run_scheduled_actions(self) -> None:
         now_us = self.now_us
+        if now_us >= self._depletion.get_next_us():
+            self._settle_charges()
         if now_us >= min(self._check_us, self._get_timeout_us()):
             self._record_availability(self.progress.version)
             self._schedule_check()
@@ -266,7 +272,9 @@ class Simulation:
             commands = self.supervisor.command_log
             for row in self._availability.advance_time(self.now_us, version, commands):
                 self.observer.record_availability(row)
-                self._liveness.record_availability(row, self._fault_end_us)
+                self._liveness.record_availability(
+                    row, self._fault_end_us, self._depletion.recharge_us
+                )
 
     def _await_fault_end(self, row: FaultFired) -> None:
         if row.end_us != NEVER_US:
@@ -293,8 +301,9 @@ class Simulation:
         self.progress.handle_observation(observation)
         if isinstance(observation, LOGGED_OBSERVATIONS):
             self.observer.record_event(observation)
-        elif isinstance(observation, events.SensorsDepleted):
-            self._record_depletion(observation)
+        elif isinstance(observation, o.BatteriesObserved):
+            rows = self._depletion.add_reports(observation.time_us, observation.reports)
+            self._record_charges(rows)
         elif isinstance(observation, o.RelayObserved):
             self._losses.record_loss(observation)
         elif isinstance(observation, o.PayloadCreated):
@@ -321,10 +330,20 @@ class Simulation:
         if trigger := get_trigger(observation, self.progress.version > max(previous_version, 0)):
             self.faults.handle_trigger(self.now_us, trigger)
 
-    def _record_depletion(self, row: events.SensorsDepleted) -> None:
-        if sensors := self._depletion.add_depleted(row.sensors):
-            self.observer.record_event(events.SensorsDepleted(row.time_us, sensors))
-            self._availability.record_depletion(row.time_us, sensors)
+    def _settle_charges(self) -> None:
+        self._record_charges(
+            self._depletion.advance_time(self.now_us, max(self.progress.version, 0))
+        )
+
+    def _record_charges(self, rows: list[ChargeRow]) -> None:
+        for row in rows:
+            if isinstance(
+                row, events.SensorsRecharged
+            ):  # A row has one usable period of a battery.
+                self._record_availability(self.progress.version)
+            self.observer.record_event(row)
+            self._availability.record_charges(row)
+        if rows:
             self._stop_if_exhausted()
 
     def _stop_if_exhausted(self) -> None:

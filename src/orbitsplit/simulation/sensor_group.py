@@ -149,7 +149,9 @@ class SensorGroup:
             if sensor.can_join(times_us[sensor.index], cast(Invitation, invitation))
         }
         if batteries := self._batteries:
-            for index in batteries.list_short_sensors(list(attachments), probe.tag, count_repeats):
+            for index in batteries.list_short_sensors(
+                list(attachments), times_us, probe.tag, count_repeats
+            ):
                 del attachments[index]
         return ScheduleReply(attachments, probe.tag, {})
 

@@ -99,8 +99,9 @@ class SensorLinks:
 
     def get_reply_us(self, sensor: int, message: ToSensor) -> int:
         """Return how long `sensor` computes before it replies to `message`."""
-        step_count = self._world.get_phase(message.tag.base_version).get_step_count(sensor)
-        is_last = isinstance(message, Gradient) and message.tag.step + 1 == step_count
+        tag = message.tag
+        step_count = self._world.get_phase(tag.base_version).get_step_count(sensor, tag.invited_us)
+        is_last = isinstance(message, Gradient) and tag.step + 1 == step_count
         return 0 if is_last else self.by_sensor[sensor].step_us
 
     def select_open(self, message: _Message, time_us: int) -> _Message | None:

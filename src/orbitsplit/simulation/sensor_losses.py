@@ -87,7 +87,7 @@ class RoundLosses:
         losses = self.get_losses(sensor)
         request, reply = losses.get(2 * step), losses.get(2 * step + 1)
         fronts = losses.get(2 * self._step_count + 1)
-        if (reply or fronts) and step == self._phase.get_step_count(sensor):
+        if (reply or fronts) and step == self._phase.get_step_count(sensor, self.invited_us):
             reply = fronts
         return request.byte_count if request else 0, reply.byte_count if reply else 0
 

@@ -24,7 +24,7 @@ from orbitsplit.protocol.custody.forecast import derive_staleness_limit
 from orbitsplit.protocol.custody.routes import build_carrier_routes
 from orbitsplit.protocol.policies import load_policies
 from orbitsplit.protocol.timing import choose_slot_ms, derive_timing
-from orbitsplit.protocol.training.batteries import check_battery_capacity
+from orbitsplit.protocol.training.round_costs import check_battery_capacity
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.fault_targets import check_fault_targets
 from orbitsplit.user_code.factories import check_optional_arguments

@@ -26,10 +26,11 @@ from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.records.watermark import find_short_logs
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
+from orbitsplit.verify.arrivals import report_arrivals
 from orbitsplit.verify.budgets import check_budgets
 from orbitsplit.verify.carriers.checker import check_carriers
 from orbitsplit.verify.copies import check_copies
-from orbitsplit.verify.depletions import check_depletions
+from orbitsplit.verify.depletions import check_charges, check_depletions
 from orbitsplit.verify.handoffs import check_handoffs
 from orbitsplit.verify.inclusion_waits import check_inclusion_waits
 from orbitsplit.verify.intervals import merge_intervals
@@ -127,6 +128,8 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
         check_depletions(records, checks["P4"], checks["F2"])
         checks["F3"].add_findings(work.checks["F3"])
         work.steps.report_gradients(records, checks["F3"])
+        check_charges(records, checks["F3"])
+        report_arrivals(records, checks["F3"])
         quantities = compute_quantities(records, link_byte_counts)
     _report_log_gaps(records, list(checks.values()))
     if records.is_finished and (names := find_short_logs(run.path)):

@@ -1,16 +1,23 @@
-"""P4 and F2: each depletion that removes a sensor from the availability log really happened.
+"""The batteries: no sensor joins a round that it cannot pay for (F3), and each depletion that removes
+a sensor from the availability log really happened (P4 and F2).
 
 The simulation takes a depletion from a relay, which takes it from the sensor. Both are compared
 with the sensor's steps and messages.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
+from operator import attrgetter
 
 import numpy as np
 
+from orbitsplit.fleet.power import CHARGE_PERIOD_US
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, WATT_HOUR_J
+from orbitsplit.verify.charges import compute_round_j, iterate_charges, list_clip_counts
+from orbitsplit.verify.energy import list_battery_wh
+from orbitsplit.verify.links import FloatArray
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
@@ -21,12 +28,30 @@ _RELATIVE_TOLERANCE = 1e-9  # for the rounding of sums in another order
 
 
 def check_depletions(records: RunRecords, *checks: Check) -> None:
-    for message, has_log_gap in _find_false_depletions(records):
+    for message, time_us in (*_find_false_depletions(records), *_find_false_discharges(records)):
+        periods = records.interruptions.history_periods
         for check in checks:
-            check.add_finding(message, has_log_gap)
+            check.add_finding(message, any(first_us <= time_us for first_us, _ in periods))
 
 
-def _find_false_depletions(records: RunRecords) -> Iterator[tuple[str, bool]]:
+def check_charges(records: RunRecords, check: Check) -> None:
+    """A lost row only raises a recomputed charge, so no gap in a log explains a finding."""
+    if (spending := records.work.spending) is None:
+        return
+    tolerances_j = _RELATIVE_TOLERANCE * WATT_HOUR_J * list_battery_wh(records.run)
+    for _, rows, charges_j, _ in iterate_charges(records, spending, spending.table.get_end_us()):
+        is_short = (rows["round_j"] > 0) & (
+            charges_j + tolerances_j[rows["sensor"]] < rows["round_j"]
+        )
+        for row, charge_j in zip(rows[is_short], charges_j[is_short], strict=True):
+            check.add_violation(
+                f"sensor-{row['sensor']} joined a round of {row['round_j']:g} J at "
+                f"{format_time(int(row['start_us']))} with a charge of {charge_j:g} J"
+            )
+    check.notes.append("each battery's charge recomputed from its sensor's history")
+
+
+def _find_false_depletions(records: RunRecords) -> Iterator[tuple[str, int]]:
     """An earlier release had other costs, and its part of a run has no availability log."""
     start_us = records.format_history.current_start_us
     reports = [row for row in records.get_rows(events.SensorsDepleted) if row.time_us >= start_us]
@@ -36,42 +61,72 @@ def _find_false_depletions(records: RunRecords) -> Iterator[tuple[str, bool]]:
     depleted_us = {row.sensor: row.time_us for row in rows}
     traffic = records.work.battery_traffic
     assert traffic is not None
-    spent_j = np.sum(list(traffic.compute_energy_j(records.run).values()), axis=0)
-    capacity_j = records.scenario.energy.battery_wh * WATT_HOUR_J
-    min_spent_j = (1 - _RELATIVE_TOLERANCE) * capacity_j - _compute_max_round_j(records)
+    spent_j, capacities_j = (
+        traffic.sum_energy_j(records.run),
+        list_battery_wh(records.run) * WATT_HOUR_J,
+    )
+    min_spent_j = (1 - _RELATIVE_TOLERANCE) * capacities_j - _compute_max_required_j(records)
     for report in reports:
-        has_log_gap = any(
-            first_us <= report.time_us for first_us, _ in records.interruptions.history_periods
-        )
         for sensor in report.sensors:
             subject = f"sensor-{sensor} counts as depleted from {format_time(report.time_us)}"
             if depleted_us.get(sensor, NEVER_US) > report.time_us:
-                yield f"{subject}, but its history records no depletion by then", has_log_gap
-            elif depleted_us[sensor] >= start_us and spent_j[sensor] < min_spent_j:
-                spent = f"{spent_j[sensor]:g} J of {capacity_j:g} J"
-                yield f"{subject}, but had spent only {spent}", has_log_gap
+                yield f"{subject}, but its history records no depletion by then", report.time_us
+            elif depleted_us[sensor] >= start_us and spent_j[sensor] < min_spent_j[sensor]:
+                spent = f"{spent_j[sensor]:g} J of {capacities_j[sensor]:g} J"
+                yield f"{subject}, but had spent only {spent}", report.time_us
 
 
-def _compute_max_round_j(records: RunRecords) -> float:
-    """Return the most that one round can cost a sensor, in any phase of a fork."""
-    scenario, info = records.scenario, records.run.info
-    energy, links = scenario.energy, scenario.links
-    fractions = [item.loss_fraction or 0 for item in links.impairments if item.tier == "sensor"]
-    loss_fraction = max([links.loss_fraction, *fractions])
-    send_count = math.ceil(math.log(_MIN_REPEAT_PROBABILITY, loss_fraction)) if loss_fraction else 1
-    costs_nj = []
-    for phase, sizes, flop_count in zip(
-        scenario.list_phases(),
-        info["step_message_byte_counts"],
-        info["sensor_step_flop_counts"],
-        strict=True,
-    ):
-        step_count = phase.training.steps_per_round
-        sent_count = step_count * sizes["activations"] + sizes["front_weights"]
-        received_count = step_count * sizes["gradient"] + sizes["invitation"]
-        radio_nj = 8 * (
-            sent_count * energy.transmit_nj_per_bit + received_count * energy.receive_nj_per_bit
-        )
-        compute_nj = step_count * flop_count * energy.compute_nj_per_flop
-        costs_nj.append(send_count * radio_nj + compute_nj)
-    return float(max(costs_nj)) * 1e-9
+def _find_false_discharges(records: RunRecords) -> Iterator[tuple[str, int]]:
+    """Yield each discharge that includes a period at whose end the battery could pay for a round."""
+    changes = defaultdict[int, list[events.SensorsDischarged | events.SensorsRecharged]](list)
+    for recharge in records.get_rows(events.SensorsRecharged):
+        changes[recharge.time_us // CHARGE_PERIOD_US].append(recharge)
+    for discharge in records.get_rows(events.SensorsDischarged):
+        changes[discharge.time_us // CHARGE_PERIOD_US].append(discharge)
+    if not changes:
+        return
+    if (spending := records.work.spending) is None:
+        yield "sensors count as discharged, but no battery can be", 0
+        return
+    capacities_j = list_battery_wh(records.run) * WATT_HOUR_J
+    limits_j = _compute_max_required_j(records) + _RELATIVE_TOLERANCE * capacities_j
+    limits_j += spending.max_refunds_j
+    # The fleet does not run before a cold start, so nothing logs a recharge.
+    gaps_us = [(row.synced_us, row.time_us) for row in records.get_rows(events.LogsInterrupted)]
+    is_discharged = np.zeros(len(limits_j), np.bool_)
+    for period, _, _, charges_j in iterate_charges(records, spending, records.stop_us):
+        for row in sorted(changes.get(period, ()), key=attrgetter("time_us")):
+            is_discharged[row.sensors] = isinstance(row, events.SensorsDischarged)
+        start_us = period * CHARGE_PERIOD_US
+        if start_us + records.scenario.links.get_slot_us() >= records.stop_us:
+            break
+        if any(
+            first_us < start_us + CHARGE_PERIOD_US and start_us < end_us
+            for first_us, end_us in gaps_us
+        ):
+            continue
+        for sensor in np.flatnonzero(is_discharged & (charges_j > limits_j)).tolist():
+            is_discharged[sensor] = False
+            yield (
+                f"sensor-{sensor} counts as discharged in the {CHARGE_PERIOD_US // 10**6} s from "
+                f"{format_time(start_us)}, but kept {charges_j[sensor]:g} J of {capacities_j[sensor]:g} J",
+                start_us + CHARGE_PERIOD_US,
+            )
+
+
+def _count_max_sends(records: RunRecords) -> int:
+    """Return how often a sensor's link can send one frame."""
+    loss_fraction = records.scenario.links.get_max_sensor_loss_fraction()
+    return math.ceil(math.log(_MIN_REPEAT_PROBABILITY, loss_fraction)) if loss_fraction else 1
+
+
+def _compute_max_required_j(records: RunRecords) -> FloatArray:
+    """Return by sensor the most charge that it can need to join a round, in any phase of a fork."""
+    scenario, clip_counts = records.scenario, list_clip_counts(records)
+    mean_count = 1 / (1 - scenario.links.get_max_sensor_loss_fraction())
+    send_count = mean_count if scenario.energy.solar_mw else _count_max_sends(records)
+    phases = range(len(scenario.before_fork) + 1)
+    costs_j: FloatArray = np.max(
+        [compute_round_j(records, phase, clip_counts, send_count) for phase in phases], axis=0
+    )
+    return costs_j

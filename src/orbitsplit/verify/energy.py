@@ -18,6 +18,7 @@ TRAFFIC_ROW_TYPES = frozenset(
         events.StepApplied,
         events.FramesRepeated,
         events.ActivationsUnsent,
+        events.FrontReturned,
         events.TrainingFinished,
     )
 )
@@ -59,6 +60,7 @@ def list_sensor_traffic(run: Run, get_table: TableLookup) -> dict[str, list[Traf
     def create_traffic(rows: RowTable[Any], byte_counts: NDArray[Any]) -> Traffic:
         return Traffic(rows.get_column("time_us"), byte_counts, rows.get_column("sensor"))
 
+    fronts = get_table(events.FrontReturned)
     is_last = applied.get_column("step") + 1 == _count_round_steps(run, applied)
     unsent_counts = get_sizes(unsent, "activations") + unsent.get_column("repeated_byte_count")
     return {
@@ -67,6 +69,7 @@ def list_sensor_traffic(run: Run, get_table: TableLookup) -> dict[str, list[Traf
             create_traffic(applied, get_sizes(applied, "front_weights") * is_last),
             create_traffic(repeats, repeats.get_column("sent_byte_count")),
             create_traffic(unsent, -unsent_counts),
+            create_traffic(fronts, get_sizes(fronts, "front_weights")),
         ],
         "sensor_downlink": [
             create_traffic(sent, get_sizes(sent, "invitation") * (sent.get_column("step") == 0)),
@@ -96,11 +99,7 @@ class SensorTraffic:
                 else:
                     byte_counts = part.byte_counts * (part.times_us <= stop_us)
                     columns[tier] += np.bincount(part.sensors, byte_counts, sensor_count)
-        step_flop_counts = run.info.get("sensor_step_flop_counts") or [
-            batch_size * run.info.get("model", {}).get("front_flops_per_clip", 0)
-            for batch_size in _list_settings(run, "batch_size")
-        ]
-        flop_counts = _select_by_phase(run, steps, step_flop_counts)[is_counted]
+        flop_counts = count_step_flops(run, steps)[is_counted]
         columns["flops"] = np.bincount(sensors, flop_counts, sensor_count).astype(np.float64)
         self._columns = columns
 
@@ -124,9 +123,12 @@ class SensorTraffic:
             "compute_j": columns["flops"] * 1e-9 * model["compute_nj_per_flop"],
         }
 
+    def sum_energy_j(self, run: Run) -> NDArray[np.float64]:
+        spent_j: NDArray[np.float64] = np.sum(list(self.compute_energy_j(run).values()), axis=0)
+        return spent_j
+
     def estimate_energy(self, run: Run) -> dict[str, float]:
-        parts_j = self.compute_energy_j(run)
-        spent_j = np.sum(list(parts_j.values()), axis=0)
+        parts_j, spent_j = self.compute_energy_j(run), self.sum_energy_j(run)
         return {name: float(part_j.sum()) for name, part_j in parts_j.items()} | {
             "total_j": float(spent_j.sum()),
             "mean_sensor_j": float(spent_j.mean()),
@@ -134,13 +136,31 @@ class SensorTraffic:
         }
 
 
+def count_step_flops(run: Run, steps: RowTable[Any]) -> NDArray[np.int64]:
+    step_flop_counts = run.info.get("sensor_step_flop_counts") or [
+        batch_size * run.info.get("model", {}).get("front_flops_per_clip", 0)
+        for batch_size in _list_settings(run, "batch_size")
+    ]
+    return _select_by_phase(run, steps, step_flop_counts)
+
+
+def list_battery_wh(run: Run) -> NDArray[np.float64]:
+    """Return each sensor's capacity."""
+    own_wh = np.array(
+        run.info.get("sensor_battery_wh", [None] * run.node_table.sensor_count), float
+    )
+    return np.where(np.isnan(own_wh), run.settings["energy"]["battery_wh"], own_wh)
+
+
 def _count_round_steps(run: Run, rows: RowTable[Any]) -> NDArray[np.int64]:
-    """Return, for each of `rows`, the steps of its sensor's whole round."""
+    """Return, for each of `rows`, the steps of its sensor's whole round, or 0 if it logs its layers' return."""
     step_counts = _select_by_phase(run, rows, _list_settings(run, "steps_per_round"))
     if not any(epoch_counts := _list_settings(run, "local_epochs")):
         return step_counts
     epochs = _select_by_phase(run, rows, epoch_counts)
     clip_counts = np.array(run.info["sensor_clip_counts"])[rows.get_column("sensor")]
+    if run.settings["data"].get("arrivals_path") or run.settings["data"].get("seasons"):
+        clip_counts[:] = 0
     batch_sizes = _select_by_phase(run, rows, _list_settings(run, "batch_size"))
     return np.where(epochs > 0, -(-epochs * clip_counts // batch_sizes), step_counts)
 

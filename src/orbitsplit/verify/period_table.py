@@ -26,6 +26,9 @@ class PeriodTable:
             self._blocks.append((*edges_us, self._file.write(rows.tobytes())))
             self.row_count += len(rows)
 
+    def get_end_us(self) -> int:
+        return max((last_us for _, last_us, _ in self._blocks), default=0)
+
     def iterate_blocks(self, start_us: int = -NEVER_US, end_us: int = NEVER_US) -> Iterator[Rows]:
         """Yield, block by block, the rows whose closed periods overlap the closed range."""
         for first_us, last_us, location in self._blocks:

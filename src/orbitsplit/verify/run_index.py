@@ -18,6 +18,7 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.records import events
+from orbitsplit.records.arrivals import ArrivalTable, read_arrivals
 from orbitsplit.records.format_history import read_format_history
 from orbitsplit.records.layout import (
     HISTORY_LOG_PATTERN,
@@ -82,6 +83,7 @@ class RunFacts(msgspec.Struct):
     station_antenna_counts: list[int | None] = []
     max_staleness_versions: Annotated[int, msgspec.Meta(ge=0)] = 0  # the value of "auto"
     sensor_clip_counts: list[Annotated[int, msgspec.Meta(ge=0)]] = []  # only with local epochs
+    sensor_battery_wh: list[Annotated[float, msgspec.Meta(gt=0)] | None] = []  # of `sensors.path`
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
     contacts_start_us: int = 0  # Before it, an earlier release may have had other contacts and W.
 
@@ -102,6 +104,8 @@ class RunIndex:
             ) != self.node_table.sensor_count or not any(counts):
                 raise InputError(f"{run.path / RUN_FILE} lacks valid sensor_clip_counts")
             scenario = scenario.resolve_epochs(counts)
+        if len(self.facts.sensor_battery_wh) not in (0, self.node_table.sensor_count):
+            raise InputError(f"{run.path / RUN_FILE} lacks valid sensor_battery_wh")
         self.scenario = scenario.resolve_slot(min(self.facts.slot_ms, DEFAULT_SLOT_MS))
         self.format_history = read_format_history(run.info)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)
@@ -145,6 +149,10 @@ class RunIndex:
             self.end_us = max([self.end_us, *(row.time_us for row in last_rows)])
         self.stop_us = stops[-1].time_us if stops else self.end_us
         self._halts_us: dict[int, int] = {}
+
+    @cached_property
+    def arrivals(self) -> ArrivalTable | None:
+        return read_arrivals(self.run.path, self.node_table.sensor_count)
 
     def get_rows(self, row_type: type[RowType]) -> list[RowType]:
         """Return the rows of a rare type: of `events.log` in time order, and others as written.

@@ -4,7 +4,9 @@ from collections.abc import Callable
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_microseconds
+from orbitsplit.verify.arrivals import check_held_clips
 from orbitsplit.verify.carriers.waits import RelayTimes
+from orbitsplit.verify.charges import Spending
 from orbitsplit.verify.contributions import MergeTotals
 from orbitsplit.verify.energy import SensorTraffic
 from orbitsplit.verify.outcomes import OutcomeTotals
@@ -29,6 +31,14 @@ class Work:
         self.merges = MergeTotals(window, self.checks["P2"], self.checks["P4"])
         self.outcomes = OutcomeTotals(window, self.checks["P5"])
         self.steps = StepTotals(window, self.checks["P5"], self.checks["F3"])
+        check_held_clips(window, self.checks["F3"])
+        # An earlier release had other costs.
+        is_judged = records.scenario.energy.deplete_batteries
+        self.spending = (
+            Spending(window)
+            if is_judged and not records.format_history.has_earlier_part()
+            else None
+        )
         self.trainings = Trainings(window)
         self.relay_times = RelayTimes(window) if records.node_table.has_ground_core else None
         self.paid_bytes = PaidBytes(window)
@@ -50,6 +60,8 @@ class Work:
             self.relay_times.add_times(later.relay_times)
         self.paid_bytes.add_totals(later.paid_bytes)
         self.traffic.add_traffic(later.traffic)
+        if self.spending and later.spending:
+            self.spending.add_spending(later.spending)
         if self.battery_traffic and later.battery_traffic:
             self.battery_traffic.add_traffic(later.battery_traffic)
 

@@ -1,5 +1,7 @@
 """The baseline without a fleet: a version of central training for each round's time."""
 
+import itertools
+
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest, encode
@@ -48,11 +50,13 @@ def train_centrally(
         if world.learner.trial:  # The final check compares with it, so it must precede training.
             results.finish_evaluations()
     seed = world.scenario.seed + (number << 32)  # A cold start must not repeat the first batches.
+    start_us = max(time_us, int(world.partition.first_times_us.min()))
+    starts_us = itertools.count(start_us, round_us) if world.scenario.data.has_arrivals() else None
     files = iterate_central_versions(
-        world.learner, world.relays.count, seed, file, number, losses.append
+        world.learner, world.relays.count, seed, file, number, losses.append, starts_us
     )
-    while not reason and time_us + round_us <= max_time_us:
-        time_us += round_us
+    while not reason and start_us + round_us <= max_time_us:
+        time_us = start_us = start_us + round_us
         reason = publish_file(next(files), time_us)
     observer.record_event(TrainingStopped(time_us + world.timing.slot_us, reason or "max_time"))
     return time_us

@@ -62,6 +62,7 @@ from orbitsplit.experiment.job.summary import (
     describe_fault,
     describe_run,
     is_unplanned_fault,
+    record_arrivals,
     summarize_job,
 )
 from orbitsplit.experiment.migration.boundary import migrate_job
@@ -141,6 +142,7 @@ def execute_job(
         start = prepare_resume(directory, store, is_in_sweep)
         _create_directories(world, directory)
         migrate_job(world, directory, start.cold_start_us)
+    record_arrivals(world, directory)
     if not (directory / RUN_FILE).exists():  # Only now do a fork's records show that it replays.
         _write_json(directory / RUN_FILE, describe_run(world))
     spans_machines = bool(agents or (pool_access and not pool_access.is_in_sweep))

@@ -1,8 +1,10 @@
 """A job's `run.json` and `summary.json`."""
 
 import itertools
+import math
 import platform
 from collections import Counter
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -27,10 +29,12 @@ from orbitsplit.protocol.timing import compute_step_durations, describe_round_li
 from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
 from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.records import events
+from orbitsplit.records.arrivals import ArrivalTable, write_arrivals
 from orbitsplit.records.availability_digest import AVAILABILITY_DIGEST_KEY
 from orbitsplit.records.events import Row
 from orbitsplit.records.file_digests import hash_input
 from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.layout import ARRIVALS_FILE
 from orbitsplit.scenario import list_input_files
 from orbitsplit.scenario.forks import list_forks
 from orbitsplit.scenario.schema import convert_to_toml
@@ -66,6 +70,13 @@ def _count_passes(world: World) -> Counter[int]:
     return Counter((-(-world.plan.pass_durations_us // slot_us) * slot_us).tolist())
 
 
+def record_arrivals(world: World, directory: Path) -> None:
+    partition = world.partition
+    if partition.times_us is not None and not (directory / ARRIVALS_FILE).exists():
+        table = ArrivalTable(partition.offsets, partition.times_us)
+        write_arrivals(directory, table, partition.clip_indices)
+
+
 def describe_run(world: World) -> dict[str, Any]:
     relays, learner, clip_counts = world.relays, world.learner, world.partition.clip_counts
     return {
@@ -80,6 +91,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "sensors_without_clips": (clip_counts == 0).nonzero()[0].tolist(),
         "sensor_clip_counts": clip_counts.tolist() if world.scenario.has_local_epochs() else [],
         "sensor_duty_cycles_us": _list_duty_cycles_us(world),
+        **_describe_capacities(world),
         "relay_latitudes_deg": relays.latitude_deg.tolist(),
         "relay_longitudes_deg": relays.longitude_deg.tolist(),
         "max_move_distance_km": world.scenario.mobility.max_distance_km,
@@ -115,6 +127,15 @@ def describe_run(world: World) -> dict[str, Any]:
         "update_byte_count": learner.max_update_byte_count,
         "version_byte_count": learner.version_byte_count,
         "provenance": describe_provenance(world),
+    }
+
+
+def _describe_capacities(world: World) -> dict[str, Any]:
+    """A sensor without its own value has `energy.battery_wh`."""
+    if (values_wh := world.sensors.battery_wh) is None:
+        return {}
+    return {
+        "sensor_battery_wh": [None if math.isnan(item) else item for item in values_wh.tolist()]
     }
 
 

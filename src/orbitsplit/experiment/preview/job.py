@@ -30,6 +30,7 @@ from orbitsplit.experiment.preview.partitions import (
     explain_fragile_quorum,
     summarize_cut_off_relays,
 )
+from orbitsplit.experiment.preview.seasons import summarize_seasons
 from orbitsplit.experiment.preview.simulation import simulate_protocol
 from orbitsplit.experiment.preview.workload import estimate_shortest_round_us
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
@@ -83,6 +84,7 @@ def preview_scenario(
         "crosslinks": crosslinks,
         **({"ground": ground} if ground else {}),
         "skew": summarize_skew(world.dataset, world.partition, world.relays, world.sensors),
+        **summarize_seasons(world),
         "model": world.learner.describe_model(),
         "cuts": cuts,
         "bytes": estimate_traffic(world),

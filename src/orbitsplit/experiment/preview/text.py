@@ -5,6 +5,7 @@ import textwrap
 from collections.abc import Callable
 from typing import Any
 
+from orbitsplit.experiment.preview.seasons import describe_seasons
 from orbitsplit.scenario.keys import format_value
 from orbitsplit.units import format_bytes
 
@@ -30,7 +31,7 @@ def format_preview(preview: dict[str, Any]) -> str:
         f"Contacts in the first {format_duration(preview['horizon_s'])}": _list_contacts(preview),
         "Coverage by region": _list_named(preview["regions"], _describe_coverage),
         **(_describe_ground(preview["ground"]) if "ground" in preview else {}),
-        "Data": _list_skew(preview["skew"]),
+        "Data": [*_list_skew(preview["skew"]), *describe_seasons(preview)],
         "Model": _list_model(preview["model"], preview["bytes"]),
         "Rounds": _list_rounds(preview),
         **(_describe_simulation(preview["simulation"]) if "simulation" in preview else {}),

@@ -28,10 +28,10 @@ from orbitsplit.experiment.report.legends import (
 )
 from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, FloatArray, IntArray, wrap_longitude
 from orbitsplit.orbits.constellation import build_orbits
-from orbitsplit.orbits.elements import DAY_S
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import SEED_KEYS, Scenario
 from orbitsplit.scenario.sections.world import Constellation
+from orbitsplit.units import DAY_S
 
 MAX_TRACK_COUNT = 12
 TRACK_POINT_COUNT = 200

@@ -30,6 +30,7 @@ def iterate_central_versions(
     start_file: bytes | None = None,
     start_version: int = 0,
     record_loss: Callable[[float], None] = lambda _: None,
+    start_times_us: Iterator[int] | None = None,
 ) -> Iterator[bytes]:
     """Yield the files of the versions after `start_file`, or after version 0, without end.
 
@@ -38,19 +39,12 @@ def iterate_central_versions(
     server optimiser steps after each relay's share. The user's algorithm can only have an
     augmentation and a loss. journal/central-baseline.md has the reasons.
     `record_loss` gets each version's mean training loss before that version is yielded.
+    A version trains on the clips that are held at its item of `start_times_us`, or else on all.
     """
     setup, partition = learner.setup, learner.partition
     settings, chains = setup.settings, (setup.model.front, setup.model.back)
-    clip_indices = np.concatenate(
-        [partition.get_clip_indices(sensor) for sensor in range(len(partition.clip_counts))]
-    )
-    clip_indices = np.unique(clip_indices)  # Several sensors can hold one clip.
     sampler_seed, front_seed, back_seed = (
         np.random.default_rng([seed % 2**64, *b"central"]).integers(2**63, size=3).tolist()
-    )
-    sampler = BatchSampler(clip_indices, sampler_seed)
-    offsets = compute_logit_offsets(
-        setup.labels[clip_indices], setup.class_count, setup.logit_adjustment, setup.logit_smoothing
     )
     tensors = learner.version_format.parse_version(start_file or learner.initial_version)
     node_tensors = add_remainders(tensors, setup.model.exact_names)
@@ -67,6 +61,17 @@ def iterate_central_versions(
     server = _ServerOptimizer(learner, views, relay_count)
     algorithm_seeds = random.Random(sampler_seed)
     for version in itertools.count(start_version):
+        if version == start_version or start_times_us:
+            clip_indices = partition.list_distinct_clips(
+                next(start_times_us) if start_times_us else None
+            )
+            sampler = BatchSampler(clip_indices, sampler_seed + version - start_version)
+            offsets = compute_logit_offsets(
+                setup.labels[clip_indices],
+                setup.class_count,
+                setup.logit_adjustment,
+                setup.logit_smoothing,
+            )
         learning_rate, loss_sum = compute_learning_rate(settings, version), 0.0
         front.optimizer.learning_rate = back.optimizer.learning_rate = learning_rate
         setup = setup.replace_learning_rate(learning_rate)

@@ -22,7 +22,7 @@ from orbitsplit.learning.training.fused import (
 )
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.learning.training.sessions import FrontSession
-from orbitsplit.units import round_up
+from orbitsplit.units import NEVER_US, round_up
 
 BUFFER_ALIGNMENT = 64
 GROUP_BYTE_COUNT = 1 << 20  # of the fronts whose gradients exist at once
@@ -98,7 +98,7 @@ class SensorRounds:
     """The front layers of a round's sensors."""
 
     def __init__(self, learner: Learner, plan: RoundPlan | None = None) -> None:
-        """Only the user's algorithm and a learning-rate schedule need the `plan`."""
+        """Only the user's algorithm, a learning-rate schedule and arriving clips need the `plan`."""
         self._learner, self._plan = learner, plan
         self._fronts: dict[int, Any] = {}
 
@@ -115,8 +115,11 @@ class SensorRounds:
         """Replace the front layers in the buffer of each sensor of `seeds` by its first activations."""
         get_clip_indices = self._learner.partition.get_clip_indices
         step_counts = Counter(itertools.chain(*self._plan.steps) if self._plan else ())
+        time_us = self._plan.invited_us if self._plan else NEVER_US
         starts = [
-            FrontStart(get_clip_indices(sensor), seed, buffers[sensor], step_counts.get(sensor))
+            FrontStart(
+                get_clip_indices(sensor, time_us), seed, buffers[sensor], step_counts.get(sensor)
+            )
             for sensor, seed in seeds.items()
         ]
         self._fronts.update(zip(seeds, self._trainer.start_fronts(starts), strict=True))

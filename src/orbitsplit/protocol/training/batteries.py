@@ -2,17 +2,25 @@
 
 A sensor pays for each step's arithmetic, and for each message that it accepts or transmits, with its repeated frames. It joins a
 round only if it can pay for all of it, so a battery ends no open step. The charge is a function of the sensor's history, which outlives a crash.
+
+Without a panel, a sensor that cannot pay is depleted for good. With one, it joins whenever it has
+a round's mean cost, and repeats beyond the mean leave it in debt.
 """
 
 import sys
 from collections.abc import Iterable
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from orbitsplit.errors import InputError
+from orbitsplit.fleet.power import CHARGE_PERIOD_US
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.training.effects import TrainingEffects
+from orbitsplit.protocol.training.round_costs import (
+    RoundCosts,
+    compute_radio_nj,
+    compute_round_costs,
+    is_short,
+)
 from orbitsplit.protocol.training.sensor import RepeatLookup, Sensor, deliver_message
 from orbitsplit.protocol.training.steps import (
     Activations,
@@ -22,63 +30,16 @@ from orbitsplit.protocol.training.steps import (
     Invitation,
     StepTag,
     ToSensor,
-    measure_round_messages,
 )
 from orbitsplit.records.events import (
     ActivationsUnsent,
     BatteryDepleted,
     FramesRepeated,
+    FrontReturned,
     Row,
     StepApplied,
     StepSent,
 )
-from orbitsplit.scenario.sections.energy import Energy
-from orbitsplit.units import WATT_HOUR_J
-
-WATT_HOUR_NJ = WATT_HOUR_J * 1e9
-
-
-class RoundCosts(NamedTuple):
-    """What one sensor spends on each message, and on a step's arithmetic."""
-
-    invitation_nj: float
-    activations_nj: float
-    gradient_nj: float
-    front_weights_nj: float
-    compute_nj: float
-
-    def compute_round_nj(self, step_count: int) -> float:
-        step_nj = self.compute_nj + self.activations_nj + self.gradient_nj
-        return self.invitation_nj + step_count * step_nj + self.front_weights_nj
-
-
-def compute_radio_nj(energy: Energy, received_byte_count: int, sent_byte_count: int) -> float:
-    received_nj = received_byte_count * energy.receive_nj_per_bit
-    return 8 * (received_nj + sent_byte_count * energy.transmit_nj_per_bit)
-
-
-def compute_round_costs(environment: Environment, base_version: int) -> RoundCosts:
-    phase, energy = environment.get_phase(base_version), environment.scenario.energy
-    sizes = measure_round_messages(StepTag(0, base_version, 0, 0), environment)
-    return RoundCosts(
-        compute_radio_nj(energy, sizes.invitation, 0),
-        compute_radio_nj(energy, 0, sizes.activations),
-        compute_radio_nj(energy, sizes.gradient, 0),
-        compute_radio_nj(energy, 0, sizes.front_weights),
-        phase.learner.count_sensor_step_flops() * energy.compute_nj_per_flop,
-    )
-
-
-def check_battery_capacity(environment: Environment) -> None:
-    energy = environment.scenario.energy
-    if energy.deplete_batteries:
-        step_count = environment.get_phase(0).scenario.training.steps_per_round
-        round_wh = compute_round_costs(environment, 0).compute_round_nj(step_count) / WATT_HOUR_NJ
-        if round_wh > energy.battery_wh:
-            raise InputError(
-                f"energy.battery_wh = {energy.battery_wh:g} is below the {round_wh:.3g} Wh "
-                "that one round costs a sensor"
-            )
 
 
 class Batteries:
@@ -87,14 +48,15 @@ class Batteries:
     def __init__(self, environment: Environment, effects: TrainingEffects) -> None:
         self._environment = environment
         self._effects = effects
-        self._capacity_nj = environment.scenario.energy.battery_wh * WATT_HOUR_NJ
-        self._spent_nj: dict[int, float] = {}
+        self._deficits_nj: dict[int, float] = {}  # by sensor: what it lacks of its capacity
+        self._periods: dict[int, int] = {}  # likewise: the charge periods that this includes
         self._depleted: set[int] = set()
         self._applied_row_count = 0  # of `effects.history`
         self._costs = (0, compute_round_costs(environment, 0))  # of the last base version
 
     def apply_history(self, rows: Iterable[Row]) -> None:
         energy, get_costs = self._environment.scenario.energy, self._get_costs
+        deficits_nj, periods, has_flows = self._deficits_nj, self._periods, energy.has_flows()
         for row in rows:
             if isinstance(row, StepSent):
                 costs = get_costs(row.base_version)
@@ -103,8 +65,13 @@ class Batteries:
             elif isinstance(row, StepApplied):
                 costs = get_costs(row.base_version)
                 phase = self._environment.get_phase(row.base_version)
-                is_last = row.step + 1 == phase.get_step_count(row.sensor)
+                is_last = (
+                    not phase.scenario.has_varying_steps()
+                    and row.step + 1 == phase.get_step_count(row.sensor, row.time_us)
+                )
                 cost_nj = costs.gradient_nj + (costs.front_weights_nj if is_last else 0)
+            elif isinstance(row, FrontReturned):
+                cost_nj = get_costs(row.base_version).front_weights_nj
             elif isinstance(row, FramesRepeated):
                 cost_nj = compute_radio_nj(energy, row.received_byte_count, row.sent_byte_count)
             elif isinstance(row, ActivationsUnsent):
@@ -114,7 +81,11 @@ class Batteries:
                 if isinstance(row, BatteryDepleted):
                     self._depleted.add(row.sensor)
                 continue
-            self._spent_nj[row.sensor] = self._spent_nj.get(row.sensor, 0.0) + cost_nj
+            sensor = row.sensor
+            if has_flows and (period := row.time_us // CHARGE_PERIOD_US) > periods.get(sensor, 0):
+                deficits_nj[sensor] = self._compute_deficit_nj(sensor, row.time_us)
+                periods[sensor] = period
+            deficits_nj[sensor] = deficits_nj.get(sensor, 0.0) + cost_nj
 
     def release_history(self) -> None:
         """Apply the rest of `effects.history`, which the caller then clears."""
@@ -136,8 +107,12 @@ class Batteries:
                 for sensor in sensors
                 if sensor.can_join(times_us[sensor.index], message)
             ]
-            self._detect_depletions(reporting, times_us, tag, count_repeats)
-            sensors = [sensor for sensor in sensors if sensor.index not in self._depleted]
+            short_sensors = self._detect_depletions(reporting, times_us, tag, count_repeats)
+            sensors = [
+                sensor
+                for sensor in sensors
+                if sensor.index not in self._depleted and sensor.index not in short_sensors
+            ]
         reply = deliver_message(self._environment, sensors, message, times_us, count_repeats)
         if isinstance(reply, FrontWeights):
             reporting = list(reply.attachments)
@@ -145,24 +120,32 @@ class Batteries:
         if not reporting:
             return reply
         self._apply_new_rows()
-        levels = {sensor: self._get_level(sensor) for sensor in reporting}
+        levels = {sensor: self._get_level(sensor, times_us[sensor]) for sensor in reporting}
         return replace(reply or Activations({}, tag), battery_levels=levels)
 
     def list_short_sensors(
-        self, sensors: list[int], tag: StepTag, count_repeats: RepeatLookup | None
+        self,
+        sensors: list[int],
+        times_us: ArrivalTimes,
+        tag: StepTag,
+        count_repeats: RepeatLookup | None,
     ) -> list[int]:
         """Return those of `sensors` that cannot pay for the round of `tag`, with its repeated frames."""
         self._apply_new_rows()
         costs, short_sensors = self._get_costs(tag.base_version), []
+        phase, power = self._environment.get_phase(tag.base_version), self._environment.power
         for sensor in sensors:
-            step_count = self._environment.get_phase(tag.base_version).get_step_count(sensor)
-            cost_nj = costs.compute_round_nj(step_count)
-            if count_repeats:
+            step_count = phase.get_step_count(sensor, tag.invited_us)
+            cost_nj = costs.compute_required_nj(step_count)
+            if count_repeats and not power.has_panels:
                 for step in range(step_count + 1):
                     byte_counts = count_repeats(sensor, step)
                     cost_nj += compute_radio_nj(self._environment.scenario.energy, *byte_counts)
-            is_short = self._spent_nj.get(sensor, 0.0) > self._capacity_nj - cost_nj
-            if is_short or sensor in self._depleted:
+            deficit_nj = self._compute_deficit_nj(sensor, times_us[sensor])
+            if (
+                is_short(deficit_nj, power.capacities_nj.item(sensor), cost_nj)
+                or sensor in self._depleted
+            ):
                 short_sensors.append(sensor)
         return short_sensors
 
@@ -176,9 +159,19 @@ class Batteries:
         self.apply_history(history[self._applied_row_count :])
         self._applied_row_count = len(history)
 
-    def _get_level(self, sensor: int) -> float:
-        """Return the remaining fraction of the charge. Only a depleted battery has 0."""
-        level = 1 - self._spent_nj.get(sensor, 0.0) / self._capacity_nj
+    def _compute_deficit_nj(self, sensor: int, time_us: int) -> float:
+        power, deficit_nj = self._environment.power, self._deficits_nj.get(sensor, 0.0)
+        period, end = self._periods.get(sensor, 0), power.get_period(time_us)
+        return (
+            power.settle_deficit_nj(sensor, deficit_nj, period, end) if period < end else deficit_nj
+        )
+
+    def _get_level(self, sensor: int, time_us: int) -> float:
+        """Return the remaining fraction of the charge. Without a panel, only a depleted one has 0."""
+        power = self._environment.power
+        level = 1 - self._compute_deficit_nj(sensor, time_us) / power.capacities_nj.item(sensor)
+        if power.has_panels:
+            return level
         return 0.0 if sensor in self._depleted else max(level, sys.float_info.min)
 
     def _detect_depletions(
@@ -187,8 +180,11 @@ class Batteries:
         times_us: ArrivalTimes,
         tag: StepTag,
         count_repeats: RepeatLookup | None,
-    ) -> None:
-        for sensor in self.list_short_sensors(sensors, tag, count_repeats):
+    ) -> list[int]:
+        """Return the result of `list_short_sensors`."""
+        short_sensors = self.list_short_sensors(sensors, times_us, tag, count_repeats)
+        for sensor in () if self._environment.power.has_panels else short_sensors:
             if sensor not in self._depleted:
                 self._depleted.add(sensor)
                 self._effects.history.append(BatteryDepleted(times_us[sensor], sensor))
+        return short_sensors

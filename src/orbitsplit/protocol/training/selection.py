@@ -21,7 +21,12 @@ def list_charged_sensors(
 ) -> list[int]:
     """Return the sensors that `relay` believes attached and charged, and that hold a clip."""
     attached = environment.mobility.list_attached(relay, now_us)
-    sensors = list(filter(environment.partition.clip_counts.item, attached))
+    partition = environment.partition
+    if partition.times_us is None:
+        sensors = list(filter(partition.clip_counts.item, attached))
+    else:
+        get_first_us = partition.first_times_us.item
+        sensors = [sensor for sensor in attached if get_first_us(sensor) <= now_us]
     if battery_levels:
         sensors = [sensor for sensor in sensors if battery_levels.get(sensor, 1.0)]
     return sensors
@@ -51,7 +56,7 @@ def select_sensors(
     Those of `silent_sensors` are candidates only if there is no other.
     """
     count, mobility = environment.scenario.training.sensors_per_round, environment.mobility
-    traits, clip_counts = environment.sensors, environment.partition.clip_counts
+    traits, partition = environment.sensors, environment.partition
     eligible = list_eligible_sensors(environment, relay, now_us, battery_levels)
     if silent_sensors:
         eligible = [sensor for sensor in eligible if sensor not in silent_sensors] or eligible
@@ -59,7 +64,7 @@ def select_sensors(
         candidates = [
             SensorCandidate(
                 sensor,
-                int(clip_counts[sensor]),
+                len(partition.get_held_range(sensor, now_us)),
                 float(traits.kbit_s[sensor]),
                 to_seconds(int(traits.step_us[sensor])),
                 bool(mobility.is_mobile[sensor]),

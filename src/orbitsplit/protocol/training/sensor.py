@@ -129,6 +129,8 @@ class Sensor:
             self._send_step(now_us, next_tag)
         else:
             self.tag, self._expires_us = None, NEVER_US
+            if self._environment.get_phase(tag.base_version).scenario.has_varying_steps():
+                history.append(events.FrontReturned(now_us, index, tag.base_version))
         return True
 
     def handle_refusal(self, now_us: int, refusal: StepRefusal) -> None:
@@ -152,6 +154,12 @@ class Sensor:
             self._version = tag.base_version
             self._effects.history.append(
                 events.SensorAdopted(now_us, self.index, tag.base_version, invitation.digest)
+            )
+        if (partition := self._environment.partition).times_us is not None:
+            held = partition.get_held_range(self.index, tag.invited_us)
+            first = held.start - partition.offsets.item(self.index)
+            self._effects.history.append(
+                events.ClipsHeld(now_us, self.index, tag.base_version, first, len(held))
             )
         self._expires_us = invitation.expires_us
         self._send_step(now_us, tag)

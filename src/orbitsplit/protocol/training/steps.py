@@ -103,7 +103,8 @@ def create_reply(
     if isinstance(request, Invitation):
         return Activations({}, tag)
     tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
-    step_count = environment.get_phase(tag.base_version).get_step_count(next(iter(receivers), 0))
+    phase = environment.get_phase(tag.base_version)
+    step_count = phase.get_step_count(next(iter(receivers), 0), tag.invited_us)
     return (FrontWeights if tag.step == step_count else Activations)({}, tag)
 
 

@@ -15,6 +15,7 @@ from orbitsplit.protocol.context import AdoptedVersion, Environment
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
 from orbitsplit.protocol.training import stragglers
+from orbitsplit.protocol.training.battery_reports import BatteryReports
 from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.selection import (
     list_charged_sensors,
@@ -91,7 +92,7 @@ class Trainer:
         """`latency_us` is that of the links to the relay's sensors."""
         self._environment = environment
         self._latency_us = latency_us
-        self._base_version = 0  # of the last round that began
+        self._base_version = self._invited_us = 0  # of the last round that began
         self._relay = relay
         self._round: TrainingRound | None = None
         self._previous: TrainingRound | None = None
@@ -103,18 +104,20 @@ class Trainer:
         self.earliest_end_us = 0  # of the round, as long as one sensor's link stays open
         self.clip_count = 0  # of the last round that ended
         self.plan: RoundPlan | None = None  # of that round, until its arithmetic is done
-        self.battery_levels: dict[int, float] = {}  # by sensor, as last reported
+        self.batteries = BatteryReports(environment, relay)
         self.effects = TrainingEffects()
 
     def is_training(self) -> bool:
         return self._round is not None
 
     def list_eligible_sensors(self, now_us: int) -> list[int]:
-        return list_eligible_sensors(self._get_phase(), self._relay, now_us, self.battery_levels)
+        return list_eligible_sensors(
+            self._get_phase(), self._relay, now_us, self._get_levels(now_us)
+        )
 
     def start_round(self, now_us: int, base: AdoptedVersion) -> list[int]:
         """Return the sensors that are invited. Without one, the round has already ended."""
-        self._base_version = base.info.number
+        self._base_version, self._invited_us = base.info.number, now_us
         environment, info = self._get_phase(), base.info
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
         sensors, step_limits = self._select_sensors(now_us, generator)
@@ -155,7 +158,7 @@ class Trainer:
         self, now_us: int, generator: random.Random
     ) -> tuple[list[int], dict[int, int]]:
         """Return the sensors to invite, and the step counts of the stragglers among them."""
-        phase, levels = self._get_phase(), self.battery_levels
+        phase, levels = self._get_phase(), self._get_levels(now_us)
         avoided = self.silent_sensors | self._slow_sensors
         sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
         if sensors and phase.sensors.has_duty_cycle:
@@ -180,7 +183,7 @@ class Trainer:
 
         After a round without a step, each other sensor with a usable wake precedes its sensors.
         """
-        phase, levels, tried = self._get_phase(), self.battery_levels, self._tried_sensors
+        phase, levels, tried = self._get_phase(), self._get_levels(now_us), self._tried_sensors
         untried = [sensor for sensor in sensors if sensor not in tried]
         if now_us in find_invitation_times(phase, untried, now_us, self._latency_us).values():
             return sensors, avoided
@@ -290,11 +293,10 @@ class Trainer:
             self.effects.sends.append((0, RoundExtension(attachments, current.tag, expires_us)))
 
     def record_battery_levels(self, now_us: int, levels: dict[int, float]) -> None:
-        self.battery_levels |= levels
         sensors = sorted(levels)
-        self.effects.history.append(
-            BatteriesReported(now_us, self._relay, sensors, [levels[item] for item in sensors])
-        )
+        row = BatteriesReported(now_us, self._relay, sensors, [levels[item] for item in sensors])
+        self.batteries.add_report(row)
+        self.effects.history.append(row)
 
     def handle_departure(self, now_us: int, sensor: int) -> None:
         """Stop waiting for `sensor`, whose link the link layer has found closed."""
@@ -351,10 +353,14 @@ class Trainer:
 
     def _take_finished(self, attachments: dict[int, int], step_count: int) -> dict[int, int]:
         """Remove and return the sensors whose round has `step_count` steps."""
-        phase = self._get_phase()
-        if not (phase.scenario.training.local_epochs or step_count == phase.get_step_count(0)):
+        training = self._get_phase().scenario.training
+        if not (training.local_epochs or step_count == training.steps_per_round):
             return {}
-        sensors = [item for item in attachments if phase.get_step_count(item) == step_count]
+        sensors = [
+            item
+            for item in attachments
+            if not training.local_epochs or self._get_step_count(item) == step_count
+        ]
         return {sensor: attachments.pop(sensor) for sensor in sensors}
 
     def confirm_steps(self, attachments: dict[int, int], rows: list[Row]) -> None:
@@ -401,7 +407,7 @@ class Trainer:
         avoided = slow | self.silent_sensors
         generator = create_generator(phase.scenario.seed, "training", self._relay, now_us)
         return not avoided.issuperset(
-            select_sensors(phase, self._relay, now_us, generator, self.battery_levels, avoided)
+            select_sensors(phase, self._relay, now_us, generator, self._get_levels(now_us), avoided)
         )
 
     def _finish_round(self, now_us: int, current: TrainingRound) -> None:
@@ -463,6 +469,12 @@ class Trainer:
     def _get_phase(self) -> Environment:
         return self._environment.get_phase(self._base_version)
 
+    def _get_step_count(self, sensor: int) -> int:
+        return self._get_phase().get_step_count(sensor, self._invited_us)
+
+    def _get_levels(self, now_us: int) -> Mapping[int, float]:
+        return self.batteries.estimate_levels(now_us, self._base_version)
+
     def _list_timeouts(self, sensors: list[int]) -> list[int]:
         slowest, fastest = self._find_extremes(sensors)
         return self._convert_to_timeouts(self._list_durations(*slowest, fastest[2]))
@@ -477,7 +489,7 @@ class Trainer:
         rates_kbit_s = set(map(phase.sensors.kbit_s.item, sensors))
         steps_us = set(map(phase.sensors.step_us.item, sensors))
         counted = sensors if phase.scenario.training.local_epochs else sensors[:1]
-        step_counts = set(map(phase.get_step_count, counted))
+        step_counts = set(map(self._get_step_count, counted))
         return (
             (min(rates_kbit_s), max(steps_us), max(step_counts)),
             (max(rates_kbit_s), min(steps_us), min(step_counts)),

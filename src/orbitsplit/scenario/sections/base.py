@@ -1,5 +1,6 @@
 """The base class of all scenario tables."""
 
+import datetime
 from typing import Annotated, Any
 
 import msgspec
@@ -23,3 +24,8 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     A key named `path` or `*_path` is a file, and a key named `factory` or `*_factory` is
     `"module:function"` or `"file.py:function"`; loading makes both kinds of file absolute.
     """
+
+
+def convert_to_utc(time: datetime.datetime) -> datetime.datetime:
+    """A time without an offset is UTC."""
+    return time.astimezone(datetime.UTC) if time.tzinfo else time.replace(tzinfo=datetime.UTC)

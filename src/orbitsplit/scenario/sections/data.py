@@ -1,10 +1,11 @@
 """The `[data]` table."""
 
+import datetime
 from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from orbitsplit.scenario.sections.base import Arguments, Section
+from orbitsplit.scenario.sections.base import Arguments, Section, convert_to_utc
 
 MAX_CLASS_COUNT = 10_000
 MAX_CLIPS_PER_SENSOR = 1_000_000
@@ -62,6 +63,31 @@ class SyntheticCalls(Section):
             )
 
 
+class Season(Section):
+    """A period in which sensors record some species. A species can have several."""
+
+    start_utc: Annotated[
+        datetime.datetime | None,
+        Meta(description="A date or a time. Absent: `constellation.start_utc`."),
+    ] = None
+    end_utc: Annotated[
+        datetime.datetime | None,
+        Meta(description="Required. A date means its beginning, 00:00 UTC."),
+    ] = None
+    species: Annotated[
+        tuple[int | str, ...], Meta(description="Class indices or names. Empty: all.")
+    ] = ()
+    regions: Annotated[
+        tuple[str, ...], Meta(description="Those of the sensors' home relays. Empty: all.")
+    ] = ()
+
+    def __post_init__(self) -> None:
+        if self.end_utc is None:
+            raise ValueError("end_utc is required")
+        if self.start_utc and convert_to_utc(self.start_utc) >= convert_to_utc(self.end_utc):
+            raise ValueError(f"end_utc = {self.end_utc} must be after start_utc = {self.start_utc}")
+
+
 class Data(Section):
     """The data set, and which training clips each sensor holds."""
 
@@ -87,6 +113,27 @@ class Data(Section):
     partition_path: Annotated[
         str | None,
         Meta(description="CSV `sensor,clip_index`. It replaces the generated partition."),
+    ] = None
+    arrivals_path: Annotated[
+        str | None,
+        Meta(
+            description="CSV `time_s,sensor,clip_index`: when a sensor [records a clip](seasons.md#clips). "
+            "It replaces the generated partition, and adds to that of `partition_path`."
+        ),
+    ] = None
+    seasons: Annotated[
+        tuple[Season, ...] | None,
+        Meta(
+            description="Each clip of the partition arrives at a random time of its species' "
+            "[season](seasons.md#clips). Absent: at time 0."
+        ),
+    ] = None
+    max_held_clips: Annotated[
+        Annotated[int, Meta(ge=1, le=MAX_CLIPS_PER_SENSOR)] | None,
+        Meta(
+            description="With `arrivals_path` or `seasons`, a sensor keeps only this many of its "
+            "latest clips. Absent: all."
+        ),
     ] = None
     partition: Annotated[
         Literal["species", "dirichlet", "iid"],
@@ -151,6 +198,8 @@ class Data(Section):
     def __post_init__(self) -> None:
         if self.path and self.factory:
             raise ValueError("path and factory each give the data set; set only one")
+        if self.arrivals_path and self.seasons:
+            raise ValueError("arrivals_path and seasons each give the clips' times; set only one")
         count = self.species_per_sensor
         if not isinstance(count, int) and len(count) != 2:
             raise ValueError(f"species_per_sensor = {list(count)} must be a count or [low, high]")
@@ -160,12 +209,15 @@ class Data(Section):
                 f"species_per_sensor = {count if isinstance(count, int) else list(count)} "
                 f"must be between 1 and {MAX_CLASS_COUNT}, in ascending order"
             )
-        is_used = self.partition == "species" and self.partition_path is None
+        is_used = self.partition == "species" and not (self.partition_path or self.arrivals_path)
         if is_used and self.species_per_relay is not None and low > self.species_per_relay:
             raise ValueError(
                 f"species_per_sensor = {low} or more exceeds "
                 f"species_per_relay = {self.species_per_relay}"
             )
+
+    def has_arrivals(self) -> bool:
+        return bool(self.arrivals_path or self.seasons)
 
     def get_source_path(self) -> str | None:
         """Return the file or directory that has the clips, which no snapshot copies."""

@@ -6,6 +6,8 @@ from msgspec import Meta
 
 from orbitsplit.scenario.sections.base import Section
 
+MAX_BATTERY_WH = 1e12
+
 
 class Energy(Section):
     """The sensors' linear energy model. It changes a result only with `deplete_batteries`."""
@@ -25,14 +27,33 @@ class Energy(Section):
         ),
     ] = 1.0
     battery_wh: Annotated[
-        float, Meta(gt=0, le=1e12, description="Capacity of a sensor's battery in watt-hours.")
+        float,
+        Meta(
+            gt=0,
+            le=MAX_BATTERY_WH,
+            description="Capacity of a sensor's battery in watt-hours, unless `sensors.path` has its own.",
+        ),
     ] = 10.0
+    idle_mw: Annotated[
+        Annotated[float, Meta(ge=0, le=1e9)] | None,
+        Meta(description="Milliwatts that a sensor draws at all times, beside its training."),
+    ] = None
+    solar_mw: Annotated[
+        Annotated[float, Meta(ge=0, le=1e9)] | None,
+        Meta(
+            description="Milliwatts that a sensor's level [panel](seasons.md#batteries) delivers at 1,000 W/m²."
+        ),
+    ] = None
     # It shows what a selector or a codec gains for the fleet's lifetime. It is off because the
-    # costs above are no device's, and because each round then runs message by message. Turn it on
-    # once they are yours (journal/batteries.md).
+    # costs above are no device's, and because each round then needs a probe. Turn it on once they
+    # are yours (journal/batteries.md).
     deplete_batteries: Annotated[
         bool,
         Meta(
-            description="A sensor stops once its [battery](data.md#batteries) cannot pay for another round."
+            description="A sensor stops once its [battery](seasons.md#batteries) cannot pay for another round."
         ),
     ] = False
+
+    def has_flows(self) -> bool:
+        """Return whether a battery's charge also changes between rounds."""
+        return self.deplete_batteries and bool(self.idle_mw or self.solar_mw)

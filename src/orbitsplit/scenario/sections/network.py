@@ -144,6 +144,10 @@ class Links(Section):
         """An absent `slot_ms` counts as its longest default. A world's scenario has the chosen one."""
         return (self.slot_ms or DEFAULT_SLOT_MS) * 1000
 
+    def get_max_sensor_loss_fraction(self) -> float:
+        fractions = [item.loss_fraction or 0 for item in self.impairments if item.tier == "sensor"]
+        return max([self.loss_fraction, *fractions])
+
     def has_contact_faults(self) -> bool:
         """Return whether a planned contact can fail to open or end early."""
         return bool(self.contact_failure_fraction or self.contact_early_end_fraction)

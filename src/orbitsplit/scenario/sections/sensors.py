@@ -33,7 +33,7 @@ class SensorTraits(Section):
         str | None,
         Meta(
             description="CSV `sensor` and any of `sensor_step_s`, `sensor_kbit_s`, "
-            "`awake_fraction`, `duty_period_s`, `wake_time_s`. Blank cells keep generated values."
+            "`awake_fraction`, `duty_period_s`, `wake_time_s`, `battery_wh`. Blank cells keep generated values."
         ),
     ] = None
 

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from orbitsplit.scenario.sections.base import Section
+from orbitsplit.scenario.sections.base import Section, convert_to_utc
 from orbitsplit.tables.names import normalize_name
 
 MAX_RELAY_COUNT = 20_000
@@ -193,7 +193,7 @@ class Constellation(Section):
     start_utc: Annotated[
         datetime.datetime,
         Meta(
-            description="Simulated time 0, for `tle` and for an ION plan. A time without an offset is UTC."
+            description="Simulated time 0, for `tle`, an ION plan, seasons and solar charging. A time without an offset is UTC."
         ),
     ] = datetime.datetime(2027, 1, 1, tzinfo=datetime.UTC)
     first_node_longitude_deg: Annotated[
@@ -275,6 +275,4 @@ class Constellation(Section):
 
     def get_start_utc(self) -> datetime.datetime:
         """Return `start_utc` in the UTC time zone."""
-        if self.start_utc.tzinfo is None:
-            return self.start_utc.replace(tzinfo=datetime.UTC)
-        return self.start_utc.astimezone(datetime.UTC)
+        return convert_to_utc(self.start_utc)

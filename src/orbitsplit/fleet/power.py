@@ -1,0 +1,145 @@
+"""The capacity of each sensor's battery, and what it gains or loses between rounds.
+
+Idle drain and solar charge are settled at the end of each *charge period*. So every process that
+knows one of a battery's levels, and its spending since, computes the same later ones.
+"""
+
+import functools
+from array import array
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.fleet.solar import compute_irradiance_w_m2
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import SECOND_US, WATT_HOUR_J
+
+CHARGE_PERIOD_S = 300
+CHARGE_PERIOD_US = CHARGE_PERIOD_S * SECOND_US
+BLOCK_PERIOD_COUNT = 288  # one day
+WATT_HOUR_NJ = WATT_HOUR_J * 1e9
+
+
+class _Flows(NamedTuple):
+    idle_mw: float
+    solar_mw: float
+    start_unix_s: float
+
+    def compute_gains_nj(
+        self, latitude_deg: FloatArray | float, longitude_deg: FloatArray | float, block: int
+    ) -> FloatArray:
+        """Return the net gain in each period of `block`, from the sunlight at its middle."""
+        periods = block * BLOCK_PERIOD_COUNT + np.arange(BLOCK_PERIOD_COUNT)
+        times_s = self.start_unix_s + (periods + 0.5) * CHARGE_PERIOD_S
+        irradiance = compute_irradiance_w_m2(latitude_deg, longitude_deg, times_s)
+        return (self.solar_mw * irradiance / 1000 - self.idle_mw) * (CHARGE_PERIOD_S * 1e6)
+
+
+@functools.lru_cache(maxsize=8192)
+def _list_site_gains_nj(flows: _Flows, site: tuple[float, float], block: int) -> Sequence[float]:
+    return array("d", flows.compute_gains_nj(*site, block).tobytes())
+
+
+class PowerSupply:
+    """A *deficit* is what a battery lacks of its capacity. A panel is where its sensor's home relay starts."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        latitude_deg: FloatArray,
+        longitude_deg: FloatArray,
+        home_relay: NDArray[np.int64],
+        battery_wh: FloatArray | None,
+    ) -> None:
+        """The coordinates are by relay. `battery_wh` is by sensor, and NaN for the scenario's value."""
+        energy = scenario.energy
+        own_wh = np.full(len(home_relay), np.nan) if battery_wh is None else battery_wh
+        self.capacities_nj = np.where(np.isnan(own_wh), energy.battery_wh, own_wh) * WATT_HOUR_NJ
+        self.has_flows = energy.has_flows()
+        self.has_panels = self.has_flows and bool(energy.solar_mw)
+        start_unix_s = scenario.constellation.get_start_utc().timestamp()
+        self._flows = _Flows(energy.idle_mw or 0, energy.solar_mw or 0, start_unix_s)
+        self._coordinates = latitude_deg[:, None], longitude_deg[:, None]
+        self._sites = list(zip(latitude_deg.tolist(), longitude_deg.tolist(), strict=True))
+        self._home_relay = home_relay
+        self._block = (
+            -1,
+            np.zeros(0),
+        )  # the last that was used, with its gains by relay and period
+
+    def get_period(self, time_us: int) -> int:
+        """Return how many periods have been settled by `time_us`. Without flows, none ever is."""
+        return time_us // CHARGE_PERIOD_US if self.has_flows else 0
+
+    def settle_deficit_nj(self, sensor: int, deficit_nj: float, period: int, end: int) -> float:
+        """Return the deficit after the periods from `period` to before `end`."""
+        capacity_nj, site = self.capacities_nj.item(sensor), self._get_site(sensor)
+        while period < end:
+            block, first = divmod(period, BLOCK_PERIOD_COUNT)
+            gains_nj = _list_site_gains_nj(self._flows, site, block)[first : first + end - period]
+            period += len(gains_nj)
+            for gain_nj in gains_nj:
+                if gain_nj >= 0:
+                    deficit_nj = deficit_nj - gain_nj if deficit_nj > gain_nj else 0.0
+                elif deficit_nj < capacity_nj:  # An empty battery loses nothing.
+                    deficit_nj = min(deficit_nj - gain_nj, capacity_nj)
+        return deficit_nj
+
+    def settle_deficits_nj(self, deficits_nj: FloatArray, period: int) -> FloatArray:
+        """Like `settle_deficit_nj`, for all sensors and one period."""
+        block, index = divmod(period, BLOCK_PERIOD_COUNT)
+        if block != self._block[0]:
+            self._block = (block, self._flows.compute_gains_nj(*self._coordinates, block))
+        gains_nj = self._block[1][:, index][self._home_relay]
+        return np.clip(deficits_nj - gains_nj, 0, np.maximum(deficits_nj, self.capacities_nj))
+
+    def sum_daily_gains_nj(self, day: int) -> FloatArray:
+        """Return by relay the net gain of a battery that is never full or empty."""
+        gains_nj: FloatArray = self._flows.compute_gains_nj(*self._coordinates, day).sum(axis=1)
+        return gains_nj
+
+    def find_next_gain_us(self, sensors: Sequence[int], time_us: int) -> int:
+        """Return when one of `sensors` next gains charge, or a day later if none does by then."""
+        period = self.get_period(time_us)
+        end = period + BLOCK_PERIOD_COUNT
+        for site in set(map(self._get_site, sensors)):
+            for later in range(period, end):
+                block, index = divmod(later, BLOCK_PERIOD_COUNT)
+                if _list_site_gains_nj(self._flows, site, block)[index] > 0:
+                    end = later + 1
+                    break
+        return end * CHARGE_PERIOD_US
+
+    def find_recharge_period(
+        self,
+        sensors: NDArray[np.int64],
+        charges_nj: FloatArray,
+        required_nj: FloatArray,
+        periods: range,
+    ) -> int | None:
+        """Return the end of the first of `periods` after which one of `sensors` has `required_nj`."""
+        # Either a battery gains what it lacks now, or it runs empty and then gains all that it needs.
+        limits_nj = np.full((2, len(self._sites)), np.inf)
+        gains = (required_nj - charges_nj, required_nj - np.minimum(charges_nj, 0))
+        for row, values in zip(limits_nj, gains, strict=True):
+            np.minimum.at(row, self._home_relay[sensors], values)
+        totals_nj = lowest_nj = np.zeros((len(self._sites), 1))
+        period = periods.start
+        while period < periods.stop:
+            block, first = divmod(period, BLOCK_PERIOD_COUNT)
+            gains_nj = self._flows.compute_gains_nj(*self._coordinates, block)[:, first:]
+            totals_nj = totals_nj[:, -1:] + np.cumsum(gains_nj, axis=1)
+            lowest_nj = np.minimum(lowest_nj[:, -1:], np.minimum.accumulate(totals_nj, axis=1))
+            is_charged = (totals_nj > limits_nj[0, :, None]) | (
+                totals_nj - lowest_nj > limits_nj[1, :, None]
+            )
+            if (is_any := is_charged.any(axis=0)).any():
+                return period + int(is_any.argmax()) + 1
+            period += gains_nj.shape[1]
+        return None
+
+    def _get_site(self, sensor: int) -> tuple[float, float]:
+        return self._sites[self._home_relay.item(sensor)]

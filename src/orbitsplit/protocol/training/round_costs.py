@@ -1,0 +1,71 @@
+"""The energy that a round costs a sensor."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from orbitsplit.errors import InputError
+from orbitsplit.fleet.power import WATT_HOUR_NJ
+from orbitsplit.protocol.context import Environment
+from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
+from orbitsplit.scenario.sections.energy import Energy
+
+
+class RoundCosts(NamedTuple):
+    """What one sensor spends on each message, and on a step's arithmetic."""
+
+    invitation_nj: float
+    activations_nj: float
+    gradient_nj: float
+    front_weights_nj: float
+    compute_nj: float
+    repeat_fraction: (
+        float  # of the messages' cost, which a sensor with a panel reserves for repeats
+    )
+
+    def compute_required_nj(self, step_count: Any) -> Any:
+        """Return the least charge with which a sensor joins. `step_count` may be an array."""
+        step_nj = self.compute_nj + self.activations_nj + self.gradient_nj
+        round_nj = self.invitation_nj + step_count * step_nj + self.front_weights_nj
+        return round_nj + self.repeat_fraction * (round_nj - step_count * self.compute_nj)
+
+
+def is_short(deficit_nj: Any, capacity_nj: Any, required_nj: Any) -> Any:
+    """Return whether a battery is empty or lacks `required_nj`. The arguments may be arrays."""
+    return (deficit_nj > capacity_nj - required_nj) | (deficit_nj >= capacity_nj)
+
+
+def compute_radio_nj(energy: Energy, received_byte_count: int, sent_byte_count: int) -> float:
+    received_nj = received_byte_count * energy.receive_nj_per_bit
+    return 8 * (received_nj + sent_byte_count * energy.transmit_nj_per_bit)
+
+
+def compute_round_costs(environment: Environment, base_version: int) -> RoundCosts:
+    phase, energy = environment.get_phase(base_version), environment.scenario.energy
+    sizes = measure_round_messages(StepTag(0, base_version, 0, 0), environment)
+    loss_fraction = phase.scenario.links.get_max_sensor_loss_fraction() if energy.solar_mw else 0
+    return RoundCosts(
+        compute_radio_nj(energy, sizes.invitation, 0),
+        compute_radio_nj(energy, 0, sizes.activations),
+        compute_radio_nj(energy, sizes.gradient, 0),
+        compute_radio_nj(energy, 0, sizes.front_weights),
+        phase.learner.count_sensor_step_flops() * energy.compute_nj_per_flop,
+        loss_fraction / (1 - loss_fraction),
+    )
+
+
+def check_battery_capacity(environment: Environment) -> None:
+    if not environment.scenario.energy.deplete_batteries:
+        return
+    clip_counts, own_wh = environment.partition.clip_counts, environment.sensors.battery_wh
+    step_counts = environment.get_phase(0).scenario.training.count_steps(clip_counts)
+    required_nj = compute_round_costs(environment, 0).compute_required_nj(step_counts)
+    missing_nj = np.where(clip_counts, required_nj - environment.power.capacities_nj, 0)
+    if missing_nj[sensor := int(missing_nj.argmax())] > 0:
+        setting = f"energy.battery_wh = {environment.scenario.energy.battery_wh:g}"
+        if own_wh is not None and not np.isnan(own_wh[sensor]):
+            setting = f"{environment.scenario.sensors.path}: battery_wh = {own_wh[sensor]:g}"
+        raise InputError(
+            f"{setting} is below the {required_nj[sensor] / WATT_HOUR_NJ:.3g} Wh "
+            f"that one round costs sensor-{sensor}"
+        )

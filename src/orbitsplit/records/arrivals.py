@@ -1,0 +1,45 @@
+"""A run's record of when each sensor gets each clip (docs/run-directory.md)."""
+
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from orbitsplit.records.files import write_atomically
+from orbitsplit.records.layout import ARRIVALS_FILE
+from orbitsplit.records.row_tables import narrow_integers
+from orbitsplit.units import SECOND_US
+
+
+class ArrivalTable(NamedTuple):
+    """The entries of sensor `s` are those from `offsets[s]` to before `offsets[s + 1]`, by time."""
+
+    offsets: NDArray[np.int64]
+    times_us: NDArray[np.int64]
+
+
+def write_arrivals(run_directory: Path, table: ArrivalTable, clip_indices: NDArray[Any]) -> None:
+    times_s, remainders_us = np.divmod(table.times_us, SECOND_US)
+    tensors = {
+        "offsets": table.offsets,
+        "time_s": table.times_us / SECOND_US if remainders_us.any() else narrow_integers(times_s),
+        "clip_index": narrow_integers(clip_indices),
+    }
+    write_atomically(run_directory / ARRIVALS_FILE, safetensors.numpy.save(tensors), sync=True)
+
+
+def read_arrivals(run_directory: Path, sensor_count: int) -> ArrivalTable | None:
+    """Return None if the file is absent or damaged."""
+    try:
+        with safetensors.safe_open(run_directory / ARRIVALS_FILE, "numpy") as file:
+            offsets, times_s = file.get_tensor("offsets"), file.get_tensor("time_s")
+    except (OSError, safetensors.SafetensorError):
+        return None
+    if offsets.shape != (sensor_count + 1,) or times_s.shape != (offsets[-1],) or offsets[0]:
+        return None
+    if not len(times_s) or (np.diff(offsets) < 0).any():
+        return None
+    times_us = np.rint(times_s.astype(np.float64) * SECOND_US).astype(np.int64)
+    return ArrivalTable(offsets.astype(np.int64), times_us)
