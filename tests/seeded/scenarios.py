@@ -331,7 +331,9 @@ def draw_specification(generator, seed, directory):
     elif seed >= FIRST_FIELD_SEED:
         settings |= draw_field_settings(generator, window_s)
         if seed in SEASON_SEEDS:
-            settings |= draw_season_settings(generator, directory, window_s)
+            settings |= draw_season_settings(
+                generator, profile, directory, settings["fleet.regions"], window_s
+            )
     elif has_contention:
         settings |= draw_contention_settings(generator, settings, window_s)
     elif seed >= FIRST_COMMIT_RULE_SEED:

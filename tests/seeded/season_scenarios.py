@@ -5,7 +5,7 @@ import datetime
 START_UTC = datetime.datetime(2027, 1, 1, tzinfo=datetime.UTC)
 
 
-def draw_season_settings(generator, directory, window_s):
+def draw_season_settings(generator, profile, directory, regions, window_s):
     choose, settings = generator.choice, {}
     if generator.random() < 0.7:
         seasons = []
@@ -18,15 +18,16 @@ def draw_season_settings(generator, directory, window_s):
         if generator.random() < 0.6:
             settings["data.max_held_clips"] = choose([1, 3])
     if not settings or generator.random() < 0.7:
-        # A round costs about 0.1 mWh. The regions' longitudes decide which of them have daylight.
-        battery_wh = choose([1e-3, 3e-3])
+        battery_wh = choose([1e-4, 1e-3])  # A round costs up to 2e-5 Wh.
         drain_mw = battery_wh * 3.6e6 / window_s  # empties a battery in one pass window
         settings |= {
             "energy.deplete_batteries": True,
             "energy.battery_wh": battery_wh,
             "energy.idle_mw": choose([0, 0.05, 0.3]) * drain_mw,
-            "energy.solar_mw": choose([0, 0.1, 1, 1]) * drain_mw,
+            "energy.solar_mw": drain_mw * (1 if profile == "long_job" else choose([0, 0.2, 1, 1])),
         }
+        if profile != "orbits":  # A plan's file would end within a night, and the pole has none.
+            settings["fleet.regions"] = [region | {"latitude_deg": -90} for region in regions]
         if generator.random() < 0.5:
             path = directory / "sensors.csv"
             path.write_text(f"sensor,battery_wh\n0,{battery_wh / 2}\n1,\n2,{battery_wh * 20}\n")
