@@ -138,7 +138,7 @@ def test_energy_is_what_the_batteries_paid(run_tiny, overrides):
     batteries = Batteries(build_world(convert_scenario(run.settings)), TrainingEffects())
     stop_us = to_microseconds(run.summary["stop_time_s"])
     batteries.apply_history(row for row in run.read_history() if row.time_us <= stop_us)
-    spent_j = [spent_nj * 1e-9 for spent_nj in batteries._spent_nj.values()]
+    spent_j = [spent_nj * 1e-9 for spent_nj in batteries._deficits_nj.values()]
     quantities, energy = run.verdict.quantities, compute_measures(run)["sensor_energy"]
     assert quantities["sensor_energy_j"] == energy["total_j"] == pytest.approx(sum(spent_j))
     assert (

@@ -4,11 +4,11 @@ import itertools
 import multiprocessing
 import subprocess
 import sys
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import format_tensors, parse_tensors
@@ -248,7 +248,8 @@ def test_central_training_draws_a_shared_clip_as_often_as_any_other(create_learn
     learner = create_learner({"training.scheme": "central"})
 
     def train_on_clips(*clip_indices):
-        partition = SimpleNamespace(clip_counts=[0, 0], get_clip_indices=clip_indices.__getitem__)
+        counts = np.array(list(map(len, clip_indices)))
+        partition = Partition(np.concatenate(clip_indices), np.cumsum([0, *counts]), counts)
         monkeypatch.setattr(learner, "partition", partition)
         return next(iterate_central_versions(learner, 1, 1))
 
