@@ -21,7 +21,7 @@ from tests.seeded.trial import Trial
 
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.backoff import Backoff
-from orbitsplit.protocol.consensus.record import Outcome
+from orbitsplit.protocol.consensus.record import Outcome, encode
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.custody.carrier import SatelliteCarrier
 from orbitsplit.protocol.custody.handover import Handover
@@ -72,10 +72,10 @@ def upload_payload(carrier, relay):
     return carrier.deliver_message(node, part, m.PendingReceipt)
 
 
-def offer_status(carrier, confirmed_us, version):
+def offer_status(carrier, confirmed_us, version, outcomes=()):
     state = create_first_write(carrier.context.environment).record.round
     latest = replace(state.versions[0], number=version)
-    status = m.RoundStatus(confirmed_us, latest, 0, state.outcomes, (), ())
+    status = m.RoundStatus(confirmed_us, latest, 0, encode(outcomes), (), ())
     carrier.deliver_message(1, m.StatusOffer(status, -1))
     carrier.run_for(WINDOW_S / 4)
 
@@ -118,14 +118,22 @@ def test_grants_book_the_buffer(world):
     assert list(map(type, replies)) == [m.UploadGrant, m.UploadGrant, m.UploadDeferred]
 
 
-def test_carrier_forwards_the_header_of_a_stale_payload_and_refuses_nothing(world):
-    carrier = Node(world, 0, SatelliteCarrier)
+@pytest.mark.parametrize(
+    ("version", "recorded_base", "expected_reason", "bundle_count"),
+    [(2, -1, None, 1), (3, -1, "stale", 0), (3, 0, "merged", 0), (3, 1, None, 0)],
+)
+def test_status_refuses_only_stale_work_that_no_version_can_hold(
+    world, version, recorded_base, expected_reason, bundle_count
+):
+    """The limit is 2. With a later recorded base, only the archive knows whether it was merged."""
+    carrier, header = Node(world, 0, SatelliteCarrier), create_header(0, PAYLOAD)
     upload_payload(carrier, 0)
-    offer_status(carrier, 0, version=3)
-    query = m.StatusQuery(create_header(0, PAYLOAD), 0, 0)
+    merged = Outcome(0, recorded_base, header.payload_digest, recorded_base + 1, None)
+    offer_status(carrier, 0, version, [merged] * (recorded_base >= 0))
+    query = m.StatusQuery(header, 0, 0)
     (reply,) = carrier.deliver_message(world.node_table.relays[0], query, m.StatusReply)
-    assert reply.outcome is None
-    assert list_forwarded_bundles(world, carrier.disk)[1] == [m.Bundle(query.header, 0, b"")]
+    assert (reply.outcome and (reply.outcome.reason or "merged")) == expected_reason
+    assert len(list_forwarded_bundles(world, carrier.disk)[1]) == bundle_count
 
 
 def test_carrier_ignores_an_older_status(world):
@@ -221,9 +229,6 @@ def test_payloads_of_a_lost_carrier_are_uploaded_again_and_merged_once(tmp_path)
     assert not select_rows(trial.read_history(), events.ContributionRefused)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="A relay has one contribution outstanding."
-)
 def test_relays_that_wait_for_stale_refusals_do_not_delay_a_commit(tmp_path):
     scenario = create_ground_scenario(tmp_path, overrides={"round.max_staleness_versions": 0})
     # Only relay 0 contributes to version 1. The others can fetch it at 420 s, and deliver at 540 s.
@@ -290,3 +295,7 @@ def test_later_version_replaces_a_partial_one_if_it_fits_the_pass(world, rest_s,
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="Buffer space is not reserved.")
 def test_buffers_of_one_payload_starve_no_relay():
     Trial(FIRST_GROUND_SEED + 1939).run()
+
+
+def test_statuses_leave_a_slow_link_to_the_version():
+    Trial(FIRST_GROUND_SEED + 3220).run()

@@ -39,7 +39,7 @@ GROUND_BRANCHES = {
     "within_budget": (
         "bundle_detour", "bundle_without_space", "duplicate_bundle_dropped", "grant_lacks_volume",
         "grant_waits_for_space", "refused_stale", "routes_changed_by_status",
-        "stale_bundle_reduced", "upload_assembled_from_parts", "upload_retransmitted",
+        "refusal_derived", "upload_assembled_from_parts", "upload_retransmitted",
     ),
     "disks_survive": ("aggregator_lost_quorum", "cold_start", "resume"),
     "disks_lost": ("outcome_from_archive",),

@@ -181,10 +181,15 @@ GROUND_MUTATIONS = {
         "buffer.book_space(header.relay, booking.byte_count, expiry_us)",
         "pass",
     ),
-    "carrier_refuses_stale_work": (
+    "status_refuses_merged_work": (
         "protocol/custody/status.py",
-        "                return outcome\n",
-        "                return outcome\n        if self.status.latest.number > header.base_version + 2:\n            return Outcome(*key, None, 'stale')\n",
+        "if recorded_base < header.base_version < oldest_base:",
+        "if header.base_version < oldest_base:",
+    ),
+    "status_refuses_fresh_work": (
+        "protocol/custody/status.py",
+        "header.base_version < oldest_base:",
+        "header.base_version <= oldest_base:",
     ),
     "older_status_replaces_newer": (
         "protocol/custody/distributor.py",

@@ -57,35 +57,49 @@ class CarrierRoutes:
         step_us: int,
         hop_us: int,
         byte_counts: dict[Direction, int],
+        load_byte_count: int = 0,
         excluded_stations: tuple[int, ...] = (),
     ) -> None:
-        """A hop takes `hop_us`, the light time, and the transmission of its direction's bytes."""
+        """A hop takes `hop_us`, the light time, and the transmission of its direction's bytes.
+
+        Other carriers may fill a link that a grant cannot book. So an upward route takes a link only
+        while `load_byte_count` still fits its contact, or else in the contact's first half.
+        """
         self._plan = plan
         self.step_us = step_us
         self.span_us = SPAN_STEP_COUNT * step_us
         self._hop_us = hop_us
         self.byte_counts = byte_counts
+        self._load_byte_count = load_byte_count
         self._max_span_count = -(-MIN_HORIZON_US // self.span_us) + 1
         self.horizon_us = self._max_span_count * self.span_us
         self._excluded_stations = excluded_stations
         self._variants: dict[tuple[int, ...], CarrierRoutes] = {}  # by excluded stations
-        settings = (SPAN_STEP_COUNT, step_us, hop_us, byte_counts, excluded_stations)
+        settings = (
+            SPAN_STEP_COUNT,
+            step_us,
+            hop_us,
+            byte_counts,
+            load_byte_count,
+            excluded_stations,
+        )
         self._key = compute_cache_key(*settings)[:16]
         self._tables: dict[Direction, dict[int, memoryview]] = {"up": {}, "down": {}}
         self._links: dict[int, Rows] = {}  # by block
         self._prepared_indices = range(0)
 
     def __reduce__(self) -> tuple[type["CarrierRoutes"], tuple[object, ...]]:
-        return CarrierRoutes, (self._plan, self.step_us, self._hop_us, self.byte_counts)
+        return CarrierRoutes, self._get_arguments()
+
+    def _get_arguments(self) -> tuple[ContactPlan, int, int, dict[Direction, int], int]:
+        return self._plan, self.step_us, self._hop_us, self.byte_counts, self._load_byte_count
 
     def exclude_stations(self, stations: tuple[int, ...]) -> "CarrierRoutes":
         """Return the routes that avoid `stations`. The first process that needs a table computes it."""
         if not stations:
             return self
         if stations not in self._variants:
-            routes = CarrierRoutes(
-                self._plan, self.step_us, self._hop_us, self.byte_counts, stations
-            )
+            routes = CarrierRoutes(*self._get_arguments(), stations)
             routes._links = self._links
             retain_entry(self._variants, stations, routes, VARIANT_COUNT)
         return self._variants[stations]
@@ -223,6 +237,10 @@ class CarrierRoutes:
             links = self._list_rows(origin_us, origin_us + step_count * step_us)
             nodes = links["source"], links["destination"]
             start_us, end_us = links["start_us"] - origin_us, links["end_us"] - origin_us
+            load_us = (self._load_byte_count * 8000 / links["kbit_s"]).astype(np.int64)
+            end_us -= np.minimum(
+                load_us, np.minimum(end_us - start_us, self._plan.pass_window_us) // 2
+            )
         else:
             origin_us = (index + 1) * self.span_us - step_us
             links = self._list_rows(max(origin_us - step_count * step_us, 0), origin_us + 1)

@@ -405,6 +405,13 @@ class ContactPlan:
             default=math.inf,
         )
 
+    def has_crosslinks(self, links: Links) -> bool:
+        """Return whether the plan can have a link between two satellites."""
+        if self._table is None:
+            return links.crosslink_topology != "none"
+        rows, is_satellite = self._table.contacts, self.node_table.is_satellite
+        return bool((is_satellite(rows["source"]) & is_satellite(rows["destination"])).any())
+
     def find_slowest_carrier_kbit_s(self, links: Links) -> float:
         """Return the lowest rate on which a carrier forwards bundles."""
         if self._table is None:

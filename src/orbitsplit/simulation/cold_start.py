@@ -3,6 +3,7 @@
 Nodes never do this themselves, because a retired replica set that did would fork the history.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from operator import attrgetter
 
@@ -115,8 +116,13 @@ def assign_epoch(world: World, write: Write, now_us: int, satellites: list[int])
     return Write(record, write.blobs)
 
 
-def check_against_history(record: Record, history: Iterable[Row]) -> None:
-    """Raise JobError if `record` lacks a version or an outcome that a client has seen."""
+def check_against_history(
+    record: Record, history: Iterable[Row], carried_staleness: float = math.inf
+) -> None:
+    """Raise JobError if `record` lacks a version or an outcome that a client has seen.
+
+    With carriers, it implies the refusals beyond the staleness limit `carried_staleness`.
+    """
     latest = record.round.versions[-1]
     outcomes = {outcome.relay: outcome for outcome in decode_outcomes(record.round.outcomes)}
     for row in history:
@@ -131,6 +137,10 @@ def check_against_history(record: Record, history: Iterable[Row]) -> None:
             isinstance(row, ContributionRefused) and row.reason != DUPLICATE
         ):
             outcome = outcomes.get(row.relay)
+            is_stale = latest.number - row.base_version > carried_staleness
+            is_unrecorded = outcome is None or outcome.base_version < row.base_version
+            if is_stale and is_unrecorded and isinstance(row, ContributionRefused):
+                continue
             seen = (row.base_version, row.payload_digest, getattr(row, "version", None))
             if outcome and (
                 outcome.base_version > row.base_version

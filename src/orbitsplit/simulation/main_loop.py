@@ -429,7 +429,10 @@ class Simulation:
             self.observer.record_event(events.ColdStarted(now_us, reason))
             if reason == "resume":
                 self.faults.enter_version(write.record.round.versions[-1].number, now_us)
-            check_against_history(write.record, self.observer.read_history())
+            limit = (
+                world.scenario.round.get_max_staleness() if node_table.has_carriers else NEVER_US
+            )
+            check_against_history(write.record, self.observer.read_history(), limit)
             check_latest_version(write, self.observer.has_conflicting_version)
         supervisor = self.supervisor
         supervisor.hold_nodes(node_table.routers, now_us)

@@ -1,6 +1,7 @@
 """Compares a stored job with the world of the request, in a task's process. It writes nothing."""
 
 import itertools
+import math
 from pathlib import Path
 
 from orbitsplit.backends.recovery import list_satellite_disks
@@ -80,7 +81,8 @@ def _has_record(run_directory: Path) -> bool:
         run = Run(run_directory)
         history = itertools.chain(run.read_relay_history(), read_rows(run_directory / READER_LOG))
         try:
-            check_against_history(write.record, history)
+            limit = run.info.get("max_staleness_versions", math.inf)  # It is there with carriers.
+            check_against_history(write.record, history, limit)
         except JobError:
             return False
     return write is not None

@@ -60,16 +60,15 @@ class Buffer:
         relay = bundle.header.relay
         if booking := self._bookings.get(relay):
             self._bookings[relay] = (max(booking[0] - len(bundle.data), 0), booking[1])
-        needed = self._reduce_bundle(bundle)
-        if needed is None or needed.get_key() in self.bundles:
+        if not self._is_needed(bundle) or bundle.get_key() in self.bundles:
             self._context.count_branch("duplicate_bundle_dropped")
             return True
-        if not self.has_space(relay, len(needed.data)):
+        if not self.has_space(relay, len(bundle.data)):
             self._context.count_branch("bundle_without_space")
             return False
-        self._insert_bundle(needed)
+        self._insert_bundle(bundle)
         self._context.store_value(
-            _format_key(needed.get_key()), encode(replace(needed, visited=()))
+            _format_key(bundle.get_key()), encode(replace(bundle, visited=()))
         )
         return True
 
@@ -81,31 +80,20 @@ class Buffer:
     def apply_status(self, reader: StatusReader) -> None:
         self._reader = reader
         for key, bundle in list(self.bundles.items()):
-            if (needed := self._reduce_bundle(bundle)) is not bundle:
+            if not self._is_needed(bundle):
                 self.remove_bundle(key)
-                if needed:
-                    self.add_bundle(needed)
 
     def _insert_bundle(self, bundle: Bundle) -> None:
         self.bundles[bundle.get_key()] = bundle
         self.byte_count += len(bundle.data)
 
-    def _reduce_bundle(self, bundle: Bundle) -> Bundle | None:
-        """Return what the core still needs of `bundle`.
-
-        Only the core refuses a stale contribution, because another copy may have been merged.
-        """
+    def _is_needed(self, bundle: Bundle) -> bool:
+        """Return False if the status has the bundle's outcome, or its relay has moved on."""
         reader, header = self._reader, bundle.header
         if reader is None:
-            return bundle
+            return True
         is_replaced = reader.get_recorded_base(header.relay) > header.base_version
-        if reader.find_outcome(header) or (is_replaced and not bundle.is_query):
-            return None
-        max_staleness = self._context.environment.scenario.round.get_max_staleness()
-        if bundle.data and reader.status.latest.number - header.base_version > max_staleness:
-            self._context.count_branch("stale_bundle_reduced")
-            return Bundle(header, 0, b"")
-        return bundle
+        return not reader.find_outcome(header) and (bundle.is_query or not is_replaced)
 
 
 def _format_key(key: BundleKey) -> str:

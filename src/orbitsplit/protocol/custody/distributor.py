@@ -16,6 +16,8 @@ from orbitsplit.protocol.custody.status import StatusReader
 from orbitsplit.units import NEVER_US, compute_transmission_us
 
 HELD_VERSION_COUNT = 2  # so that a download that spans passes can resume after a commit
+# Of an offer's time on its link. Offers precede a version, so they must leave it most of the link.
+OFFER_PERIOD_FACTOR = 8
 
 
 class Holding(NamedTuple):
@@ -42,6 +44,7 @@ class Distributor:
         self._status_us = 0  # when the status arrived
         self._holdings: dict[int, Holding] = {}  # of the neighbors, at least
         self._offers: dict[int, int] = {}  # by neighbor, the version that it has announced
+        self._next_offers_us: dict[int, int] = {}  # by neighbor, unless a version is new
         self._download = Download()
         self._source, self._timeout_us = -1, 0  # of the running download
 
@@ -69,13 +72,19 @@ class Distributor:
         if self.reader is None or status.confirmed_us > self.reader.status.confirmed_us:
             if self._announced == self._get_holding():
                 self._status_us = self._context.now_us
-            self.reader = StatusReader(status)
+            max_staleness = self._context.environment.scenario.round.get_max_staleness()
+            self.reader = StatusReader(status, max_staleness)
             self._schedule_update()
 
     def handle_offer(self, neighbor: int, offer: m.StatusOffer) -> None:
         self._record_holding(neighbor, Holding(offer.status.confirmed_us, offer.version))
         self._offers[neighbor] = offer.version
         self.add_status(offer.status)
+        if (
+            max(self._offers.values()) <= self.version
+            and offer.version < offer.status.latest.number
+        ):
+            self._status_us = -NEVER_US  # The status has left its version behind.
         self._schedule_update()
 
     def add_part(self, part: m.VersionPart) -> None:
@@ -122,11 +131,13 @@ class Distributor:
         if self.version < reader.status.latest.number and context.now_us < release_us:
             wake_us = min(wake_us, release_us)
         else:
-            self._send_offers(reader)
+            wake_us = min(wake_us, self._send_offers(reader))
         context.set_timer(self._update_neighbors, wake_us)
 
-    def _send_offers(self, reader: StatusReader) -> None:
-        context, own = self._context, self._get_holding()
+    def _send_offers(self, reader: StatusReader) -> int:
+        """Return when a postponed offer is due."""
+        context, own, wake_us = self._context, self._get_holding(), NEVER_US
+        offer = m.StatusOffer(reader.status, own.version)
         if own != self._announced:
             self._announced = own
             self._handle_change(reader)
@@ -138,8 +149,15 @@ class Distributor:
                 and context.environment.node_table.is_forwarder(neighbor)
                 and not self._neighbors.backoff.is_delayed(neighbor)
             ):
+                next_us = self._next_offers_us.get(neighbor, 0)
+                if known.version >= own.version and context.now_us < next_us:
+                    wake_us = min(wake_us, next_us)
+                    continue
                 self._record_holding(neighbor, own)
-                context.send(neighbor, m.StatusOffer(reader.status, own.version))
+                context.send(neighbor, offer)
+                offer_us = compute_transmission_us(len(reader.status.outcomes), link.kbit_s)
+                self._next_offers_us[neighbor] = context.now_us + OFFER_PERIOD_FACTOR * offer_us
+        return wake_us
 
     def _fetch_version(self) -> int:
         """Ask the neighbor with the latest version for it. Return when to ask another."""

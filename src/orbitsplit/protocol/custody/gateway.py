@@ -159,7 +159,12 @@ class CarrierGateway:
     def _admit_upload(self, relay: WaitingRelay[Any]) -> bool:
         """Grant or defer the upload. Return False if the queue waits for space that is near."""
         context, buffer, request = self._context, self._buffer, relay.request
-        header, timing = request.header, context.timing
+        header, timing, reader = request.header, context.timing, self._distributor.reader
+        if reader and reader.find_outcome(header):
+            context.count_branch("outcome_before_upload")
+            self._queries[relay.node] = m.StatusQuery(header, NEVER_US, NEVER_US)
+            self._answer_query(relay.node)
+            return True
         booking = self._uplink.plan_transfer(
             relay, header.base_version, header.byte_count - request.offset, is_urgent=False
         )

@@ -91,14 +91,14 @@ class Handover:
     def advance_upload(self, last_served_us: int) -> int:
         """Send the request that is due, if any. Return when to be called again."""
         context, upload, header = self._context, self.upload, self.upload.header
-        if self._stored_count == header.byte_count:
-            return NEVER_US
+        if self._stored_count == header.byte_count or (upload.is_stale and not self.is_query):
+            return NEVER_US  # Any status with the version that made it stale has its outcome.
         if context.now_us < self._timeout_us:
             return self._timeout_us
         if self._is_sending and self._uplink:
             self._backoff.record_timeout(self._uplink.destination)
         self._is_sending = False
-        needs_payload = not (self.is_query or upload.is_stale or header.defect)
+        needs_payload = not (self.is_query or header.defect)
         limits = self._limits | {
             satellite: Limit(self._backoff.get_retry_us(satellite), 0, NEVER_US)
             for satellite in self._backoff.list_delayed()

@@ -11,7 +11,9 @@ from orbitsplit.protocol.access.gateway_selection import PROMPT_RELAY_COUNT, ran
 from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
+from orbitsplit.protocol.custody.forecast import estimate_version_period_us
 from orbitsplit.protocol.custody.handover import Handover
+from orbitsplit.protocol.custody.status import derive_refusal
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
@@ -119,7 +121,12 @@ class CarriedRelay(Relay):
         handover = self._get_handover()
         if handover is None or self._confirmed_us is None:
             return
-        upload, outcome = handover.upload, reply.outcome
+        upload = handover.upload
+        oldest_base = reply.latest_version - environment.scenario.round.get_max_staleness()
+        outcome = derive_refusal(upload.header, reply.recorded_base_version, oldest_base)
+        if outcome:
+            context.count_branch("refusal_derived")
+        outcome = outcome or reply.outcome
         if outcome and (outcome.base_version, outcome.payload_digest) == upload.get_row_key()[2:]:
             upload.announce_contribution(satellite)
             # A prefetched version serves, unless a later one arrives within W/2.
@@ -128,13 +135,10 @@ class CarriedRelay(Relay):
             self._retraining_us = context.now_us + self._plan.pass_window_us // 2
             self._receive_outcome(upload, m.OutcomeReply(outcome, 0, 0))
             return
-        staleness = reply.latest_version - upload.header.base_version
-        upload.is_stale |= staleness > environment.scenario.round.get_max_staleness()
         handover.is_query |= reply.recorded_base_version > upload.header.base_version
         if reply.recorded_base_version == upload.header.base_version:
-            handover.first_arrival_us = (
-                0  # The query lacked the header, so the next one is answered.
-            )
+            # The query lacked the header, so the next one is answered.
+            handover.first_arrival_us = 0
         else:
             handover.handle_status(reply.confirmed_us)
 
@@ -207,9 +211,10 @@ class CarriedRelay(Relay):
         # No earlier status is of use. The plan's hops are slower than the real ones.
         news_us = self._oldest_nonce_us
         if handover:  # With an earlier outcome, the relay would still wait for a version.
-            news_us = min(
-                news_us, max(handover.first_arrival_us - window_us // 4, self._base_end_us)
+            outcome_us = min(
+                handover.first_arrival_us - window_us // 4, self._find_stale_us(handover)
             )
+            news_us = min(news_us, max(outcome_us, self._base_end_us))
         if minimum_version != NEVER_US:
             news_us = min(news_us, self._next_version_us)
         if news_us > NEVER_US // 2:
@@ -232,6 +237,15 @@ class CarriedRelay(Relay):
             query = m.StatusQuery(header, confirmed_us, NEVER_US if is_offered else minimum_version)
             wake_us = min(wake_us, self._send_query(uplink, query))
         return min(wake_us, round_up(now_us + routes.span_us, routes.step_us))
+
+    def _find_stale_us(self, handover: Handover) -> int:
+        """Return from when a status can refuse the contribution, which need not arrive for that."""
+        upload, environment = handover.upload, self._context.environment
+        if upload.is_stale:
+            return 0
+        period_us = estimate_version_period_us(environment)
+        version_count = environment.scenario.round.get_max_staleness() + 1
+        return upload.contribution.base_closed_us + version_count * period_us
 
     def _send_query(self, uplink: Contact, query: m.StatusQuery) -> int:
         """Return when the carrier of `uplink` needs its next query."""

@@ -35,4 +35,7 @@ def build_carrier_routes(
             "up": min(payload_byte_count, bundle_byte_count),
             "down": min(learner.version_byte_count, bundle_byte_count),
         },
+        (plan.node_table.relay_count - 1)
+        * payload_byte_count
+        * plan.has_crosslinks(scenario.links),
     )

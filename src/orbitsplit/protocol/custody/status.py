@@ -4,7 +4,7 @@ A status is a confirmed record's latest version and outcomes, so whoever holds o
 relay as the aggregator would have. Statuses are ordered by the start of their quorum writes.
 """
 
-from orbitsplit.protocol.aggregation.ledger import find_outcome
+from orbitsplit.protocol.aggregation.ledger import STALE, find_outcome
 from orbitsplit.protocol.consensus.record import Outcome, Record, decode_outcomes
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import ContributionHeader, RoundStatus
@@ -72,9 +72,23 @@ class StatusPublisher:
         )
 
 
+def derive_refusal(
+    header: ContributionHeader, recorded_base: int, oldest_base: int
+) -> Outcome | None:
+    """Return the refusal that a confirmed record implies, whose rounds take no base below `oldest_base`.
+
+    No copy has been merged if the relay's `recorded_base` is lower, and no later term can merge one.
+    """
+    if recorded_base < header.base_version < oldest_base:
+        key = (header.relay, header.base_version, header.payload_digest)
+        return Outcome(*key, None, header.defect or STALE)
+    return None
+
+
 class StatusReader:
-    def __init__(self, status: RoundStatus) -> None:
+    def __init__(self, status: RoundStatus, max_staleness: int) -> None:
         self.status = status
+        self._max_staleness = max_staleness
         self._outcomes: dict[int, Outcome] | None = (
             None  # by relay; most statuses only pass through
         )
@@ -91,7 +105,8 @@ class StatusReader:
         for outcome in self.status.earlier_outcomes:
             if (outcome.relay, outcome.base_version, outcome.payload_digest) == key:
                 return outcome
-        return None
+        oldest_base = self.status.latest.number - self._max_staleness
+        return derive_refusal(header, self.get_recorded_base(header.relay), oldest_base)
 
     def _get_recorded(self, relay: int) -> Outcome | None:
         if self._outcomes is None:
