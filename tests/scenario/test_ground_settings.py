@@ -20,7 +20,7 @@ ONBOARD = GROUND | {"fleet.relay_site": "satellite"}
         (GROUND | {"faults": [{"trigger": "handoff_started"}]}, "has no handoff"),
         (GROUND | {"round.handoff": False}, "has no effect"),
         (GROUND | {"ground.stations": [{"name": "a b"}, {"name": "A_B"}]}, "2 times"),
-        (GROUND | {"round.partial_sums": True}, "is not implemented"),
+        ({"round.partial_sums": True, "round.commit_rule": "buffer"}, "a sum is merged whole"),
         ({"fleet.relay_site": "satellite"}, 'requires round.aggregator_site = "ground"'),
         (ONBOARD | {"fleet.sensors_per_relay": 3}, "has no effect with fleet.relay_site"),
         (ONBOARD | {"links.relay_uplink_kbit_s": 3}, "has no effect with fleet.relay_site"),

@@ -38,6 +38,8 @@ FIRST_CONTENTION_SEED = 2_000_000_000
 FIRST_GROUND_SEED = 3_000_000_000
 # From this seed on, the aggregator of such a trial is a satellite of a split constellation.
 FIRST_SPLIT_SEED = 3_500_000_000
+# From this offset on, the trials of both ranges have more relays, and partial sums.
+FIRST_SUM_OFFSET = 250_000_000
 # From this seed on, a trial has no stations, and sensors that differ, sleep, time out and run down.
 FIRST_FIELD_SEED = 4_000_000_000
 # These field trials also have seasons, idle drain and solar charging.
@@ -270,7 +272,8 @@ def draw_specification(generator, seed, directory):
     relay_counts = [generator.randint(1, 3) for _ in range(generator.choice([1, 2, 2, 3]))]
     is_on_ground = FIRST_GROUND_SEED <= seed < FIRST_FIELD_SEED
     has_contention = FIRST_CONTENTION_SEED <= seed < FIRST_FIELD_SEED
-    if has_contention and (not is_on_ground or generator.random() < 0.3):
+    has_partial_sums = is_on_ground and seed % (2 * FIRST_SUM_OFFSET) >= FIRST_SUM_OFFSET
+    if has_contention and (not is_on_ground or has_partial_sums or generator.random() < 0.3):
         relay_counts = [count * generator.randint(2, 3) for count in relay_counts]
     if profile in KILL_PROFILES:
         window_s = generator.choice([100, 100, 450])
@@ -328,6 +331,8 @@ def draw_specification(generator, seed, directory):
         settings["stop.max_commit_gap_s"] *= GROUND_TIME_FACTOR
         if generator.random() < 0.3:
             settings |= draw_contention_settings(generator, settings, window_s)
+        if has_partial_sums:
+            settings["round.partial_sums"] = settings.get("round.commit_rule") != "buffer"
     elif seed >= FIRST_FIELD_SEED:
         settings |= draw_field_settings(generator, window_s)
         if seed in SEASON_SEEDS:

@@ -58,13 +58,22 @@ class Message(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=True):
 DIGEST_PREFIX_BYTE_COUNT = 8  # On the slowest links, a whole digest delays an upload by a slot.
 
 
-class ContributionHeader(Value, frozen=True):
+class ContributionHeader(Value, frozen=True, omit_defaults=True):
     relay: int
     base_version: int
     payload_digest: bytes
     byte_count: int
     clip_count: int
     defect: str | None  # the relay found non-finite or out-of-range values
+    # Of a partial sum, each contribution's relay and digest. The other fields then describe the sum.
+    entries: tuple[tuple[int, bytes], ...] = ()
+
+    def list_entries(self) -> "list[ContributionHeader]":
+        """Return the contributions that the payload or sum holds."""
+        return [
+            replace(self, relay=relay, payload_digest=digest, entries=())
+            for relay, digest in self.entries
+        ] or [self]
 
     def has_prefix(self, digest_prefix: bytes) -> bool:
         return self.payload_digest.startswith(digest_prefix)
@@ -454,10 +463,11 @@ class StatusReply(Message, frozen=True):
     silent_stations: tuple[int, ...]
 
 
-class CustodyRequest(UploadRequest, frozen=True):
+class CustodyRequest(UploadRequest, frozen=True, omit_defaults=True):
     deadline_us: int  # for the arrival at a station; another carrier can meet it too
     status_us: int = -1  # of the relay's newest status, which can be newer than the carrier's
     silent_stations: tuple[int, ...] = ()  # in that status
+    is_first: bool = False  # No carrier has had any payload of this relay and base version.
 
 
 class UploadDeferred(Message, frozen=True):
@@ -480,7 +490,7 @@ class PendingReceipt(Message, frozen=True):
 BundleKey = tuple[int, int, bytes, int, int]  # relay, base version, digest prefix, offset and size
 
 
-class Bundle(Value, frozen=True):
+class Bundle(Value, frozen=True, omit_defaults=True):
     """A part of a payload in a carrier's custody, or without `data` only its header."""
 
     header: ContributionHeader
@@ -488,6 +498,7 @@ class Bundle(Value, frozen=True):
     data: bytes
     is_query: bool = False  # The relay asks for the outcome even if a later base has one.
     visited: tuple[int, ...] = ()  # the carriers since the start of its detour
+    is_summable: bool = False  # It is the only copy (`custody/partial_sums.py`).
 
     def get_key(self) -> BundleKey:
         header = self.header

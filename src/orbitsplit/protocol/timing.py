@@ -175,8 +175,8 @@ def _count_hop_retries(scenario: Scenario) -> int:
 
 def _measure_round_state(learner: Learner) -> int:
     """Return the bytes of a version, its strategy state and one sum."""
-    sum_byte_count = learner.merger.word_count * np.dtype(np.int64).itemsize
-    return learner.version_byte_count + len(learner.merger.initial_state) + sum_byte_count
+    merger = learner.merger
+    return learner.version_byte_count + len(merger.initial_state) + merger.sum_byte_count
 
 
 def _list_crosslink_rates(scenario: Scenario, plan: ContactPlan) -> FloatArray:

@@ -30,10 +30,6 @@ SCENARIO_TYPE = inspect.type_info(Scenario)
 _SWEEP_KEYS = ("grid", "variants")
 _FILE_KEYS = ("base", *_SWEEP_KEYS)
 
-_UNIMPLEMENTED_KEYS = {
-    "partial_sums": "sums on board the carriers",
-}
-
 
 def list_alternatives(schema: inspect.Type) -> list[inspect.Type]:
     """Return the types that `schema` accepts, without metadata and None."""
@@ -144,8 +140,6 @@ def _check_key(key: Key, value: object) -> None:
         prefix = "".join(f"{part}." for part in parent)
         candidates = [sibling.removeprefix(prefix) for sibling in siblings]
         hint = format_suggestion(name, candidates if parent else [*candidates, *_FILE_KEYS])
-    if feature := _UNIMPLEMENTED_KEYS.get(name):
-        raise create_value_error(key, value, f"this key, for {feature}, is not implemented")
     raise create_value_error(key, value, f"unknown key {format_value(name)}; {hint}")
 
 

@@ -443,7 +443,7 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "activation_codec_factory activation_codec_arguments "
         "update_codec_factory update_codec_arguments",
         "strategy": "weighting staleness_exponent staleness_scales_step factory arguments",
-        "round": "commit_rule commit_deadline buffer_size commit_factory commit_arguments "
+        "round": "commit_rule commit_deadline partial_sums buffer_size commit_factory commit_arguments "
         "commit_horizon_s step_timeout_s handoff successor_factory successor_arguments",
         "admission": _list_names(scenario.admission),
         "record": "payloads",

@@ -67,6 +67,12 @@ def _check_onboard_fleet(scenario: Scenario) -> None:
 def _check_ground(scenario: Scenario) -> None:
     if scenario.round.aggregator_site == "ground" and not scenario.can_have_stations():
         raise create_value_error(("round", "aggregator_site"), "ground", _STATIONS_REQUIRED)
+    if scenario.round.partial_sums and scenario.round.commit_rule == "buffer":
+        raise create_value_error(
+            ("round", "partial_sums"),
+            True,
+            'a sum is merged whole, so round.commit_rule = "buffer" could not count its entries out',
+        )
 
 
 def _check_fork(scenario: Scenario, index: int) -> None:

@@ -157,6 +157,7 @@ class Merger:
         self.fine_names = sorted(tensors.keys() & fine_buffer_names)
         self._format = FixedPointFormat(self.layout, scales, self.wide_names, self.fine_names)
         self.word_count = sum(self._format.segment_sizes)
+        self.sum_byte_count = self.word_count * np.dtype(np.int64).itemsize
         self.codec = self._create_codec(scenario, slice(len(tensors), len(tensors) + len(extras)))
         self.payload_byte_count = self.codec.byte_count  # with the user's codec, an upper bound
 
@@ -189,6 +190,11 @@ class Merger:
                 f"strategy.weighting = {self._settings.weighting!r} and strategy.staleness_exponent "
                 f"= {self._settings.staleness_exponent:g} have no effect: "
                 f"{self._describe_strategy()} has a method get_weight, which replaces them"
+            )
+        if self._has_custom_weights and scenario.round.partial_sums:
+            raise InputError(
+                f"round.partial_sums = true needs equal weights for equal clip counts and staleness, "
+                f"but {self._describe_strategy()} has a method get_weight"
             )
         self.initial_state = self._create_initial_state(tensors)
         self._scenario = scenario
@@ -326,6 +332,12 @@ class Merger:
             lambda part: add_weighted_values(merged_sum[part], values[part], weight),
             list_slices(len(values), THREAD_VALUE_COUNT),
         )
+
+    def add_partial_sum(
+        self, merged_sum: NDArray[np.int64], partial_sum: Buffer, weight: int
+    ) -> None:
+        """Add `weight` times the bytes of a sum of payloads that each have that weight."""
+        add_weighted_values(merged_sum, np.frombuffer(partial_sum, np.int64), weight)
 
     def decode_change(self, payload: Buffer) -> Tensors:
         """Return each tensor's change, the extras and the flags. Float64 holds them exactly."""

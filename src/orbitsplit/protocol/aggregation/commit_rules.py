@@ -209,7 +209,8 @@ class CommitRule:
             return True
         if reserved_relays and len(reserved_relays) == self._count_free_slots():
             return header.relay not in reserved_relays and self._ledger.needs_payload(header)
+        relays = {entry.relay for entry in header.list_entries()}
         return self._has_one_per_relay and any(
-            entry.relay == header.relay and entry.base_version < header.base_version
+            entry.relay in relays and entry.base_version < header.base_version
             for entry in self._ledger.manifest
         )

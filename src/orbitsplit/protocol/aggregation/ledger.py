@@ -29,6 +29,7 @@ from orbitsplit.records.shared_blobs import create_blob
 SUPERSEDED = "superseded"
 STALE = "stale"
 DUPLICATE = "duplicate"
+SUMMED = "summed"  # not an outcome: the aggregator has merged or discarded a carrier's partial sum
 UNKNOWN = "unknown"  # not an outcome: the aggregator has not received the payload
 
 
@@ -103,8 +104,11 @@ class Ledger:
         return recorded.base_version if recorded else -1
 
     def needs_payload(self, header: ContributionHeader) -> bool:
-        """Return whether only its payload can decide the contribution of `header`."""
-        recorded_base = self.get_recorded_base(header.relay)
+        """Return whether only its payload can decide the contribution or the sum of `header`."""
+        relays = [entry.relay for entry in header.list_entries()]
+        if len(set(relays)) < len(relays):
+            return False
+        recorded_base = max(map(self.get_recorded_base, relays))
         is_new = recorded_base < header.base_version <= self.get_latest().number
         return is_new and self._find_header_refusal(header) is None
 
@@ -114,41 +118,55 @@ class Ledger:
         Its base version must not be after the latest one, and its payload must be its header's.
         """
         header, payload = submission.header, submission.payload
+        if header.entries:
+            return payload is not None and self._apply_partial_sum(header, payload)
         recorded = self._outcomes.get(header.relay)
         if recorded and header.base_version <= recorded.base_version:
             return False
-        latest = self.get_latest().number
-        staleness = latest - header.base_version
-        check_invariant(staleness >= 0, "a contribution's base is after the latest version")
-        reason = self._find_header_refusal(header)
+        check_invariant(
+            header.base_version <= self.get_latest().number,
+            "a contribution's base is after the latest version",
+        )
+        reason, weight = self._find_header_refusal(header), 0
         if reason is None:
             if payload is None:
                 return False
-            region = int(self._relays.region_index[header.relay])
-            origin = Origin(header.relay, region, self._relays.region_names[region])
-            weight = self._merger.get_phase(latest).get_weight(header.clip_count, staleness, origin)
+            weight = self._compute_weight(header)
             reason = "zero_weight" if weight <= 0 else self._merger.check_payload(payload)
             if reason is None:
                 self._merger.add_payload(self._sum, payload, weight)
-                self._sum_digest = None
-                self.manifest.append(
-                    ManifestEntry(
-                        header.relay,
-                        header.base_version,
-                        weight,
-                        header.payload_digest,
-                        header.clip_count,
-                    )
-                )
-        self._outcomes[header.relay] = Outcome(
-            header.relay,
-            header.base_version,
-            header.payload_digest,
-            None if reason else latest + 1,
-            reason,
-        )
-        self.reservations.remove_relay(header.relay)
+        self._record_outcome(header, weight, reason)
         return True
+
+    def _apply_partial_sum(self, header: ContributionHeader, partial_sum: bytes) -> bool:
+        """Merge all entries if they are undecided, fresh and equally weighted, and else none."""
+        if not self.needs_payload(header):
+            return False
+        weight, *others = set(map(self._compute_weight, header.list_entries()))
+        if others or weight <= 0:
+            return False
+        self._merger.add_partial_sum(self._sum, partial_sum, weight)
+        for entry in header.list_entries():
+            self._record_outcome(entry, weight, None)
+        return True
+
+    def _compute_weight(self, header: ContributionHeader) -> int:
+        latest, region = self.get_latest().number, int(self._relays.region_index[header.relay])
+        origin = Origin(header.relay, region, self._relays.region_names[region])
+        staleness = latest - header.base_version
+        return self._merger.get_phase(latest).get_weight(header.clip_count, staleness, origin)
+
+    def _record_outcome(self, header: ContributionHeader, weight: int, reason: str | None) -> None:
+        """Without a `reason`, the open round's sum holds the payload with `weight`."""
+        relay, base_version, digest = header.relay, header.base_version, header.payload_digest
+        if reason is None:
+            self._sum_digest = None
+            self.manifest.append(
+                ManifestEntry(relay, base_version, weight, digest, header.clip_count)
+            )
+        version = None if reason else self.get_latest().number + 1
+        self._outcomes[relay] = Outcome(relay, base_version, digest, version, reason)
+        self.reservations.remove_relay(relay)
 
     def get_outcome(self, header: ContributionHeader) -> Outcome | None:
         """Return None if the outcome of a later base has replaced that of `header`."""

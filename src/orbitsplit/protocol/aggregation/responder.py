@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from orbitsplit.contacts.plan import RegionPass
 from orbitsplit.protocol.aggregation.activity import RegionActivity
 from orbitsplit.protocol.aggregation.closing import CloseSchedule
-from orbitsplit.protocol.aggregation.ledger import UNKNOWN, Ledger
+from orbitsplit.protocol.aggregation.ledger import SUMMED, UNKNOWN, Ledger
 from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.aggregation.version_sender import VersionSender
 from orbitsplit.protocol.archive.index import ArchiveIndex
 from orbitsplit.protocol.archive.outcome_lookup import OutcomeLookup
-from orbitsplit.protocol.consensus.record import Record, VersionInfo
+from orbitsplit.protocol.consensus.record import Outcome, Record, VersionInfo
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.custody.status import StatusPublisher
 from orbitsplit.protocol.messages import (
@@ -172,6 +172,9 @@ class Responder:
         self, gateway: int, header: ContributionHeader
     ) -> OutcomeReply | None:
         """Return None without an outcome, as while the archive is searched for it."""
+        if header.entries:  # Its carrier can delete the sum.
+            key = (header.relay, header.base_version, header.payload_digest)
+            return OutcomeReply(Outcome(*key, None, SUMMED), 0, 0)
         outcome = self._ledger.get_outcome(header) or self.lookup.find_outcome(gateway, header)
         if outcome is None or outcome.reason == UNKNOWN:
             return None
@@ -192,6 +195,7 @@ class Responder:
         for gateway, batch in replies.items():
             self._network.send(gateway, Replies(tuple(batch)))
             outcomes += [reply.outcome for reply in batch if isinstance(reply, OutcomeReply)]
+        outcomes = [outcome for outcome in outcomes if outcome.reason != SUMMED]
         for outcome in outcomes if self._status else ():
             if self._status and outcome.base_version < self._ledger.get_recorded_base(
                 outcome.relay

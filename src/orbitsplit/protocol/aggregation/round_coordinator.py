@@ -122,6 +122,10 @@ class RoundCoordinator:
         self.is_dirty |= is_new
         if is_new and self.status:
             self.status.has_news |= submission.header.base_version < self.ledger.get_latest().number
+        if submission.header.entries:
+            self._context.count_branch("partial_sum_merged" if is_new else "partial_sum_discarded")
+            for entry in submission.header.list_entries() if is_new else ():
+                self.responder.add_request(gateway, entry)
         for satellite in sorted({gateway, *self.uploads.remove_upload(submission.header)}):
             self.responder.add_request(satellite, submission.header)
         if was_empty and self.ledger.manifest:

@@ -9,20 +9,27 @@ from msgspec.structs import replace
 
 from orbitsplit.protocol.consensus.record import encode
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.custody.partial_sums import iterate_sums
 from orbitsplit.protocol.custody.status import StatusReader
 from orbitsplit.protocol.messages import Bundle, BundleKey
 from orbitsplit.units import NEVER_US
 
 BUNDLE_KEY_PREFIX = "bundle/"
 _decode_bundle = msgspec.msgpack.Decoder(Bundle).decode
-_decode_fields = msgspec.msgpack.Decoder(
-    tuple[msgspec.Raw, int, memoryview, bool, msgspec.Raw]
-).decode
+
+
+class _BundlePrefix(msgspec.Struct, array_like=True):
+    header: msgspec.Raw
+    offset: int
+    data: memoryview
+
+
+_decode_prefix = msgspec.msgpack.Decoder(_BundlePrefix).decode
 
 
 def count_bundle_bytes(value: bytes) -> int:
     """Return the size of the data of a bundle as the disk holds it, without a copy."""
-    return len(_decode_fields(value)[2])
+    return len(_decode_prefix(value).data)
 
 
 class Buffer:
@@ -35,6 +42,7 @@ class Buffer:
         self.byte_count = 0  # of their data
         self._bookings: dict[int, tuple[int, int]] = {}  # by relay: the bytes, and their expiry
         self._reader: StatusReader | None = None
+        self._summable_keys: set[BundleKey] = set()  # that it has had, until a status decides them
         for key in sorted(context.device.list_keys()) if context.now_us else ():
             if not key.startswith(BUNDLE_KEY_PREFIX):
                 continue
@@ -63,14 +71,43 @@ class Buffer:
         if not self._is_needed(bundle) or bundle.get_key() in self.bundles:
             self._context.count_branch("duplicate_bundle_dropped")
             return True
-        if not self.has_space(relay, len(bundle.data)):
+        if not self.make_space(relay, len(bundle.data)):
             self._context.count_branch("bundle_without_space")
             return False
-        self._insert_bundle(bundle)
-        self._context.store_value(
-            _format_key(bundle.get_key()), encode(replace(bundle, visited=()))
-        )
+        if bundle.is_summable and bundle.get_key() in self._summable_keys:  # a link's duplicate
+            bundle = replace(bundle, is_summable=False)
+        self._store_bundle(bundle)
         return True
+
+    def make_space(self, relay: int, byte_count: int) -> bool:
+        """Return `has_space`, after any partial sums that it needs."""
+        if not self.has_space(relay, byte_count):
+            self.sum_bundles()
+        return self.has_space(relay, byte_count)
+
+    def sum_bundles(self) -> None:
+        """Replace summable bundles by their sums, in one transaction."""
+        if summable := [bundle for bundle in self.bundles.values() if bundle.is_summable]:
+            for keys, bundles in iterate_sums(self._context.environment, summable):
+                self._context.count_branch("partial_sum_created")
+                for key in keys:
+                    self.remove_bundle(key)
+                for bundle in bundles:
+                    self._store_bundle(bundle)
+
+    def record_copy(self, bundle: Bundle) -> None:
+        """Note that `bundle` has been sent. Without a receipt, it may still have arrived."""
+        if bundle.is_summable:
+            self.bundles[bundle.get_key()] = replace(bundle, is_summable=False)
+
+    def _store_bundle(self, bundle: Bundle) -> None:
+        """A restarted carrier cannot know which bundles it has sent, so none is summable."""
+        self._insert_bundle(bundle)
+        if bundle.is_summable:
+            self._summable_keys.add(bundle.get_key())
+        self._context.store_value(
+            _format_key(bundle.get_key()), encode(replace(bundle, visited=(), is_summable=False))
+        )
 
     def remove_bundle(self, key: BundleKey) -> None:
         if bundle := self.bundles.pop(key, None):
@@ -79,6 +116,9 @@ class Buffer:
 
     def apply_status(self, reader: StatusReader) -> None:
         self._reader = reader
+        self._summable_keys = {
+            key for key in self._summable_keys if reader.get_recorded_base(key[0]) < key[1]
+        }
         for key, bundle in list(self.bundles.items()):
             if not self._is_needed(bundle):
                 self.remove_bundle(key)
@@ -88,12 +128,15 @@ class Buffer:
         self.byte_count += len(bundle.data)
 
     def _is_needed(self, bundle: Bundle) -> bool:
-        """Return False if the status has the bundle's outcome, or its relay has moved on."""
-        reader, header = self._reader, bundle.header
-        if reader is None:
-            return True
-        is_replaced = reader.get_recorded_base(header.relay) > header.base_version
-        return not reader.find_outcome(header) and (bundle.is_query or not is_replaced)
+        """Return False if the status has an outcome for the bundle, or its relay has moved on."""
+        reader = self._reader
+        return reader is None or not any(
+            reader.find_outcome(header)
+            or (
+                reader.get_recorded_base(header.relay) > header.base_version and not bundle.is_query
+            )
+            for header in bundle.header.list_entries()
+        )
 
 
 def _format_key(key: BundleKey) -> str:

@@ -18,6 +18,7 @@ from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
 MAX_TRANSFER_BUNDLE_COUNT = 16  # They share one message, one sync and one receipt.
 BUNDLE_HEADER_BYTE_COUNT = 96  # at most, without `visited`
+ENTRY_BYTE_COUNT = 40  # at most, for each contribution of a partial sum
 MAX_BOOKED_CONTACT_COUNT = 16
 DETOUR_TIMEOUT_COUNT = 3  # Fewer are common on a lossy link.
 
@@ -108,6 +109,8 @@ class Forwarder:
             return
         self._expire_detours()
         links = self._neighbors.list_open_links()
+        if context.environment.scenario.round.partial_sums and self._rank_links(links, ()):
+            self._buffer.sum_bundles()
         waiting: dict[tuple[int, ...], list[m.Bundle]] = {}
         for key, bundle in bundles.items():
             if key not in self._transfers:
@@ -187,6 +190,7 @@ class Forwarder:
             batch: list[m.Bundle] = []
             for bundle in bundles[index : index + MAX_TRANSFER_BUNDLE_COUNT]:
                 byte_count = len(bundle.data) + BUNDLE_HEADER_BYTE_COUNT
+                byte_count += ENTRY_BYTE_COUNT * len(bundle.header.entries)
                 finish_us = end_us + compute_transmission_us(byte_count, link.kbit_s)
                 if finish_us + latency_us > link.end_us or (
                     batch and finish_us > start_us + step_us
@@ -199,6 +203,8 @@ class Forwarder:
             if visited:
                 context.count_branch("bundle_detour")
             context.send(neighbor, m.CustodyTransfer(tuple(batch)), "upload")
+            for bundle in bundles[index : index + len(batch)]:
+                self._buffer.record_copy(bundle)
             free_us[neighbor], index = end_us, index + len(batch)
             # Lost frames and a version's precedence can delay it.
             timeout_us = min(2 * end_us - context.now_us + timing.tick_us, link.end_us) + reply_us

@@ -17,6 +17,7 @@ from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.custody.buffer import Buffer
 from orbitsplit.protocol.custody.distributor import Distributor
 from orbitsplit.protocol.custody.forwarder import Forwarder
+from orbitsplit.protocol.custody.partial_sums import split_payload
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US, round_up
 
@@ -39,6 +40,7 @@ class CarrierGateway:
         self._downlink: Budget[m.DownloadRequest] = Budget(context, is_upload=False)
         self._queries: dict[int, m.StatusQuery] = {}  # by node, until the reply or the pass's end
         self._loss_counts: dict[int, int] = {}  # by node
+        self._first_uploads: dict[int, m.ContributionHeader] = {}  # by node, that it has granted
 
     def handle_message(self, node: int, message: m.LinkMessage) -> None:
         self._loss_counts.pop(node, None)
@@ -55,11 +57,8 @@ class CarrierGateway:
                 self._uplink.waiting.pop(node, None)
                 self._downlink.waiting.pop(node, None)
             case m.UploadPart(header=header, offset=start, data=data):
-                size = self._context.environment.get_routes().byte_counts["up"]
-                bundles = [
-                    m.Bundle(header, start + offset, data[offset : offset + size])
-                    for offset in range(0, len(data), size)
-                ]
+                is_summable = self._first_uploads.get(node) == header
+                bundles = split_payload(self._context.environment, header, start, data, is_summable)
                 self._store_bundles(node, bundles, start, start + len(data))
             case m.Submission(header=header):
                 self._store_bundles(node, [m.Bundle(header, 0, b"", True)], 0, header.byte_count)
@@ -174,7 +173,7 @@ class CarrierGateway:
         queued_count += max(booking.byte_count - 1, 0) // size * size  # ahead of its last bundle
         stored_us = booking.end_us + timing.poll_us
         arrival_us = self._forwarder.estimate_arrival_us(stored_us, queued_count)
-        if not buffer.has_space(header.relay, booking.byte_count):
+        if not buffer.make_space(header.relay, booking.byte_count):
             context.count_branch("grant_waits_for_space")
             space_us = self._forwarder.find_space_us()
             if space_us < min(relay.pass_end_us, context.now_us + timing.pass_window_us // 4):
@@ -191,6 +190,9 @@ class CarrierGateway:
             self._uplink.book_transfer(relay.node, booking)
             expiry_us = 2 * booking.end_us - context.now_us + timing.tick_us
             buffer.book_space(header.relay, booking.byte_count, expiry_us)
+            self._first_uploads.pop(relay.node, None)
+            if request.is_first:
+                self._first_uploads[relay.node] = header
             grant = m.UploadGrant(digest_prefix, booking.byte_count, booking.end_us)
             context.send(relay.node, grant)
         return True

@@ -15,10 +15,13 @@ from orbitsplit.units import NEVER_US
 
 
 class Handover:
-    def __init__(self, context: NodeContext, upload: Upload, backoff: Backoff[int]) -> None:
+    def __init__(
+        self, context: NodeContext, upload: Upload, backoff: Backoff[int], is_first: bool = False
+    ) -> None:
         self._context = context
         self.upload = upload
         self._backoff = backoff
+        self._is_first = is_first  # until any byte is sent, if its payload may be summed
         self.is_query = False  # a later base has an outcome, so the core needs only the header
         self.first_arrival_us = NEVER_US  # the earliest planned one of any attempt
         self._restart_upload()
@@ -84,6 +87,7 @@ class Handover:
         if uplink is None or self._is_sending or self._stored_count == byte_count:
             return
         self._select_uplink(uplink)
+        self._is_first = False
         upload.rewind_to(self._stored_count)
         finish_us = upload.send_part(uplink, grant)
         self._await_receipt(min(2 * finish_us - context.now_us, uplink.end_us))
@@ -120,6 +124,7 @@ class Handover:
                 self._deadline_us,
                 context.status_us,
                 context.silent_stations,
+                self._is_first,
             )
             context.send(uplink.destination, request)
             repeat_us = context.now_us + context.timing.request_timeout_us

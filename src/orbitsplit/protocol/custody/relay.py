@@ -26,6 +26,7 @@ class CarriedRelay(Relay):
         super().__init__(context, is_provisioned)
         self._backoff: Backoff[int] = Backoff(context, context.timing.poll_us)  # of the carriers
         self._handover: Handover | None = None
+        self._is_work_new = is_provisioned  # An earlier incarnation may have uploaded on its base.
         self._oldest_nonce_us = NEVER_US  # unanswered; later ones need a status no sooner
         self._retraining_us = 0  # when it trains on the version that it holds
         self._offered_version = -1  # with its last outcome
@@ -102,7 +103,8 @@ class CarriedRelay(Relay):
         if upload is None:
             self._handover = None
         elif self._handover is None or self._handover.upload is not upload:
-            self._handover = Handover(self._context, upload, self._backoff)
+            is_first = self._is_work_new and self._context.environment.scenario.round.partial_sums
+            self._handover = Handover(self._context, upload, self._backoff, is_first)
         return self._handover
 
     def _receive_status(self, satellite: int, reply: m.StatusReply) -> None:
@@ -133,6 +135,7 @@ class CarriedRelay(Relay):
             # On board, the status has come over the link that is now carrying its version.
             self._offered_version = reply.latest_version if self._plan.is_onboard else reply.version
             self._retraining_us = context.now_us + self._plan.pass_window_us // 2
+            self._is_work_new = True
             self._receive_outcome(upload, m.OutcomeReply(outcome, 0, 0))
             return
         handover.is_query |= reply.recorded_base_version > upload.header.base_version

@@ -72,6 +72,8 @@ class Sink:
         overdue_us = (
             reader.status.confirmed_us - context.timing.pass_window_us // 4 if reader else -1
         )
+        if not context.environment.node_table.has_ground_core:  # Terrestrial links need no sums.
+            self._buffer.sum_bundles()
         self._submissions = {}
         for key, bundle in list(self._buffer.bundles.items()):
             count, submitted_us = self._submissions[key] = previous.get(key, (0, 0))
@@ -81,6 +83,7 @@ class Sink:
                 self._buffer.remove_bundle(key)
                 continue
             self._submissions[key] = (count + 1, context.now_us)
+            self._buffer.record_copy(bundle)
             if bundle.data:
                 self._submitter.submit_part(m.UploadPart(bundle.header, bundle.offset, bundle.data))
             else:

@@ -207,6 +207,15 @@ class Round(Section):
             description="A relay waits this long for a sensor's reply. Absent: 1.25 times what its slowest sensor needs at its planned rate, and longer while a slow or lossy link still carries the step; a sensor that would delay a commit then takes [fewer steps](data.md#slow-sensors).",
         ),
     ] = None
+    # It saves bytes between the carriers, but no merges unless those links are the bottleneck, and a
+    # conflict costs a sum's relays a cycle. Turn it on for slow station links or small buffers
+    # (journal/partial-sums.md).
+    partial_sums: Annotated[
+        bool,
+        Meta(
+            description="Carriers [add payloads](ground.md#partial-sums) of one base version and clip count, and forward only their sum. The same contributions give the same version."
+        ),
+    ] = False
     handoff: Annotated[
         bool,
         Meta(
