@@ -9,3 +9,4 @@ None of these is a faster or safer way to run the same job. Each adds an output 
 | `links.always_connected` | The same job without gaps in coverage | It describes no real constellation. | A baseline for what the orbits cost |
 
 [Slow links](slow-links.md) has `links.allow_insufficient_rate`, and [Batteries](batteries.md) has `energy.deplete_batteries`.
+[Satellites as clients](satellite-clients.md) has `round.commit_deadline = false`.

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import DiskFullError, InputError
 from orbitsplit.experiment.capacity import (
     check_disk_space,
     check_memory,
@@ -110,7 +110,7 @@ class SweepChecks:
             if self.is_complete:
                 self._check_disk_space()
         except InputError as error:
-            raise JobError(f"{str(error).rstrip('.')}. {LATE_REFUSAL}") from error
+            raise DiskFullError(f"{str(error).rstrip('.')}. {LATE_REFUSAL}") from error
 
     def _create_check(self, job: ScheduledJob) -> Task:
         return replace(self._create_task("check", job), resume=job.continuation.is_replayed)
