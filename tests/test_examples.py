@@ -91,20 +91,34 @@ def test_baseline_runs_and_verifies(run_tiny, overrides):
     assert verify_run(run.path).passed
 
 
-def test_one_command_prints_the_tables_of_the_study(repository_directory, tmp_path):
+@pytest.mark.parametrize(
+    ("script", "section", "patterns", "figure"),
+    [  # The patterns match the columns, and then the rows.
+        ("run.py", 1, (r"(?m)^\| \| .*", r"(?m)^\| ([A-Z][^|]*) \| [-+*0-9]"), "study.png"),
+        ("stations.py", 2, (r"(?m)^\| Variant .*", r"(?m)^\| (`\w+`) \|"), "stations.png"),
+    ],
+    ids=["admission", "stations"],
+)
+def test_one_command_prints_the_tables_of_the_study(
+    repository_directory, tmp_path, script, section, patterns, figure
+):
     images, labels = np.random.default_rng(0).standard_normal((120, 8, 8)), np.arange(120) % 30
     splits = {"train_images": images, "test_images": images}
     np.savez(tmp_path / "clips.npz", **splits, train_labels=labels, test_labels=labels)
-    settings = ["grid.seed=[1, 2]", "stop.max_time_s=600", "fleet.sensors_per_relay=2"]
-    settings += [f"fleet.regions.{index}.relay_count=10" for index in (0, 1)]
-    settings += ["model.conv_channels=[4, 4]"]
-    command = [sys.executable, repository_directory / "examples/study/run.py"]
+    settings = ["stop.max_time_s=600", "fleet.sensors_per_relay=2", "model.conv_channels=[4, 4]"]
+    if script == "run.py":
+        settings += ["grid.seed=[1, 2]", *(f"fleet.regions.{i}.relay_count=10" for i in (0, 1))]
+    else:
+        settings += ["grid.seed=[1]", *(f"fleet.regions.{i}.relay_count=2" for i in range(5))]
+    command = [sys.executable, repository_directory / "examples/study" / script]
     command += [tmp_path / "clips.npz", tmp_path / "study", *(f"--set={item}" for item in settings)]
     output = subprocess.check_output(command, text=True)
-    page = (repository_directory / "docs/study.md").read_text(encoding="utf-8")
-    for pattern in (r"(?m)^\| \| .*", r"(?m)^\| ([A-Z][^|]*) \| [-+*0-9]"):  # columns, then rows
+    page = (
+        (repository_directory / "docs/study.md").read_text(encoding="utf-8").split("\n## ")[section]
+    )
+    for pattern in patterns:
         assert re.findall(pattern, output) == re.findall(pattern, page) != []
-    assert (tmp_path / "study/study.png").stat().st_size
+    assert (tmp_path / "study" / figure).stat().st_size
 
 
 def test_tutorial(repository_directory, tmp_path):

@@ -34,6 +34,16 @@ MECHANISMS = {
 Row = dict[str, Any]  # of results.csv, with `measure_learning`
 
 
+def find_reached_time_s(times_s: list[float], recalls: list[float], target: float) -> float | None:
+    count = SMOOTHED_VERSION_COUNT
+    reached_times_s = (
+        times_s[end - 1 - count // 2]
+        for end in range(count, len(recalls) + 1)
+        if statistics.fmean(recalls[end - count : end]) >= target
+    )
+    return next(reached_times_s, None)
+
+
 def measure_learning(run: orbitsplit.Run) -> Row:
     """Return the rare species' recall by version and in the last versions, and a time to target."""
     labels = run.settings["fleet"]["regions"][1]["exclusive_species"]
@@ -41,17 +51,13 @@ def measure_learning(run: orbitsplit.Run) -> Row:
     rare_recalls = [statistics.fmean(row[f"recall_{label}"] for label in labels) for row in metrics]
     macro_recalls = [row["macro_recall"] for row in metrics]
     count = SMOOTHED_VERSION_COUNT
-    reached_times_s = (
-        metrics[end - 1 - count // 2]["time_s"]
-        for end in range(count, len(metrics) + 1)
-        if statistics.fmean(macro_recalls[end - count : end]) >= TARGET_RECALL
-    )
+    times_s = [row["time_s"] for row in metrics]
     return {
-        "times_s": [row["time_s"] for row in metrics],
+        "times_s": times_s,
         "rare_recalls": rare_recalls,
         "rare_recall": statistics.fmean(rare_recalls[-count:]),
         "macro_recall": statistics.fmean(macro_recalls[-count:]),
-        "reached_s": next(reached_times_s, None),
+        "reached_s": find_reached_time_s(times_s, macro_recalls, TARGET_RECALL),
     }
 
 
@@ -115,7 +121,7 @@ def format_differences(rows: list[Row], baseline_rows: list[Row]) -> list[str]:
 
 
 def draw_figure(variants: dict[str, list[Row]], path: Path) -> None:
-    hours = np.linspace(0, variants["reference"][0]["stop_time_s"] / 3600, 100)
+    hours = np.linspace(0, next(iter(variants.values()))[0]["stop_time_s"] / 3600, 100)
     with use_report_style():
         figure = create_figure(3.0)
         axes = figure.subplots()
@@ -134,8 +140,9 @@ def draw_figure(variants: dict[str, list[Row]], path: Path) -> None:
         figure.savefig(path)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_study(path: Path, description: str) -> tuple[orbitsplit.SweepResult, dict[str, list[Row]]]:
+    """Run the sweep at `path` with the command line's arguments. Return it, and its rows by variant."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("data_path")
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
@@ -143,14 +150,23 @@ def main() -> None:
     overrides = [f"data.path={arguments.data_path}", *arguments.set]
     print(f"For the progress, run: orbitsplit status {arguments.output_directory}", file=sys.stderr)
     result = orbitsplit.run_sweep(
-        SWEEP_PATH, arguments.output_directory, overrides=overrides, process_limit=1
+        path, arguments.output_directory, overrides=overrides, process_limit=1
     )
     if any(row["status"] != "finished" for row in result.rows):
         sys.exit(f"a job did not finish; see {result.report_path}")
     variants: dict[str, list[Row]] = {}
     for job, row in zip(result.jobs, result.rows, strict=True):
         learning = measure_learning(orbitsplit.load_run(job.directory))
-        variants.setdefault(row["variant"], []).append(row | learning)
+        variants.setdefault(row["variant"], []).append(
+            row | learning | {"directory": job.directory}
+        )
+    verified_count = sum(row["verified"] for row in result.rows)
+    print(f"{verified_count} of {len(result.rows)} jobs had no violation.")
+    return result, variants
+
+
+def main() -> None:
+    result, variants = run_study(SWEEP_PATH, __doc__)
     print_table({f"`{name}`": format_means(rows) for name, rows in variants.items()})
     print_table(
         {
@@ -159,10 +175,7 @@ def main() -> None:
         }
     )
     draw_figure(variants, result.path / "study.png")
-    print(
-        f"\n{sum(row['verified'] for row in result.rows)} of {len(result.rows)} jobs had no violation."
-    )
-    print(f"Figure: {result.path / 'study.png'}\nReport: {result.report_path}")
+    print(f"\nFigure: {result.path / 'study.png'}\nReport: {result.report_path}")
 
 
 if __name__ == "__main__":
