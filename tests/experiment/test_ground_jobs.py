@@ -1,6 +1,8 @@
 """Jobs with ground stations on real processes and disks."""
 
+import json
 import shutil
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -11,7 +13,13 @@ from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.experiment.preview.text import format_preview
-from orbitsplit.records.events import ContributionAcknowledged, FaultFired, TermStarted
+from orbitsplit.records.events import (
+    ContributionAcknowledged,
+    FaultFired,
+    TermStarted,
+    Transmission,
+)
+from orbitsplit.records.log import read_rows
 
 SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "ground.toml"
 FAULTS = [
@@ -24,6 +32,12 @@ FAULTS = [
     {"kind": "link_outage", "targets": ["stations"], "at_s": 5200, "duration_s": 200},
 ]
 SETTINGS = {"faults": FAULTS, "links.crosslink_topology": "intra_plane", "stop.max_versions": 12}
+TIERS = {
+    frozenset({"satellite"}): "crosslink",
+    frozenset({"satellite", "station"}): "station",
+    frozenset({"station", "server"}): "terrestrial",
+    frozenset({"server"}): "terrestrial",
+}
 # One station near the north, so the south's contributions arrive several versions late.
 REMOTE_SOUTH = {"ground.stations": [{"name": "a", "latitude_deg": 35, "longitude_deg": 20}]}
 
@@ -52,6 +66,25 @@ def test_every_relay_contributes_despite_the_faults(reference):
     terms = [row for row in reference.read_events() if isinstance(row, TermStarted)]
     assert [row.cause for row in terms][:2] == ["start", "takeover"]
     assert all(reference.node_table.is_server(row.satellite) for row in terms)
+
+
+def test_stations_and_servers_have_their_own_tiers(reference):
+    totals = json.loads((reference.path / "measures.json").read_text())["bytes"]
+    names = [reference.node_table.format_name(node) for node in reference.node_table.disk_nodes]
+    stop_us, expected = reference.read_stop_time_s() * 1e6, Counter()
+    for path in reference.path.glob("links/*.log"):
+        for row in read_rows(path):
+            if isinstance(row, Transmission) and row.end_us <= stop_us:
+                ends = (
+                    names[node].partition("-")[0]
+                    for node in (row.source_node, row.destination_node)
+                )
+                expected[TIERS.get(frozenset(ends))] += row.byte_count
+    for tier in ("crosslink", "station", "terrestrial"):
+        assert 0 < totals[tier] == pytest.approx(expected[tier], abs=10)
+        assert reference.verdict.quantities[f"{tier}_byte_count"] == pytest.approx(
+            totals[tier], abs=10
+        )
 
 
 def test_map_has_the_stations(reference):

@@ -30,6 +30,7 @@ from orbitsplit.protocol.custody.status import StatusPublisher
 from orbitsplit.protocol.stored import read_record
 from orbitsplit.records import events
 from orbitsplit.simulation.cold_start import create_first_write
+from orbitsplit.simulation.links import SatelliteLinks
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import NEVER_US, SECOND_US
 
@@ -299,3 +300,17 @@ def test_buffers_of_one_payload_starve_no_relay():
 
 def test_statuses_leave_a_slow_link_to_the_version():
     Trial(FIRST_GROUND_SEED + 3220).run()
+
+
+@pytest.mark.parametrize("tier", ["crosslink", "station", "terrestrial"])
+def test_impairment_applies_to_its_tier_alone(tmp_path, tier):
+    settings = {"links.impairments": [{"tier": tier, "latency_s": 3}]}
+    world = build_world(create_ground_scenario(tmp_path, "ring", settings))
+    station, server = world.node_table.stations[0], world.node_table.servers[0]
+    pairs = {"crosslink": (0, 1), "station": (station, 0), "terrestrial": (server, station)}
+    now_us = (WINDOW_S + 1) * SECOND_US
+    for name, (source, destination) in pairs.items():
+        links = SatelliteLinks(world, SimpleNamespace(get_rate_factor=lambda *_: 1), source, 0)
+        links.transmit_messages(now_us, [(destination, m.CancelRequest(), "control")])
+        (delivery,) = links.envelopes
+        assert (delivery.arrival_us > now_us + 3 * SECOND_US) == (name == tier)

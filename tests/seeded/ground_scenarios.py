@@ -110,6 +110,16 @@ def draw_buffer_settings(generator, channels, version_byte_count):
     }
 
 
+def extend_impairments(settings):
+    """Impair the links of stations and servers like the crosslinks."""
+    entries = settings.get("links.impairments", [])
+    tiers = ("station", "terrestrial") if settings["ground.stations"] else ()
+    added = [
+        item | {"tier": tier} for item in entries if item["tier"] == "crosslink" for tier in tiers
+    ]
+    return {"links.impairments": entries + added}
+
+
 def draw_carrier_fault(generator, window_s, end_s):
     """Up to three satellites or stations fail."""
     fault = {

@@ -331,6 +331,7 @@ def draw_specification(generator, seed, directory):
         settings["stop.max_commit_gap_s"] *= GROUND_TIME_FACTOR
         if generator.random() < 0.3:
             settings |= draw_contention_settings(generator, settings, window_s)
+        settings |= ground_scenarios.extend_impairments(settings)
         if has_partial_sums:
             settings["round.partial_sums"] = settings.get("round.commit_rule") != "buffer"
     elif seed >= FIRST_FIELD_SEED:

@@ -48,8 +48,8 @@ class DetachedBodies:
         self._accept_batch = accept_batch
         self._round_us = world.timing.round_us
         # A body is attached once, so a link that duplicates packets must carry it.
-        faults = world.scenario.list_all_faults()
-        has_duplicates = get_link_quality(world.scenario.links, "crosslink").duplicate_fraction > 0
+        faults, tier = world.scenario.list_all_faults(), world.scenario.round.get_core_tier()
+        has_duplicates = get_link_quality(world.scenario.links, tier).duplicate_fraction > 0
         has_duplicates |= any(fault.rate_factor for fault in faults)  # see `Network.handle_delayed`
         has_duplicates |= world.scenario.links.has_contact_faults()  # see `Packet.is_redundant`
         self._has_crashes = not is_standing and any(fault.kind == "crash" for fault in faults)

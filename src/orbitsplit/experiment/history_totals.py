@@ -97,15 +97,13 @@ class HistoryTotals:
         for tier, parts in list_sensor_traffic(self._run, store.get_table).items():
             for part in parts:
                 self._add_bytes((tier, "step"), part.times_us, part.byte_counts)
-        table, is_relay = store.get_table(events.Transmission), self._run.node_table.is_relay
-        is_uplink = is_relay(table.get_column("source_node").astype(np.int64))
-        is_downlink = is_relay(table.get_column("destination_node").astype(np.int64)) & ~is_uplink
+        table = store.get_table(events.Transmission)
+        ends = (
+            table.get_column(name).astype(np.int64) for name in ("source_node", "destination_node")
+        )
+        tiers = self._run.node_table.mark_link_tiers(*ends)
         for code, kind in enumerate(table.list_distinct_values("kind")):
-            for tier, is_member in (
-                ("relay_uplink", is_uplink),
-                ("relay_downlink", is_downlink),
-                ("crosslink", ~is_uplink & ~is_downlink),
-            ):
+            for tier, is_member in tiers.items():
                 rows = is_member & (table.get_column("kind") == code)
                 columns = (table.get_column(name)[rows] for name in ("end_us", "byte_count"))
                 self._add_bytes((tier, kind), *columns)

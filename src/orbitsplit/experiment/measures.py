@@ -27,7 +27,10 @@ TIER_LABELS = {
     "relay_uplink": "Relay to satellite",
     "relay_downlink": "Satellite to relay",
     "crosslink": "Crosslinks",
+    "station": "Station links",
+    "terrestrial": "Terrestrial links",
 }
+STATION_TIERS = ("station", "terrestrial")  # Only a job with stations reports them.
 
 
 def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict[str, Any]:
@@ -55,7 +58,7 @@ def _measure_run(run: Run, verdict: Mapping[str, Any] | None) -> dict[str, Any]:
     stop_us = to_microseconds(stop_s)
     totals = sum_history(run, [to_microseconds(row["time_s"]) for row in metrics], stop_us)
     inclusions = _Inclusions(run, sum(not row["is_drain"] for row in metrics))
-    measures |= _measure_traffic(totals, metrics)
+    measures |= _measure_traffic(totals, metrics, bool(run.node_table.stations))
     relays = _measure_relays(run, totals, inclusions, stop_us)
     event_rows = sorted(run.read_events(), key=attrgetter("time_us"))
     return measures | {
@@ -126,9 +129,13 @@ class _Inclusions:
             yield from zip(relays, itertools.repeat(convert_version(version)))
 
 
-def _measure_traffic(totals: HistoryTotals, metrics: list[dict[str, Any]]) -> dict[str, Any]:
+def _measure_traffic(
+    totals: HistoryTotals, metrics: list[dict[str, Any]], has_stations: bool
+) -> dict[str, Any]:
     """Return the bytes of each tier until the stop: in total, by kind, and up to each version's commit."""
-    by_kind: dict[str, dict[str, int]] = {tier: {} for tier in TIER_LABELS}
+    by_kind: dict[str, dict[str, int]] = {
+        tier: {} for tier in TIER_LABELS if has_stations or tier not in STATION_TIERS
+    }
     for (tier, kind), byte_count in sorted(totals.byte_counts.items()):
         by_kind[tier][kind] = round(byte_count)
     cumulative = {
@@ -140,7 +147,7 @@ def _measure_traffic(totals: HistoryTotals, metrics: list[dict[str, Any]]) -> di
         "bytes_by_kind": by_kind,
         "bytes_by_version": [
             {key: row[key] for key in ("version", "time_s", "macro_recall")}
-            | {f"{tier}_byte_count": cumulative[tier][index] for tier in TIER_LABELS}
+            | {f"{tier}_byte_count": cumulative[tier][index] for tier in by_kind}
             for index, row in enumerate(metrics)
         ],
     }

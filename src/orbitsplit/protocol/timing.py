@@ -148,8 +148,8 @@ def describe_round_limit(scenario: Scenario, timing: Timing) -> str | None:
     )
 
 
-def get_max_latency_us(scenario: Scenario, tier: str) -> int:
-    latencies_s = [entry.latency_s for entry in scenario.links.impairments if entry.tier == tier]
+def get_max_latency_us(scenario: Scenario, *tiers: str) -> int:
+    latencies_s = [entry.latency_s for entry in scenario.links.impairments if entry.tier in tiers]
     return to_microseconds(max(latencies_s, default=0.0))
 
 
@@ -159,7 +159,11 @@ def compute_receipt_us(scenario: Scenario, timing: Timing) -> int:
 
 
 def _get_crosslink_late_delay_us(scenario: Scenario) -> int:
-    entries = [entry for entry in scenario.links.impairments if entry.tier == "crosslink"]
+    entries = [
+        entry
+        for entry in scenario.links.impairments
+        if entry.tier == scenario.round.get_core_tier()
+    ]
     delays_s = [entry.late_delay_s for entry in entries if entry.late_fraction]
     return to_microseconds(max(delays_s, default=0.0))
 
@@ -167,7 +171,7 @@ def _get_crosslink_late_delay_us(scenario: Scenario) -> int:
 def _count_hop_retries(scenario: Scenario) -> int:
     """Return the retries after which a crosslink has lost at most MAX_HOP_LOSS_FRACTION."""
     links = scenario.links
-    entries = [entry for entry in links.impairments if entry.tier == "crosslink"]
+    entries = [entry for entry in links.impairments if entry.tier == scenario.round.get_core_tier()]
     loss_fraction = max([links.loss_fraction, *(entry.loss_fraction or 0 for entry in entries)])
     attempt_count = math.log(MAX_HOP_LOSS_FRACTION, loss_fraction) if loss_fraction else 0
     return min(max(math.ceil(attempt_count) - 1, 1), MAX_HOP_RETRY_COUNT)
@@ -209,7 +213,9 @@ def derive_timing(
     scale_us = max(min(window_us, max(duration_us, 12 * min_tick_us)), 24 * slot_us)
     tick_us = round_up(scale_us // 12, slot_us)
     hop_us = round_up(
-        get_max_latency_us(scenario, "crosslink") + _estimate_light_time_us(plan), slot_us
+        get_max_latency_us(scenario, scenario.round.get_core_tier())
+        + _estimate_light_time_us(plan),
+        slot_us,
     )
     record_bytes, blob_bytes = relay_count * RECORD_BYTES_PER_RELAY, _measure_round_state(learner)
 

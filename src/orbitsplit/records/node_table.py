@@ -142,6 +142,21 @@ class NodeTable:
         start = self.stations.start
         return (source >= start) & (destination >= start) & self.is_crosslink(source, destination)
 
+    def mark_link_tiers(self, source: Any, destination: Any) -> dict[str, Any]:
+        """Return, for each tier that the job has, whether the link of each pair of nodes is in it."""
+        is_uplink = self.is_relay(source)
+        tiers = {
+            "relay_uplink": is_uplink,
+            "relay_downlink": self.is_relay(destination) & ~is_uplink,
+            "crosslink": self.is_satellite(source) & self.is_satellite(destination),
+        }
+        if self.stations:
+            has_satellite = self.is_satellite(source) | self.is_satellite(destination)
+            has_station = self.is_station(source) | self.is_station(destination)
+            tiers["station"] = has_satellite & has_station
+            tiers["terrestrial"] = self.is_terrestrial(source, destination)
+        return tiers
+
     def get_link_relay_index(self, source: IntOrArray, destination: IntOrArray) -> IntOrArray:
         """Return the index of the relay at one end of an uplink or a downlink."""
         node: IntOrArray = (

@@ -15,7 +15,14 @@ from orbitsplit.scenario.sections.energy import Energy
 from orbitsplit.scenario.sections.files import Files
 from orbitsplit.scenario.sections.ground import Ground
 from orbitsplit.scenario.sections.learning import Model, Strategy, Training
-from orbitsplit.scenario.sections.network import LOCAL_KBIT_S, Admission, Impairment, Links, Round
+from orbitsplit.scenario.sections.network import (
+    LOCAL_KBIT_S,
+    ROUTER_TIERS,
+    Admission,
+    Impairment,
+    Links,
+    Round,
+)
 from orbitsplit.scenario.sections.sensors import Mobility, SensorTraits
 from orbitsplit.scenario.sections.world import Constellation, Fleet, Region
 
@@ -111,7 +118,7 @@ class Scenario(Section):
             self.links,
             **dict.fromkeys(LOCAL_RATE_KEYS, LOCAL_KBIT_S),
             impairments=(
-                *(entry for entry in self.links.impairments if entry.tier == "crosslink"),
+                *(entry for entry in self.links.impairments if entry.tier in ROUTER_TIERS),
                 Impairment(tier="sensor", loss_fraction=0, duplicate_fraction=0),
                 Impairment(tier="relay", loss_fraction=0, duplicate_fraction=0),
             ),

@@ -6,6 +6,7 @@ from orbitsplit.records.node_table import SERVER_COUNT
 from orbitsplit.scenario.keys import Key, create_value_error, format_suggestion
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.scenario.sections.control import Fault
+from orbitsplit.scenario.sections.network import ROUTER_TIERS
 from orbitsplit.tables.names import normalize_name
 
 _GROUP_TIERS = {
@@ -38,8 +39,9 @@ def validate_scenario(scenario: Scenario) -> None:
         key: Key = ("links", "impairments", index, "region")
         if impairment.region is None:
             continue
-        if impairment.tier == "crosslink":
-            raise create_value_error(key, impairment.region, 'tier = "crosslink" has no regions')
+        if impairment.tier in ROUTER_TIERS:
+            cause = f'tier = "{impairment.tier}" has no regions'
+            raise create_value_error(key, impairment.region, cause)
         _check_region(scenario, key, impairment.region, impairment.region)
     _check_ground(scenario)
     for index, fault in enumerate(scenario.faults):
@@ -52,11 +54,11 @@ def _check_onboard_fleet(scenario: Scenario) -> None:
     if scenario.round.aggregator_site != "ground":
         raise create_value_error(("fleet", "relay_site"), "satellite", f"requires {_GROUND_SITE}")
     for index, impairment in enumerate(scenario.links.impairments):
-        if impairment.tier != "crosslink":
+        if impairment.tier not in ROUTER_TIERS:
             raise create_value_error(
                 ("links", "impairments", index, "tier"),
                 impairment.tier,
-                f'{_ONBOARD_SITE} has no such radio links; use "crosslink" for the stations\' links',
+                f'{_ONBOARD_SITE} has no such radio links; use "station" for the stations\' links',
             )
     for index, fault in enumerate(scenario.faults):
         if fault.kind == "move":
@@ -67,6 +69,10 @@ def _check_onboard_fleet(scenario: Scenario) -> None:
 def _check_ground(scenario: Scenario) -> None:
     if scenario.round.aggregator_site == "ground" and not scenario.can_have_stations():
         raise create_value_error(("round", "aggregator_site"), "ground", _STATIONS_REQUIRED)
+    for index, impairment in enumerate(scenario.links.impairments):
+        if impairment.tier in ("station", "terrestrial") and not scenario.can_have_stations():
+            key = ("links", "impairments", index, "tier")
+            raise create_value_error(key, impairment.tier, _STATIONS_REQUIRED)
     if scenario.round.partial_sums and scenario.round.commit_rule == "buffer":
         raise create_value_error(
             ("round", "partial_sums"),

@@ -42,6 +42,7 @@ from orbitsplit.protocol.messages import (
 )
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.records.events import Row, Transmission, TransmissionLost
+from orbitsplit.scenario.sections.network import ROUTER_TIERS
 from orbitsplit.simulation.channel import Channel, Completion, Transfer
 from orbitsplit.simulation.conditions import RUNNING, Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
@@ -159,11 +160,11 @@ class SatelliteLinks(Links):
         self._uplink = Channel(links.satellite_uplink_kbit_s, self.log)
         self._downlink = Channel(links.satellite_downlink_kbit_s, self.log)
         self._crosslinks: dict[int, Channel] = {}  # only those with a queue
-        self._crosslink_quality = get_link_quality(links, "crosslink")
+        self._router_qualities = {tier: get_link_quality(links, tier) for tier in ROUTER_TIERS}
         self._region_qualities = [
             get_link_quality(links, "relay", region) for region in world.relays.region_names
         ]
-        qualities = (self._crosslink_quality, *self._region_qualities)
+        qualities = (*self._router_qualities.values(), *self._region_qualities)
         self._is_perfect = all(quality == PERFECT_QUALITY for quality in qualities)
         self._poll_period = (-1, 0)  # the index of a pass window, and the period in it
         self._has_contact_faults = links.has_contact_faults()
@@ -424,7 +425,9 @@ class SatelliteLinks(Links):
 
     def _get_quality(self, source: int, destination: int) -> LinkQuality:
         if self._node_table.is_crosslink(source, destination):
-            return self._crosslink_quality
+            is_satellite = self._node_table.is_satellite
+            ground_count = 2 - is_satellite(source) - is_satellite(destination)
+            return self._router_qualities[ROUTER_TIERS[ground_count]]
         relay = self._node_table.get_link_relay_index(source, destination)
         return self._region_qualities[int(self._world.relays.region_index[relay])]
 

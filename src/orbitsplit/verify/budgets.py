@@ -78,7 +78,7 @@ class LinkTotals:
             self.tier_byte_counts[tier] += byte_count
 
     def _sum_bytes(self, records: RunRecords, links: Transmissions) -> None:
-        node_count, is_relay = records.node_table.disk_node_limit, records.node_table.is_relay
+        node_count = records.node_table.disk_node_limit
         self.node_byte_counts: FloatArray = np.array(  # sent, and received
             [
                 np.bincount(nodes.clip(0, node_count), links.byte_count, node_count + 1)
@@ -87,11 +87,9 @@ class LinkTotals:
             np.float64,
         )
         byte_counts = np.where(links.end_us <= find_cost_end_us(records), links.byte_count, 0)
-        is_uplink, is_downlink = is_relay(links.source), is_relay(links.destination)
+        tiers = records.node_table.mark_link_tiers(links.source, links.destination)
         self.tier_byte_counts = {  # until training stopped
-            "relay_uplink": float(byte_counts[is_uplink].sum()),
-            "relay_downlink": float(byte_counts[is_downlink].sum()),
-            "crosslink": float(byte_counts[~is_uplink & ~is_downlink].sum()),
+            tier: float(byte_counts[is_member].sum()) for tier, is_member in tiers.items()
         }
 
     def _check_links(

@@ -28,9 +28,9 @@ def compute_cycle_costs(
     update_byte_count: int,
 ) -> CycleCosts:
     """A quorum write takes one contribution over `hop_count` crosslinks, and the commit over one."""
-    hop_us = compute_round_trip_us(scenario, "crosslink") + compute_transmission_us(
-        update_byte_count, crosslink_kbit_s
-    )
+    hop_us = compute_round_trip_us(
+        scenario, scenario.round.get_core_tier()
+    ) + compute_transmission_us(update_byte_count, crosslink_kbit_s)
     commit_byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count
     return CycleCosts(
         compute_round_trip_us(scenario, "relay"),

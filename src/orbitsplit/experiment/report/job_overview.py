@@ -10,7 +10,12 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.central_reference import CentralReference, add_class_recalls, is_central
-from orbitsplit.experiment.measures import TIER_LABELS, get_end_time_s, list_class_recalls
+from orbitsplit.experiment.measures import (
+    STATION_TIERS,
+    TIER_LABELS,
+    get_end_time_s,
+    list_class_recalls,
+)
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.charts import HOUR_S
 from orbitsplit.experiment.report.event_tables import build_event_tables
@@ -80,10 +85,14 @@ def list_aggregation_facts(summary: Mapping[str, Any]) -> dict[str, Cell]:
     return facts
 
 
-def format_quantities(quantities: Mapping[str, float | None]) -> dict[str, Cell]:
+def format_quantities(
+    quantities: Mapping[str, float | None], has_stations: bool
+) -> dict[str, Cell]:
+    omitted = [] if has_stations else [f"{tier}_byte_count" for tier in STATION_TIERS]
     return {
         header: format_value(quantities.get(column))
         for column, (header, format_value) in QUANTITY_COLUMNS.items()
+        if column not in omitted
     }
 
 
@@ -118,7 +127,7 @@ def build_overview_page(
     if not is_central(job.inputs):
         facts |= list_aggregation_facts(job.summary)
     if verdict and verdict.get("quantities"):
-        facts |= format_quantities(verdict["quantities"])
+        facts |= format_quantities(verdict["quantities"], bool(run.node_table.stations))
     settings = ", ".join(f"{key} = {format_setting(value)}" for key, value in job.settings.items())
     description = f"{settings}. " if settings else ""
     description += f"The job failed: {job.reason} " if job.reason else ""

@@ -75,7 +75,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
         }
         tables = [
             _build_region_table(measures["regions"]),
-            _build_traffic_table(measures, node_table.has_ground_core),
+            _build_traffic_table(measures),
             _build_work_table(measures),
             _build_energy_table(run, measures["sensor_energy"]),
         ]
@@ -180,16 +180,16 @@ def _build_region_table(regions: list[dict[str, Any]]) -> Table:
     return Table("regions", "Regions", caption, rows)
 
 
-def _build_traffic_table(measures: dict[str, Any], has_stations: bool) -> Table:
+def _build_traffic_table(measures: dict[str, Any]) -> Table:
     by_kind = measures["bytes_by_kind"]
     kinds = dict.fromkeys(kind for counts in by_kind.values() for kind in counts)
     rows = [
         {"Tier": Cell(label), "Total": format_cost(measures["bytes"][tier], 1e6)}
         | {kind.capitalize(): format_cost(by_kind[tier].get(kind), 1e6) for kind in kinds}
         for tier, label in TIER_LABELS.items()
+        if tier in by_kind
     ]
     caption = "Megabytes by kind of message. Crosslinks count every hop."
-    caption += " They include the links of stations and servers." * has_stations
     return Table("traffic", "Bytes per tier", caption, rows)
 
 

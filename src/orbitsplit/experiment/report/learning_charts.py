@@ -135,6 +135,8 @@ def plot_recall_by_bytes(byte_counts: Metrics, metrics: Metrics, target: Target)
     axes = figure.subplots()
     entries: list[tuple[Artist, str]] = []
     for index, (tier, label) in enumerate(TIER_LABELS.items()):
+        if not any(f"{tier}_byte_count" in row for row in bytes_by_version):
+            continue
         rows = [row for row in bytes_by_version if row[f"{tier}_byte_count"] > 0]
         megabytes = [row[f"{tier}_byte_count"] / 1e6 for row in rows]
         recalls = [row[target.column] for row in rows]

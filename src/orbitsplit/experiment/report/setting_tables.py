@@ -110,6 +110,9 @@ def build_difference_table(groups: Sequence[JobGroup], has_target: bool) -> Tabl
 
 def build_cost_table(groups: Sequence[JobGroup], verdicts: Mapping[str, Verdict]) -> Table:
     rows = []
+    has_stations = any(
+        "station_byte_count" in item.get("quantities", {}) for item in verdicts.values()
+    )
     for group in groups:
         jobs = [job for job in group.jobs if job.is_complete and job.name in verdicts]
         quantities = [verdicts[job.name].get("quantities", {}) for job in jobs]
@@ -120,7 +123,7 @@ def build_cost_table(groups: Sequence[JobGroup], verdicts: Mapping[str, Verdict]
             for column in QUANTITY_COLUMNS
         }
         if any(quantities):
-            rows.append(_start_row(group) | format_quantities(means))
+            rows.append(_start_row(group) | format_quantities(means, has_stations))
     caption = "Means over the complete jobs, until training stopped. results.csv has each job's."
     return Table("costs", "Costs and fairness", caption, rows)
 

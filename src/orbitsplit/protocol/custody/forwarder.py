@@ -14,6 +14,7 @@ from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.custody.buffer import Buffer
 from orbitsplit.protocol.custody.neighbors import Neighbors
 from orbitsplit.protocol.timing import get_max_latency_us
+from orbitsplit.scenario.sections.network import ROUTER_TIERS
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
 MAX_TRANSFER_BUNDLE_COUNT = 16  # They share one message, one sync and one receipt.
@@ -182,7 +183,7 @@ class Forwarder:
     ) -> list[m.Bundle]:
         """Send the first of `bundles`, as many as fit the contact. Return the others."""
         context, timing, neighbor = self._context, self._context.timing, link.destination
-        latency_us = link.delay_us + get_max_latency_us(context.environment.scenario, "crosslink")
+        latency_us = link.delay_us + get_max_latency_us(context.environment.scenario, *ROUTER_TIERS)
         reply_us = 2 * latency_us + timing.link_timeout_us
         step_us, index = context.environment.get_routes().step_us, 0
         while index < len(bundles):

@@ -6,6 +6,7 @@ from orbitsplit.errors import InfeasibleError
 from orbitsplit.learning.learner import Learner
 from orbitsplit.protocol.timing import Timing, get_max_latency_us
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.network import ROUTER_TIERS
 
 STEPS_PER_PASS_WINDOW = 48
 MIN_BUNDLE_BYTE_COUNT = 256
@@ -30,7 +31,7 @@ def build_carrier_routes(
     return CarrierRoutes(
         plan,
         poll_count * timing.poll_us,
-        timing.slot_us + get_max_latency_us(scenario, "crosslink"),
+        timing.slot_us + get_max_latency_us(scenario, *ROUTER_TIERS),
         {
             "up": min(payload_byte_count, bundle_byte_count),
             "down": min(learner.version_byte_count, bundle_byte_count),

@@ -20,13 +20,17 @@ DEFAULT_SLOT_MS = 500
 DEFAULT_MAX_STALENESS = 4
 
 
+# Of the links without a relay, by the number of their ends on the ground.
+ROUTER_TIERS = ("crosslink", "station", "terrestrial")
+
+
 class Impairment(Section):
     """Loss, duplication and delay of one tier's links. The last matching entry applies."""
 
     tier: Annotated[
-        Literal["sensor", "relay", "crosslink"],
+        Literal["sensor", "relay", "crosslink", "station", "terrestrial"],
         Meta(
-            description="Sensor-relay, relay-satellite or satellite-satellite links. `crosslink` includes the links of stations and servers."
+            description="Sensor-relay, relay-satellite, satellite-satellite or satellite-station links, or those among stations and servers."
         ),
     ] = "relay"
     region: Annotated[
@@ -226,6 +230,10 @@ class Round(Section):
         str | None, Meta(description="Returns the user's successor policy.")
     ] = None
     successor_arguments: Arguments = None
+
+    def get_core_tier(self) -> str:
+        """Return the tier of the links between the replicas."""
+        return "terrestrial" if self.aggregator_site == "ground" else "crosslink"
 
     def get_max_staleness(self) -> int:
         """`auto` counts as the default. The scenario of a world, and of `verify`, has its value."""
