@@ -10,7 +10,7 @@ import os
 import shutil
 import uuid
 import zlib
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -19,6 +19,7 @@ from orbitsplit.backends.cluster.archive import Archive, compress_content, unpac
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.recovery import extract_checkpoint_disks
 from orbitsplit.errors import InputError, JobError, RestartError
+from orbitsplit.experiment.continuation.backup import copy_log_prefixes
 from orbitsplit.experiment.continuation.installation import create_staging_directory
 from orbitsplit.experiment.continuation.received_records import (
     accept_staged_records,
@@ -57,10 +58,18 @@ class CheckpointUpdate(msgspec.Struct):
     state: bytes  # an encoded `Archive` of the checkpoint's own files
 
 
+class _Base(msgspec.Struct):
+    """A checkpoint of the job's own records. The increments lack what it covers."""
+
+    name: str
+    manifest: bytes
+
+
 class _SavedState(msgspec.Struct):
     increment_names: list[str]
     state: bytes
     byte_counts: dict[str, int] = {}
+    base: _Base | None = None
 
     def read_file(self, name: str) -> bytes:
         return zlib.decompress(msgspec.msgpack.decode(self.state, type=dict[str, memoryview])[name])
@@ -70,24 +79,30 @@ def pack_checkpoint(
     directory: Path, byte_counts: Mapping[str, int], saved_name: str = ""
 ) -> CheckpointUpdate | None:
     """Return the last usable checkpoint after `saved_name`, without the first `byte_counts` of each file."""
-    with contextlib.suppress(FileNotFoundError):
-        names = filter(str.isdigit, os.listdir(directory / layout.CHECKPOINT_DIRECTORY))
-        for name in sorted(names, reverse=True):
-            if name > saved_name and (update := _pack_checkpoint(directory, byte_counts, name)):
-                return update
+    for name, checkpoint in _list_usable_checkpoints(directory, saved_name):
+        if update := _pack_checkpoint(directory, byte_counts, name, checkpoint):
+            return update
     return None
 
 
+def _list_usable_checkpoints(directory: Path, saved_name: str) -> Iterator[tuple[str, Checkpoint]]:
+    """Yield the last first. One that is incomplete, or is no start for an extended job, is omitted."""
+    with contextlib.suppress(FileNotFoundError):
+        names = filter(str.isdigit, os.listdir(directory / layout.CHECKPOINT_DIRECTORY))
+        for name in sorted((name for name in names if name > saved_name), reverse=True):
+            with contextlib.suppress(InputError, JobError, OSError):
+                checkpoint: Checkpoint = read_checked(
+                    LogFiles(directory, 0), _format_manifest_name(name), Checkpoint
+                )
+                if not (checkpoint.is_stopped or _is_undone(directory, checkpoint)):
+                    yield name, checkpoint
+
+
 def _pack_checkpoint(
-    directory: Path, byte_counts: Mapping[str, int], name: str
+    directory: Path, byte_counts: Mapping[str, int], name: str, checkpoint: Checkpoint
 ) -> CheckpointUpdate | None:
-    """Return None if it is incomplete, was deleted meanwhile, or is no start for an extended job."""
+    """Return None if it was deleted meanwhile."""
     try:
-        checkpoint: Checkpoint = read_checked(
-            LogFiles(directory, 0), _format_manifest_name(name), Checkpoint
-        )
-        if checkpoint.is_stopped or _is_undone(directory, checkpoint):
-            return None
         increment = {
             path: compress_content(_read_range(directory / path, byte_counts.get(path, 0), size))
             for path, size in checkpoint.log_byte_counts.items()
@@ -96,7 +111,7 @@ def _pack_checkpoint(
         sizes = {
             key: size for key, size in byte_counts.items() if not key.startswith(_BLOB_AGE_PREFIX)
         }
-        sizes |= checkpoint.log_byte_counts | {layout.VERSION_DIRECTORY: checkpoint.version_count}
+        sizes |= _count_covered_bytes(checkpoint)
         whole_paths = _list_whole_files(directory)
         for path in set(checkpoint.list_blob_names()) - sizes.keys():
             first_count = byte_counts.get(_BLOB_AGE_PREFIX + path, checkpoint.version_count)
@@ -124,6 +139,10 @@ def _pack_checkpoint(
     return CheckpointUpdate(name, sizes, *map(msgspec.msgpack.encode, (increment, state)))
 
 
+def _count_covered_bytes(checkpoint: Checkpoint) -> dict[str, int]:
+    return checkpoint.log_byte_counts | {layout.VERSION_DIRECTORY: checkpoint.version_count}
+
+
 class CheckpointCopy:
     """Saves the updates of one job. Those of another attempt replace all earlier ones.
 
@@ -135,6 +154,7 @@ class CheckpointCopy:
         self.name = find_last_checkpoint(run_directory)
         self._attempt_id = ""
         self._manifest = b""
+        self._base: _Base | None = None
         self._byte_counts: dict[str, int] = {}
         self._increment_names: list[str] = []
 
@@ -150,7 +170,8 @@ class CheckpointCopy:
         names = [*(self._increment_names if base_byte_counts else []), uuid.uuid4().hex]
         self._directory.mkdir(parents=True, exist_ok=True)
         write_atomically(self._directory / names[-1], update.increment, sync=True)
-        self._write_state(update.name, _SavedState(names, update.state, update.byte_counts))
+        base = self._base if base_byte_counts else None
+        self._write_state(update.name, _SavedState(names, update.state, update.byte_counts, base))
         self._attempt_id = attempt_id
 
     def import_copy(self, source_directory: Path) -> None:
@@ -169,12 +190,35 @@ class CheckpointCopy:
         self._write_state(path.stem, saved)
         self._attempt_id = ""
 
-    def continue_attempt(self, attempt_id: str, run_directory: Path) -> None:
-        """Let that attempt's updates add to the increments, if it has started from this checkpoint."""
-        if attempt_id != self._attempt_id and self._manifest:
-            with contextlib.suppress(FileNotFoundError):
-                manifest = (run_directory / _format_manifest_name(self.name)).read_bytes()
-                self._attempt_id = attempt_id if manifest == self._manifest else ""
+    def start_from_records(self, run_directory: Path) -> None:
+        """Have this empty copy omit what the run's last checkpoint covers.
+
+        It can then be restored only in a directory with those records.
+        """
+        for name, checkpoint in _list_usable_checkpoints(run_directory, ""):
+            self.name, self._byte_counts = name, _count_covered_bytes(checkpoint)
+            self._manifest = (run_directory / _format_manifest_name(name)).read_bytes()
+            self._base = _Base(name, self._manifest)
+            return
+
+    def copy_last_checkpoint(
+        self, attempt_id: str, run_directory: Path, prepare_update: Callable[[], bool]
+    ) -> None:
+        """Save the next update of a job on this machine, if `prepare_update` then returns True.
+
+        It adds to another attempt's increments if this one has started from their checkpoint.
+        """
+        is_continued = attempt_id == self._attempt_id or self._has_checkpoint(run_directory)
+        byte_counts = self._byte_counts if is_continued else {}
+        update = pack_checkpoint(run_directory, byte_counts, self.name)
+        if update and prepare_update():
+            self._attempt_id = attempt_id if is_continued else ""
+            self.save_update(attempt_id, byte_counts, update)
+
+    def _has_checkpoint(self, run_directory: Path) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            return (run_directory / _format_manifest_name(self.name)).read_bytes() == self._manifest
+        return False
 
     def _write_state(self, checkpoint_name: str, saved: _SavedState) -> None:
         manifest = saved.read_file(_format_manifest_name(checkpoint_name))
@@ -182,7 +226,7 @@ class CheckpointCopy:
         write_atomically(self._directory / state_name, msgspec.msgpack.encode(saved), sync=True)
         for parent in self._directory.parents[:2]:
             sync_directory(parent)
-        self.name, self._manifest = checkpoint_name, manifest
+        self.name, self._manifest, self._base = checkpoint_name, manifest, saved.base
         self._byte_counts, self._increment_names = saved.byte_counts, saved.increment_names
         for name in set(os.listdir(self._directory)) - {state_name, *saved.increment_names}:
             if (self._directory / name).is_file():
@@ -284,9 +328,27 @@ def _find_state_path(run_directory: Path) -> Path | None:
 
 def _unpack_copy(state_path: Path, directory: Path) -> None:
     saved = msgspec.msgpack.decode(state_path.read_bytes(), type=_SavedState)
+    if saved.base:
+        _copy_base(saved.base, state_path.parents[2], directory)
     for name in saved.increment_names:
         _append_files(directory, state_path.with_name(name).read_bytes())
     _append_files(directory, saved.state)
+
+
+def _copy_base(base: _Base, run_directory: Path, directory: Path) -> None:
+    if (run_directory / _format_manifest_name(base.name)).read_bytes() != base.manifest:
+        raise FileNotFoundError(f"{run_directory} has another checkpoint {base.name}")
+    checkpoint: Checkpoint = decode_checked(base.manifest, Checkpoint)
+    for name, byte_count in checkpoint.log_byte_counts.items():
+        copy_log_prefixes(
+            layout.find_record_root(run_directory, name), directory, {name: byte_count}
+        )
+    for name in (layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY):
+        (directory / name).mkdir()
+    numbers = range(checkpoint.version_count)
+    for name in itertools.chain.from_iterable(map(list_version_names, numbers)):
+        if (run_directory / name).exists():
+            link_or_copy_file(run_directory / name, directory / name)
 
 
 def _restore_merged_payloads(directory: Path) -> None:

@@ -11,11 +11,12 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.errors import InputError
-from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy, pack_checkpoint
-from orbitsplit.experiment.inputs import format_conflicts
+from orbitsplit.errors import InputError, is_caused_by_storage
+from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy
+from orbitsplit.experiment.continuation.decision import Continuation, Request, decide_continuation
+from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.joining.journal import Journal
-from orbitsplit.experiment.joining.results import list_epoch_directories
+from orbitsplit.experiment.joining.results import has_entry, list_epoch_directories
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records import layout
@@ -39,10 +40,16 @@ def list_checkpoints(journal: Journal, job_name: str) -> list[Path]:
     paths = [
         path / CHECKPOINT_NAME
         for epoch, path in list_epoch_directories(journal.sweep_directory, job_name).items()
-        if epoch >= first_epoch
+        if epoch >= first_epoch and _has_checkpoint(path)
     ]
     ranks = [(layout.find_last_checkpoint(path), path) for path in paths]
     return [path for name, path in sorted(ranks, reverse=True) if name]
+
+
+def _has_checkpoint(epoch_directory: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError):  # A successor has just deleted it.
+        return has_entry(epoch_directory / CHECKPOINT_NAME)
+    return False
 
 
 def can_continue_from(job: ScheduledJob, directory: Path) -> bool:
@@ -51,14 +58,14 @@ def can_continue_from(job: ScheduledJob, directory: Path) -> bool:
         inputs = read_json(directory / layout.INPUTS_FILE, dict[str, str])
         files = read_stored_files(directory, inputs)
     except InputError as error:
-        if isinstance(cause := error.__cause__, OSError) and not isinstance(
-            cause, FileNotFoundError
-        ):
-            raise cause from None
+        if is_caused_by_storage(error):
+            raise
         return False
-    if job.snapshot and any(files.list_differences(job.snapshot.get_current())):
-        return False
-    return not format_conflicts(inputs, job.inputs)
+    differences = (
+        next(files.list_differences(job.snapshot.get_current()), "") if job.snapshot else ""
+    )
+    request = Request(job.inputs, is_in_sweep=True, file_differences=differences)
+    return decide_continuation(read_stored_job(directory), request) == Continuation("resume")
 
 
 def copy_checkpoint(source: Path, run_directory: Path) -> None:
@@ -100,16 +107,20 @@ class CheckpointPublisher:
             for name in _list_files(self.directory, _SIDE_NAMES)
         }
 
+    def skip_stored_records(self) -> None:
+        """Call it when the job's directory has just got the records that every successor fetches."""
+        self._copy.start_from_records(self._job_directory)
+
     def publish_checkpoint(self, attempt_id: str, is_current: Callable[[], bool]) -> None:
         """Add what the job has saved since the last call, if that attempt `is_current` once it is read."""
-        self._copy.continue_attempt(attempt_id, self._job_directory)
-        byte_counts = self._copy.get_byte_counts(attempt_id)
-        update = pack_checkpoint(self._job_directory, byte_counts, self._copy.name)
-        if update and is_current():
+
+        def copy_side_files() -> bool:
             self.directory.mkdir(exist_ok=True)
             names = (*_SIDE_NAMES, *_DESCRIPTION_NAMES)
             _copy_changed_files(self._job_directory, self.directory, names, self._stamps)
-            self._copy.save_update(attempt_id, byte_counts, update)
+            return is_current()
+
+        self._copy.copy_last_checkpoint(attempt_id, self._job_directory, copy_side_files)
 
 
 def _copy_changed_files(

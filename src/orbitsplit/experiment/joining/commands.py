@@ -25,6 +25,9 @@ ACTIVITY_FILE = "activity.json"
 MAX_HEARTBEAT_INTERVAL_S = 1.0
 HEARTBEATS_PER_TIMEOUT = 10
 SILENT_HEARTBEAT_COUNT = 4  # A command that has missed so many gets no share of the jobs.
+STALL_TIMEOUT_FACTOR = (
+    10  # times the lease's timeout. The fetch of a large job blocks the loop too.
+)
 READ_INTERVAL_S = 0.02  # for each command that is watched, which bounds the load on a file server
 
 
@@ -55,7 +58,8 @@ class Heartbeat:
     def __init__(self, sweep_directory: Path, lease_timeout_s: float) -> None:
         self.command_id = uuid.uuid4().hex[:16]
         self.directory = get_command_directory(sweep_directory, self.command_id)
-        self.activity = Activity()  # Replace it, and do not change it.
+        self.set_activity(Activity())
+        self._stall_timeout_s = STALL_TIMEOUT_FACTOR * lease_timeout_s
         self._interval_s = get_heartbeat_interval_s(lease_timeout_s)
         self._is_closed = threading.Event()
         self._lock = contextlib.ExitStack()
@@ -69,6 +73,10 @@ class Heartbeat:
             raise
         threading.Thread(target=self._write_heartbeats, daemon=True).start()
 
+    def set_activity(self, activity: Activity) -> None:
+        """A command that holds jobs must keep calling it, or its counter stops."""
+        self.activity, self._activity_s = activity, time.monotonic()
+
     def close(self) -> None:
         self._is_closed.set()
         self._lock.close()
@@ -78,12 +86,17 @@ class Heartbeat:
         published = None
         for counter in itertools.count(1):
             with contextlib.suppress(OSError):  # The command's loop reports the cause.
-                self._write_counter(counter, "r+b")
+                if not self._is_stalled():
+                    self._write_counter(counter, "r+b")
                 if (activity := self.activity) != published:
                     write_volatile(self.directory / ACTIVITY_FILE, msgspec.json.encode(activity))
                     published = activity
             if self._is_closed.wait(self._interval_s):
                 return
+
+    def _is_stalled(self) -> bool:
+        idle_s = time.monotonic() - self._activity_s
+        return bool(self.activity.jobs) and idle_s > self._stall_timeout_s
 
     def _write_counter(self, counter: int, mode: str) -> None:
         """A write in place succeeds on most full disks. NFS sends it when the file is closed."""

@@ -12,6 +12,7 @@ from orbitsplit.experiment.joining.results import (
     clear_epoch_directory,
     install_result,
     list_epoch_directories,
+    remove_superseded_files,
 )
 from orbitsplit.experiment.scheduler import Scheduler
 
@@ -38,6 +39,7 @@ def end_generation(sweep_directory: Path) -> None:
             break
     for result in journal.state.results.values():
         install_result(sweep_directory, result)
+        remove_superseded_files(sweep_directory, result)
 
 
 def adopt_checkpoints(sweep_directory: Path, scheduler: Scheduler) -> None:

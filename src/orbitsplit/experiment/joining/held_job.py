@@ -46,7 +46,7 @@ class HeldJob:
 
     def inherit_checkpoint(self) -> Path | None:
         """Take over the furthest published checkpoint that the job can use, and return its directory."""
-        publisher = self._get_publisher()
+        publisher = self.get_publisher()
         paths = list_checkpoints(self._journal, self.job.name)
         paths = [
             path
@@ -60,9 +60,6 @@ class HeldJob:
             clear_epoch_directory(path.parent)
         self._packed_name = publisher.get_checkpoint_name()
         return publisher.directory
-
-    def skip_inherited_files(self) -> None:
-        self._get_publisher().skip_inherited_files()
 
     def is_transferring(self) -> bool:
         """Raise the error of a transfer that has just ended."""
@@ -79,7 +76,7 @@ class HeldJob:
 
     def start_checkpoint_transfer(self) -> None:
         name, attempt_id = find_last_checkpoint(self.job.directory), self.attempt_id
-        publisher = self._get_publisher()
+        publisher = self.get_publisher()
 
         def publish_checkpoint() -> None:
             publisher.publish_checkpoint(attempt_id, lambda: self.attempt_id == attempt_id)
@@ -88,7 +85,7 @@ class HeldJob:
         self._start_transfer(publish_checkpoint)
 
     def start_result_transfer(self) -> None:
-        directory = self._get_publisher().directory.parent
+        directory = self.get_publisher().directory.parent
 
         def stage_files() -> None:
             stage_result(self.job.directory, directory)
@@ -96,7 +93,7 @@ class HeldJob:
 
         self._start_transfer(stage_files)
 
-    def _get_publisher(self) -> CheckpointPublisher:
+    def get_publisher(self) -> CheckpointPublisher:
         if self._publisher is None:
             directory = create_epoch_directory(self._journal.sweep_directory, self.lease)
             self._publisher = CheckpointPublisher(self.job.directory, directory)

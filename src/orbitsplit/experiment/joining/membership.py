@@ -147,7 +147,7 @@ class Membership:
         """Under a new id. The journal is read again, because the user may have replaced it."""
         former = self.heartbeat
         self.heartbeat = Heartbeat(self._directory, self.lease_timeout_s)
-        self.heartbeat.activity = former.activity
+        self.heartbeat.set_activity(former.activity)
         former.close()
         self.journal.forget_entries()
         if not self.join_generation(self._generation_id):

@@ -47,9 +47,11 @@ def create_epoch_directory(sweep_directory: Path, lease: Lease) -> Path:
 
 
 def list_epoch_directories(sweep_directory: Path, job_name: str) -> dict[int, Path]:
+    directory = get_job_epochs_directory(sweep_directory, job_name)
+    os.scandir(directory.parents[1]).close()  # It raises if the file system is no longer mounted.
     with contextlib.suppress(FileNotFoundError):
-        paths = get_job_epochs_directory(sweep_directory, job_name).iterdir()
-        prefixes = {path: path.name.partition("-")[0] for path in paths}
+        os.scandir(directory.parent).close()  # as in `has_entry`
+        prefixes = {path: path.name.partition("-")[0] for path in directory.iterdir()}
         return {int(prefix): path for path, prefix in prefixes.items() if prefix.isdecimal()}
     return {}
 

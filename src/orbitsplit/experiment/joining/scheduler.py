@@ -32,6 +32,7 @@ from orbitsplit.experiment.result_table import format_rows
 from orbitsplit.experiment.retries import create_failure_summary
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.sweep_checks import SweepChecks
 from orbitsplit.records import layout
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
 from orbitsplit.tables.writer import encode_table
@@ -136,7 +137,7 @@ class JoinedScheduler(Scheduler):
             self._balance_jobs()
         if time.monotonic() >= self._activity_s:
             self._activity_s = time.monotonic() + min(ACTIVITY_INTERVAL_S, self._delay_s)
-            self.membership.heartbeat.activity = self._describe_own_activity()
+            self.membership.heartbeat.set_activity(self._describe_own_activity())
         self.pool_exchange.exchange_states(self._create_pool_task)
 
     def _create_pool_task(self, job_name: str) -> Task:
@@ -166,7 +167,11 @@ class JoinedScheduler(Scheduler):
                 return None
             self._claimable_count -= 1
             self._held[job.name] = held = HeldJob(job, self._journal, lease)
-            self._fetch_job(held)
+            try:
+                self._fetch_job(held)
+            except BaseException:
+                del self._held[job.name]  # Nothing of it may be published.
+                raise
         if job.state != state:
             return None
         if task.kind == "job":
@@ -176,11 +181,11 @@ class JoinedScheduler(Scheduler):
 
     def _fetch_job(self, held: HeldJob) -> None:
         job = held.job
+        sources = [job, *filter(None, [self.originals.get(job.name)])]
+        source = next(filter(has_entry, map(self._get_shared_directory, sources)), None)
         self._load_shared_job(job)
         if job.continuation.action == "keep":
             return
-        sources = [job, *filter(None, [self.originals.get(job.name)])]
-        source = next(filter(has_entry, map(self._get_shared_directory, sources)), None)
         _reset_job(job, self.local_directory / layout.JOB_DIRECTORY / job.name)
         shutil.rmtree(job.directory, ignore_errors=True)
         job.directory.mkdir(parents=True)
@@ -191,11 +196,15 @@ class JoinedScheduler(Scheduler):
             self._accept_complete_job(job)
         elif checkpoint_directory := held.inherit_checkpoint():
             self.adopt_checkpoint(job, checkpoint_directory)
-            held.skip_inherited_files()
+            held.get_publisher().skip_inherited_files()
+        elif job.continuation.is_replayed:
+            held.get_publisher().skip_stored_records()
         held.is_local = True
 
-    def _skip_job(self, job: ScheduledJob, reason: str) -> None:
-        raise InputError(f"job {job.name}: {reason}")
+    def _accept_check(self, checks: SweepChecks, result: TaskResult) -> None:
+        if result.is_disk_full:
+            raise DiskFullError(f"a job cannot be checked: {result.reason}")
+        super()._accept_check(checks, result)
 
     def _require_same_data(self, job: ScheduledJob) -> None:
         """The job is not to blame, and another command may have the right file."""
@@ -403,6 +412,7 @@ class JoinedScheduler(Scheduler):
         membership, journal = self.membership, self._journal
         if (lease := membership.claim_lease(REPORT_LEASE, journal.entry_count)) is None:
             return
+        membership.heartbeat.set_activity(self._describe_own_activity())
         membership.remove_drafts(layout.RESULTS_FILE)
         content = encode_table(format_rows(self.jobs))
         while not membership.publish_file(layout.RESULTS_FILE, content):

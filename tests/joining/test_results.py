@@ -1,0 +1,85 @@
+"""A result is installed once, wherever an installer is killed or paused."""
+
+import itertools
+import os
+from pathlib import Path
+
+import pytest
+from tests.experiment.studies import write_files
+
+from orbitsplit.experiment.joining import results
+from orbitsplit.experiment.joining.journal import Lease, Published
+
+USER_FILES = {"notes.txt": "mine", "versions/plot.png": "mine", "artifacts/2/vm/later.txt": "mine"}
+
+
+class KillError(Exception):
+    pass
+
+
+def stage_result(sweep_directory, epoch, text):
+    names = ("summary.json", "inputs.json", "versions/000001.json", "artifacts/1/vm/log.txt")
+    files = dict.fromkeys(names, text)
+    source = write_files(sweep_directory / f"local-{epoch}", files)
+    directory = results.create_epoch_directory(sweep_directory, Lease("job", "a", epoch))
+    results.stage_result(source, directory)
+    return Published("a", "job", epoch), files
+
+
+def finish_installation(sweep_directory, result):
+    results.install_result(sweep_directory, result)
+    results.remove_superseded_files(sweep_directory, result)
+
+
+def read_files(directory):
+    paths = filter(Path.is_file, directory.rglob("*"))
+    return {str(path.relative_to(directory)): path.read_text() for path in paths}
+
+
+@pytest.mark.parametrize("has_former_job", [False, True])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_installer_may_stop_before_any_rename(tmp_path, monkeypatch, has_former_job, is_killed):
+    """Meanwhile another completes its installation, and that of a later result."""
+    rename, user_files = os.rename, USER_FILES if has_former_job else {}
+
+    def stop_at_rename(directory, index):
+        for name in (".orbitsplit-leases", "jobs"):
+            (directory / name).mkdir(parents=True)
+        if has_former_job:
+            write_files(directory / "jobs/job", {"versions/000009.json": "old", **user_files})
+        first, first_files = stage_result(directory, 1, "first")
+        counter, expected = itertools.count(), []
+
+        def rename_late(source, target):
+            if next(counter) == index:
+                finish_installation(directory, first)
+                assert read_files(directory / "jobs/job") == first_files | user_files
+                second, second_files = stage_result(directory, 2, "second")
+                finish_installation(directory, second)
+                expected.append(second_files)
+                if is_killed:
+                    raise KillError
+            rename(source, target)
+
+        monkeypatch.setattr(os, "rename", rename_late)
+        try:
+            finish_installation(directory, first)
+        except KillError:
+            finish_installation(directory, first)
+        assert read_files(directory / "jobs/job") == [first_files, *expected][-1] | user_files
+        assert set(read_files(directory / ".orbitsplit-leases").values()) == {""}
+        return bool(expected)
+
+    is_stopped = (stop_at_rename(tmp_path / str(index), index) for index in itertools.count())
+    assert sum(itertools.takewhile(bool, is_stopped)) == 2 + len(user_files)
+
+
+def test_target_of_a_linked_job_is_not_deleted(tmp_path):
+    files = {"summary.json": "old", "notes.txt": "mine"}
+    for name in (".orbitsplit-leases", "jobs"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "jobs/job").symlink_to(write_files(tmp_path / "elsewhere", files))
+    result, new_files = stage_result(tmp_path, 1, "new")
+    finish_installation(tmp_path, result)
+    assert read_files(tmp_path / "elsewhere") == files
+    assert read_files(tmp_path / "jobs/job") == new_files

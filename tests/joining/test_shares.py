@@ -1,0 +1,43 @@
+"""Commands divide the jobs by their cores, in whichever order they claim."""
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from orbitsplit.experiment.joining.shares import Load, count_claimable_jobs, should_hand_over
+
+
+def claim_greedily(loads, job_count):
+    for index, load in enumerate(loads):
+        count = count_claimable_jobs(load, loads[:index] + loads[index + 1 :], job_count)
+        loads[index] = load._replace(job_count=load.job_count + count)
+    return [load.job_count for load in loads]
+
+
+@given(st.lists(st.integers(1, 64), min_size=1, max_size=8), st.integers(1, 200))
+def test_all_jobs_are_claimed_and_none_would_be_better_on_another_command(core_counts, job_count):
+    counts = claim_greedily([Load(count, 0) for count in core_counts], job_count)
+    assert sum(counts) == job_count
+    for count, core_count in zip(counts, core_counts, strict=True):
+        least_load = min(
+            (other + 1) / cores for other, cores in zip(counts, core_counts, strict=True)
+        )
+        assert count == 1 or count / core_count <= least_load + 1e-6
+
+
+def test_equal_commands_differ_by_at_most_one_job():
+    for job_count in range(1, 40):
+        counts = claim_greedily([Load(8, 0)] * 6, job_count)
+        assert max(counts) - min(counts) <= 1
+
+
+def test_share_of_a_command_without_room_is_not_reserved():
+    assert count_claimable_jobs(Load(8, 0), [Load(8, 1, has_room=False)], 10) == 9
+
+
+def test_job_is_handed_over_only_to_a_command_with_half_the_load():
+    assert should_hand_over(Load(8, 2), [Load(8, 0)])
+    assert should_hand_over(Load(8, 8), [Load(8, 3)])
+    assert not should_hand_over(Load(8, 1), [Load(64, 0)])
+    assert not should_hand_over(Load(8, 5), [Load(8, 3)])
+    assert not should_hand_over(Load(8, 8), [Load(8, 0, has_room=False)])
+    assert not should_hand_over(Load(64, 4), [Load(2, 0)])
