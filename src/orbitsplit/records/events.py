@@ -290,12 +290,22 @@ class BufferChanged(Row, tag=48):
 
 
 class TransmissionLost(Row, tag=45):
-    """A ground link lost a message or a chunk, whose bytes took from `time_us` to `end_us`."""
+    """A link of a relay or a carrier lost a message or a chunk, which took until `end_us`."""
 
     end_us: int
     source_node: int
     destination_node: int
     kind: str  # as in `Transmission`
+
+
+class ContactFailed(Row, tag=49):
+    """With carriers, a node first used a planned contact that is closed from `start_us` to `end_us`."""
+
+    start_us: int
+    end_us: int
+    source_node: int
+    destination_node: int
+    kbit_s: float
 
 
 class SensorAvailability(Row, tag=46):

@@ -75,6 +75,7 @@ EVENT_NAMES: dict[type[Row], str] = {
     events.DiskChanged: "disk_changed",
     events.DiskListed: "disk_listed",
     events.TransmissionLost: "transmission_lost",
+    events.ContactFailed: "contact_failed",
     events.SensorAvailability: "sensors_available",
     events.StepDelayed: "step_delayed",
     events.TrainingComputed: "training_computed",
@@ -272,6 +273,7 @@ class _RowFormatter:
             "destination_node": ("destination", run.node_table.format_name),
             "pass_end_us": ("sets_at_s", _convert_time),
             "busy_us": ("busy_s", to_seconds),
+            "start_us": ("start_s", to_seconds),
             "end_us": ("end_s", _convert_time),
             # As numbers, 64-bit values would be rounded by JavaScript and jq.
             "checksums": ("checksums", lambda items: [f"{item:016x}" for item in items]),

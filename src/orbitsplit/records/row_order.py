@@ -21,14 +21,15 @@ from orbitsplit.records.row_tables import (
 )
 
 _DISK_TYPES = (events.DiskChanged, events.DiskListed, events.BufferChanged)
-FLEET_LINK_TYPES = (*_DISK_TYPES, events.TransmissionLost)
+_LOSS_TYPES = (events.TransmissionLost, events.ContactFailed)
+FLEET_LINK_TYPES = (*_DISK_TYPES, *_LOSS_TYPES)
 
 
 def sort_fleet_rows(rows: Iterable[Row]) -> list[Row]:
     """At one time, the events come first, then the disks' rows by node, and then the losses by link."""
 
     def get_key(row: Row) -> tuple[int, ...]:
-        if isinstance(row, events.TransmissionLost):
+        if isinstance(row, _LOSS_TYPES):
             return row.time_us, 2, row.source_node, row.destination_node
         return (row.time_us, 1, row.satellite) if isinstance(row, _DISK_TYPES) else (row.time_us, 0)
 

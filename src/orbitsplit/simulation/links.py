@@ -28,6 +28,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from orbitsplit.contacts.rows import Contact
 from orbitsplit.protocol.messages import (
     BULK_KINDS,
     LOGGED_KINDS,
@@ -41,7 +42,7 @@ from orbitsplit.protocol.messages import (
     measure_message,
 )
 from orbitsplit.protocol.policies import create_generator
-from orbitsplit.records.events import Row, Transmission, TransmissionLost
+from orbitsplit.records.events import ContactFailed, Row, Transmission, TransmissionLost
 from orbitsplit.scenario.sections.network import ROUTER_TIERS
 from orbitsplit.simulation.channel import Channel, Completion, Transfer
 from orbitsplit.simulation.conditions import RUNNING, Conditions
@@ -168,6 +169,7 @@ class SatelliteLinks(Links):
         self._is_perfect = all(quality == PERFECT_QUALITY for quality in qualities)
         self._poll_period = (-1, 0)  # the index of a pass window, and the period in it
         self._has_contact_faults = links.has_contact_faults()
+        self._failed_ends_us: dict[tuple[int, int], int] = {}  # by link, of the last logged contact
         self._segment_us = world.timing.pass_window_us // SEGMENTS_PER_PASS_WINDOW
         self._next_split_us = NEVER_US  # of the segments on slowed uplinks
 
@@ -446,6 +448,8 @@ class SatelliteLinks(Links):
         if contact is None or not factor:
             return None
         close_us = plan.get_real_end_us(contact) if self._has_contact_faults else contact.end_us
+        if close_us < contact.end_us and self._node_table.has_carriers:
+            self._log_failed_contact(time_us, contact, close_us)
         if close_us <= time_us:
             return None
         return Transfer(
@@ -461,9 +465,17 @@ class SatelliteLinks(Links):
             contact.delay_us,
         )
 
+    def _log_failed_contact(self, time_us: int, contact: Contact, close_us: int) -> None:
+        link = contact.source, contact.destination
+        if self._failed_ends_us.get(link) != contact.end_us:
+            self._failed_ends_us[link] = contact.end_us
+            self.log.append(ContactFailed(time_us, close_us, contact.end_us, *link, contact.kbit_s))
+
     def _log_loss(self, transfer: Transfer, end_us: int, byte_count: int) -> None:
         source, destination = transfer.source, transfer.destination
-        if not self._node_table.is_crosslink(source, destination):
+        node_table = self._node_table
+        is_carried = node_table.has_carriers and not node_table.is_terrestrial(source, destination)
+        if is_carried or not node_table.is_crosslink(source, destination):
             start_us = max(end_us - compute_transmission_us(byte_count, transfer.link_kbit_s), 0)
             self.log.append(TransmissionLost(start_us, end_us, source, destination, transfer.kind))
 
