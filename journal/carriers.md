@@ -18,15 +18,7 @@ Five servers run the replica, election, aggregator and archive code unchanged. S
 | Let a carrier refuse stale work | Another copy may have been merged. It forwards the header instead. |
 | Several outstanding contributions for each relay | A later one can overtake and supersede the first. Not built; a model of two stations gave 136 merges a day with it, against 49. |
 
-## The bound in `verify`
-
-`verify/carriers/` shares only the table search with the protocol. It builds U and D from `contacts.csv`, less the contacts that
-faults removed. Two of its rules came from seeds whose runs were correct:
-
-- A pass portion is at least the relay's own whole transfer, because a carrier books space for that.
-- Each pass of a satellite that is down starts the bound again, because the relay learns of that only by trying.
-
-Any router's fault starts every relay's bound again, which is coarser than a fault on the route in use. The logs do not name that route.
+The bound in `verify` has [its own entry](carried-verdict.md).
 
 ## Wrong guesses
 

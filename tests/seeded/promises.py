@@ -44,10 +44,9 @@ def find_timed_violations(run_directory, start_us, end_us):
     records.scenario = replace(records.scenario, links=replace(links, impairments=impairments))
     checks = {promise: Check(promise, promise) for promise in (*TIMED_PROMISES, "F2")}
     for promise, check_promise in TIMED_PROMISES.items():
-        if promise == "F1" and records.node_table.has_ground_core:
-            check_carriers(records, checks)
-        else:
-            check_promise(records, checks[promise])
+        check_promise(records, checks[promise])
+    if records.node_table.has_carriers:
+        check_carriers(records, checks)
     for promise in TIMED_PROMISES:
         check = checks[promise]
         yield from (f"{promise}: {text}" for text in check.violations + check.unconfirmed)

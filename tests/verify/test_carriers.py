@@ -1,5 +1,7 @@
 """The checks of a job with carriers report planted defects."""
 
+import contextlib
+
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ground_scenario, create_trial
 from tests.seeded.promises import ViolationError
@@ -10,10 +12,10 @@ from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.protocol.custody.relay import CarriedRelay
 from orbitsplit.units import SECOND_US
 from orbitsplit.verify import verify_run
-from orbitsplit.verify.carriers import resources
 
 DURATION_S = 30 * WINDOW_S
 STALL_US = (10 * WINDOW_S * SECOND_US, 22 * WINDOW_S * SECOND_US)
+LONG_STALL_END_US = 34 * WINDOW_S * SECOND_US
 
 
 def run_trial(directory, overrides=(), crosslinks="none"):
@@ -22,14 +24,14 @@ def run_trial(directory, overrides=(), crosslinks="none"):
     return verify_run(directory / "run")
 
 
-def postpone_method(monkeypatch, owner, name, is_affected=lambda instance: True):
-    """Calls during `STALL_US` run at its end."""
+def postpone_method(monkeypatch, owner, name, is_affected=lambda _: True, end_us=STALL_US[1]):
+    """Calls from the start of `STALL_US` on run at `end_us`."""
     method = getattr(owner, name)
 
     def run_later(instance, *arguments):
         context = instance._context
-        if STALL_US[0] <= context.now_us < STALL_US[1] and is_affected(instance, *arguments):
-            context.set_timer(lambda: method(instance, *arguments), STALL_US[1])
+        if STALL_US[0] <= context.now_us < end_us and is_affected(instance, *arguments):
+            context.set_timer(lambda: method(instance, *arguments), end_us)
         else:
             method(instance, *arguments)
 
@@ -86,12 +88,56 @@ def test_earlier_fault_does_not_excuse_a_stall(tmp_path, monkeypatch):
         run_trial(tmp_path, {"faults": [fault]})
 
 
-def test_delay_without_a_bound_is_listed_as_not_checked(tmp_path, monkeypatch):
-    postpone_method(monkeypatch, Forwarder, "_forward_bundles")
-    fault = {"kind": "link_outage", "targets": ["station-1"], "at_s": 0, "rate_factor": 0.5}
-    check = run_trial(tmp_path, {"faults": [fault]}).get_check("P4")
-    assert check.result == "partial"
-    assert "delays beyond their bounds" in check.omissions[0]
+def create_fault(kind, target, at_s=0, **settings):
+    return {"faults": [{"kind": kind, "targets": [target], "at_s": at_s} | settings]}
+
+
+CONDITIONS = {
+    "failure_setting": {"links.contact_failure_fraction": 1e-9},
+    "failed_contacts": {"links.contact_failure_fraction": 0.05},
+    "early_ends": {"links.contact_early_end_fraction": 0.1},
+    "lossy_links": {"links.loss_fraction": 0.05},
+    "late_messages": {
+        "links.impairments": [{"tier": "relay", "late_fraction": 1e-9, "late_delay_s": 3000}]
+    },
+    "slowed_station": create_fault("link_outage", "station-1", rate_factor=0.5),
+    "slowed_satellites": create_fault("link_outage", "satellite-2", rate_factor=0.01),
+    "slowed_relay": create_fault("link_outage", "relay-1", rate_factor=0.5),
+    "lost_satellite": create_fault("crash", "satellite-2"),
+    "lost_station": create_fault("crash", "station-1"),
+    "replica_restarts": create_fault("pause", "replica", 5, duration_s=1, every_s=WINDOW_S),
+    "small_buffers": {"constellation.buffer_bytes": 2500},
+}
+
+
+@pytest.mark.parametrize("crosslinks", ["none", "ring"])
+@pytest.mark.parametrize("condition", CONDITIONS)
+def test_no_condition_excuses_a_stall(tmp_path, monkeypatch, crosslinks, condition):
+    for name in ("control", "stall"):
+        (tmp_path / name).mkdir()
+    control = run_trial(tmp_path / "control", CONDITIONS[condition], crosslinks)
+    assert control.get_check("P4").result == "kept"
+    postpone_method(monkeypatch, Forwarder, "_forward_bundles", end_us=LONG_STALL_END_US)
+    with pytest.raises(ViolationError, match=r"rule 5: .* had no outcome"):
+        run_trial(tmp_path / "stall", CONDITIONS[condition], crosslinks)
+
+
+@pytest.mark.parametrize(("victim", "is_excused"), [("satellite-5", True), ("satellite-2", False)])
+def test_only_a_crash_on_the_route_starts_the_bound_again(
+    tmp_path, monkeypatch, victim, is_excused
+):
+    """Satellite 5 withholds the payloads of window 11 from one station pass."""
+    end_us = 15 * WINDOW_S * SECOND_US
+    postpone_method(monkeypatch, Forwarder, "_forward_bundles", end_us=end_us)
+    settings = create_fault("crash", victim, 11.9 * WINDOW_S, duration_s=1, disk="empty")
+    with contextlib.nullcontext() if is_excused else pytest.raises(ViolationError, match="rule 5"):
+        run_trial(tmp_path, settings)
+
+
+def test_stall_is_reported_if_an_upload_spans_passes(tmp_path, monkeypatch):
+    postpone_method(monkeypatch, Forwarder, "_forward_bundles", end_us=LONG_STALL_END_US)
+    with pytest.raises(ViolationError, match=r"rule 5: .* had no outcome"):
+        run_trial(tmp_path, {"links.satellite_uplink_kbit_s": 0.2})
 
 
 def test_exceeded_buffer_is_reported(tmp_path, monkeypatch):
@@ -114,8 +160,7 @@ def test_exceeded_antenna_count_is_reported(tmp_path, monkeypatch, is_planted):
         create_trial(scenario, 600).run()
 
 
-def test_relay_that_is_always_stale_is_reported(tmp_path, monkeypatch):
-    monkeypatch.setattr(resources, "DAY_US", 10 * WINDOW_S * SECOND_US)
+def test_relay_that_is_always_stale_is_reported(tmp_path):
     sensors = tmp_path / "sensors.csv"
     sensors.write_text("sensor,sensor_step_s\n0,100\n1,100\n2,100\n")
     settings = {
@@ -123,5 +168,5 @@ def test_relay_that_is_always_stale_is_reported(tmp_path, monkeypatch):
         "round.max_staleness_versions": 0,
         "round.step_timeout_s": 200,
     }
-    with pytest.raises(ViolationError, match=r"relay-0 had all \d+ contributions .* as stale"):
+    with pytest.raises(ViolationError, match="F2: relay-0 had contact, but was in no version"):
         run_trial(tmp_path, settings, "ring")

@@ -280,13 +280,6 @@ class CarrierRoutes:
         return join_adjacent(merge_overlapping(rows)) if len(rows) else rows
 
 
-def search_costs(hops: NDArray[np.int64], stations: range, step_count: int) -> Costs:
-    """Return by carrier and step the cost of the earliest arrival at one of `stations`."""
-    is_sink = np.zeros((stations.stop, step_count), bool)
-    is_sink[stations.start :] = True
-    return search_sink_costs(hops, is_sink)
-
-
 def search_sink_costs(hops: NDArray[np.int64], is_sink: Mask) -> Costs:
     """Return by carrier and step the cost of the earliest arrival at a cell of `is_sink`.
 

@@ -58,6 +58,11 @@ class RelayAvailability:
                 result_us = min(result_us, end_us)
         return result_us
 
+    def add_usable_time(self, time_us: int, duration_us: int) -> int:
+        """Return when a training could have started for `duration_us` since `time_us`, or later."""
+        usable = merge_intervals(item[:2] for item in self._opportunities)
+        return min(add_running_time(invert_intervals(usable), time_us, duration_us), NEVER_US)
+
     def compute_results_s(self, times_s: FloatArray, min_durations_s: FloatArray) -> FloatArray:
         """Like `find_result_us` for the ascending `times_s`, but without the delays."""
         columns = np.array(self._opportunities, float).reshape(-1, 3).T / SECOND_US

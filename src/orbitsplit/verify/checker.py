@@ -120,10 +120,10 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
         work.outcomes.report_totals(records, records.contacts, checks["P5"])
         work.steps.report_outcomes(checks["P5"])
         link_byte_counts = check_budgets(records, checks["F2"])
-        if records.node_table.has_ground_core:
+        check_handoffs(records, checks["F1"])
+        if records.node_table.has_carriers:
             check_carriers(records, checks)
         else:
-            check_handoffs(records, checks["F1"])
             check_inclusion_waits(records, checks["F2"])
         check_depletions(records, checks["P4"], checks["F2"])
         checks["F3"].add_findings(work.checks["F3"])

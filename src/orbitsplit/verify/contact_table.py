@@ -81,7 +81,8 @@ class ContactTable:
         """Return None if no crosslink has a rate."""
         counts = Counter[float]()
         for rows in self._table.iterate_blocks():
-            is_crosslink = self._node_table.is_crosslink(rows["source"], rows["destination"])
+            is_router = self._node_table.is_packet_router
+            is_crosslink = is_router(rows["source"]) & is_router(rows["destination"])
             count_values(
                 counts, _join_rows(rows.compress(is_crosslink & (rows["kbit_s"] > 0))).kbit_s
             )

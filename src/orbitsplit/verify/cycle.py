@@ -40,13 +40,13 @@ def compute_cycle_costs(
     )
 
 
-def compute_loss_factor(scenario: Scenario, region_name: str) -> float:
-    """Return how often the ground links of a region send each byte, on average."""
+def compute_loss_factor(scenario: Scenario, region_name: str, tier: str = "relay") -> float:
+    """Return how often the links of `tier` in a region send each byte, on average."""
     links = scenario.links
     fractions = [
         entry.loss_fraction
         for entry in links.impairments
-        if entry.tier == "relay"
+        if entry.tier == tier
         and (entry.region is None or normalize_name(entry.region) == normalize_name(region_name))
     ]
     fraction = fractions[-1] if fractions else None

@@ -66,6 +66,21 @@ def measure_cycle_costs(records: RunRecords, update_byte_count: int) -> CycleCos
     )
 
 
+def list_relay_outages(records: RunRecords) -> list[Interval]:
+    """Return the periods in which faults leave fewer than half of the relays able to use contacts."""
+    node_table, faults = records.node_table, records.faults
+    operable = []  # relay, start_us and end_us
+    for relay in range(node_table.relay_count):
+        outages = merge_intervals(
+            (fault.time_us, fault.end_us)
+            for fault in faults.list_node_faults(node_table.get_relay_node(relay))
+            if is_disconnecting(fault)
+        )
+        operable += [(relay, *period) for period in invert_intervals(outages)]
+    relays, starts_us, ends_us = np.array(operable, np.int64).reshape(-1, 3).T
+    return invert_intervals(intersect_majority(relays, starts_us, ends_us, node_table.relay_count))
+
+
 class Deadlines:
     """The deadlines of the waits within `period`, under `log_gaps` and any exemptions.
 
@@ -330,20 +345,7 @@ class Deadlines:
 
     @cached_property
     def _relay_outages(self) -> list[Interval]:
-        """The periods in which faults leave fewer than half of the relays able to use contacts."""
-        node_table, faults = self._records.node_table, self._records.faults
-        operable = []  # relay, start_us and end_us
-        for relay in range(node_table.relay_count):
-            outages = merge_intervals(
-                (fault.time_us, fault.end_us)
-                for fault in faults.list_node_faults(node_table.get_relay_node(relay))
-                if is_disconnecting(fault)
-            )
-            operable += [(relay, *period) for period in invert_intervals(outages)]
-        relays, starts_us, ends_us = np.array(operable, np.int64).reshape(-1, 3).T
-        return invert_intervals(
-            intersect_majority(relays, starts_us, ends_us, node_table.relay_count)
-        )
+        return list_relay_outages(self._records)
 
     @cached_property
     def _diverged_relays(self) -> set[int]:

@@ -89,7 +89,7 @@ def _sample_partitions(
             for satellites in (live, quorum_side)
         )
         is_separated = not quorum_side or (
-            not records.node_table.has_ground_core
+            not records.node_table.has_carriers
             and served_count < covered_count
             and 2 * served_count < relay_count
         )

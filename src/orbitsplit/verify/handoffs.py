@@ -35,11 +35,17 @@ _PLANNED_CAUSES = ("handoff", "rotation")
 
 def check_handoffs(records: RunRecords, check: Check) -> None:
     terms = records.get_rows(events.TermStarted)
+    takeover_count = sum(term.cause == "takeover" for term in terms)
     if not terms and records.latest_version > 0:
         check.add_finding(
             "events.log records no term, although versions were committed",
             records.interruptions.has_gap(0, 0),
         )
+    if records.node_table.has_ground_core:
+        check.applies = False
+        check.notes.append(f"a server does not set; {takeover_count} takeovers")
+        check.measures["takeover_count"] = takeover_count
+        return
     _check_transmissions(records, check)
     failed_count = _check_offers(records, check)
     offers = records.get_rows(events.HandoffStarted)
@@ -80,7 +86,6 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
                     f"held the round; {outcome or 'no other term began'}",
                     find_exemption(records, term, term_offers, certain_until_us) is not None,
                 )
-    takeover_count = sum(term.cause == "takeover" for term in terms)
     min_margin_s = to_seconds(min(margins_us)) if margins_us else None
     mechanism = "handoff" if records.scenario.round.handoff else "rotation"
     timely_counts.setdefault(mechanism, 0)

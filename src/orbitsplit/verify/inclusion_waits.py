@@ -36,7 +36,7 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
-from orbitsplit.verify.links import FloatArray
+from orbitsplit.verify.links import FloatArray, IntArray
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.trainings import Training
@@ -72,6 +72,18 @@ def check_inclusion_waits(records: RunRecords, check: Check) -> None:
             check.notes.append("no wait has a bound under this admission policy or commit rule")
 
 
+def iterate_wait_edges_us(records: RunRecords, period: Interval) -> Iterator[IntArray]:
+    """Yield for each relay the times in the closed `period` at which one wait ends and one begins."""
+    starts_us: defaultdict[int, array[int]] = defaultdict(partial(array, "q"))
+    for relay, version, _ in records.iterate_inclusions(records.latest_version):
+        starts_us[relay].append(records.commit_times_us[version])
+    for refusal in records.work.outcomes.invalid_results:
+        starts_us[refusal.relay].append(refusal.time_us)
+    for relay in range(records.node_table.relay_count):
+        edges_us = np.unique([*period, *records.faults.cold_starts_us, *starts_us[relay]])
+        yield edges_us[(period[0] <= edges_us) & (edges_us <= period[1])]
+
+
 class _WaitChecker:
     def __init__(self, records: RunRecords, contacts: ContactTable, phase: Scenario) -> None:
         self._records = records
@@ -94,10 +106,10 @@ class _WaitChecker:
             proven |= certain
         for wait, deadline_us in sorted(proven.items()):
             check.add_finding(
-                _describe_wait(wait, deadline_us), records.interruptions.has_relay_gap(*wait)
+                describe_wait(*wait, deadline_us), records.interruptions.has_relay_gap(*wait)
             )
         check.omissions += describe_unlogged_findings(
-            [_describe_wait(wait, assumed[wait]) for wait in sorted(assumed) if wait not in proven]
+            [describe_wait(*wait, assumed[wait]) for wait in sorted(assumed) if wait not in proven]
         )
 
     def _judge_waits(
@@ -121,24 +133,11 @@ class _WaitChecker:
 
     def _iterate_long_waits(self, period: Interval) -> Iterator[_Wait]:
         """Yield those that hold enough commits to be late."""
-        records, (first_us, last_us) = self._records, period
-        starts_us, commits_us = self._list_wait_starts_us(), np.array(self._commits_us)
-        for relay in range(records.node_table.relay_count):
-            edges_us = np.unique([*period, *records.faults.cold_starts_us, *starts_us[relay]])
-            edges_us = edges_us[(first_us <= edges_us) & (edges_us <= last_us)]
+        commits_us = np.array(self._commits_us)
+        for relay, edges_us in enumerate(iterate_wait_edges_us(self._records, period)):
             commit_counts = np.diff(np.searchsorted(commits_us, edges_us))
             for index in np.flatnonzero(commit_counts >= ATTEMPT_COUNT * self._version_count):
                 yield _Wait(relay, int(edges_us[index]), int(edges_us[index + 1]))
-
-    def _list_wait_starts_us(self) -> "defaultdict[int, array[int]]":
-        """Return by relay its inclusions, and its results that could not be merged."""
-        records = self._records
-        starts_us: defaultdict[int, array[int]] = defaultdict(partial(array, "q"))
-        for relay, version, _ in records.iterate_inclusions(records.latest_version):
-            starts_us[relay].append(records.commit_times_us[version])
-        for refusal in records.work.outcomes.invalid_results:
-            starts_us[refusal.relay].append(refusal.time_us)
-        return starts_us
 
     def _iterate_late_waits(
         self,
@@ -266,9 +265,9 @@ def _add_training(
     return sensors.compute_results_s(times_s, durations_s)
 
 
-def _describe_wait(wait: _Wait, deadline_us: int) -> str:
+def describe_wait(relay: int, start_us: int, end_us: int, deadline_us: int) -> str:
     return (
-        f"relay-{wait.relay} had contact, but was in no version from "
-        f"{format_time(wait.start_us)} to {format_time(wait.end_us)}; the bound on its "
+        f"relay-{relay} had contact, but was in no version from "
+        f"{format_time(start_us)} to {format_time(end_us)}; the bound on its "
         f"wait ended at {format_time(deadline_us)}"
     )

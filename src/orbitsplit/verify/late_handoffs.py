@@ -210,7 +210,7 @@ def has_fault_intervened(
         first_us = max(fault.time_us, since_us)
         sides = [victims]
         if fault.kind == "partition":  # It matters only with involved satellites on both sides.
-            sides.append(set(records.node_table.routers) - victims)
+            sides.append(set(records.node_table.packet_routers) - victims)
         if all(
             side & parties
             or any(records.roles.is_involved(node, first_us, end_us) for node in side)

@@ -27,6 +27,8 @@ class Transmissions:
     end_us: IntArray
     byte_count: FloatArray
     is_round_traffic: BoolArray  # anything but control messages and archive copies
+    is_upload: BoolArray
+    is_version: BoolArray
 
     def select_rows(self, selection: BoolArray) -> "Transmissions":
         return Transmissions(*(column[selection] for column in vars(self).values()))
@@ -50,7 +52,9 @@ class Contacts:
         return self.select_rows(slice(first, end))
 
     def select_crosslinks(self, node_table: NodeTable) -> "Contacts":
-        return self.select_rows(node_table.is_crosslink(self.source, self.destination))
+        """Return the links that can carry the quorum's packets."""
+        is_router = node_table.is_packet_router
+        return self.select_rows(is_router(self.source) & is_router(self.destination))
 
     def select_uplinks(self, node_table: NodeTable) -> "Contacts":
         return self.select_rows(node_table.is_relay(self.source))
@@ -93,11 +97,14 @@ def count_hops(neighbors: Neighbors, origin: int) -> dict[int, int]:
 def collect_transmissions(table: RowTable[Transmission]) -> Transmissions:
     kinds = table.list_distinct_values("kind")
     is_round_kind = np.array([kind not in ("control", "archive") for kind in kinds], np.bool_)
+    names, kind_indices = np.array(kinds, np.str_), table.get_column("kind")
     return Transmissions(
         source=table.get_column("source_node").astype(np.int64),
         destination=table.get_column("destination_node").astype(np.int64),
         start_us=table.get_column("time_us"),
         end_us=table.get_column("end_us"),
         byte_count=table.get_column("byte_count"),
-        is_round_traffic=is_round_kind[table.get_column("kind")],
+        is_round_traffic=is_round_kind[kind_indices],
+        is_upload=(names == "upload")[kind_indices],
+        is_version=(names == "version")[kind_indices],
     )

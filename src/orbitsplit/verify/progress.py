@@ -32,7 +32,7 @@ def check_progress(records: RunRecords, check: Check) -> None:
         if start_us := records.facts.contacts_start_us:
             check.omissions.append(f"deadlines {describe_earlier_contacts(start_us)}")
         check_pass_window(records, check, contacts)
-        if not records.node_table.has_ground_core:  # `carriers/` has those rules.
+        if not records.node_table.has_carriers:  # `carriers/` has those rules.
             rules = _RuleChecker(records, contacts, check)
             if records.scenario.round.commit_deadline:
                 rules.check_commit_gaps()

@@ -65,7 +65,7 @@ class RunRecords(RunIndex):
         """Of the longest route from the best connected satellite at the job's start."""
         assert self.contacts is not None
         crosslinks = self.contacts.select_overlapping(0, 0).select_crosslinks(self.node_table)
-        neighbors = crosslinks.list_neighbors(0, self.node_table.routers)
+        neighbors = crosslinks.list_neighbors(0, self.node_table.packet_routers)
         origin = max(neighbors, key=lambda satellite: len(neighbors[satellite]))
         return max(1, *count_hops(neighbors, origin).values())
 

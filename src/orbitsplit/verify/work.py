@@ -40,7 +40,7 @@ class Work:
             else None
         )
         self.trainings = Trainings(window)
-        self.relay_times = RelayTimes(window) if records.node_table.has_ground_core else None
+        self.relay_times = RelayTimes(window) if records.node_table.has_carriers else None
         self.paid_bytes = PaidBytes(window)
         self.traffic = SensorTraffic(records.run, window.get_table, find_cost_end_us(records))
         self.battery_traffic = (  # It includes the drain's.

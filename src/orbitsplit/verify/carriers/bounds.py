@@ -1,253 +1,221 @@
-"""U and D: earliest arrivals between a relay and the core, over the contacts that faults left.
+"""U and D: earliest arrivals between a relay and the core, over the links that faults left.
 
-Each hop is charged one transfer for every relay that can share it, plus W/16. If that takes over
-W/2, or if a buffer cannot hold a payload of each relay, the bytes go in equal *portions*, each of
-which starts when the previous one has arrived. Times are floats, and infinite beyond the contacts.
+Each hop is charged one transfer for every relay that can share it, plus W/16, and the greater of
+its mean and its real losses. If a buffer cannot hold a payload of each relay, the bytes go in equal
+*portions*, each of which starts when the previous one has arrived. Where a transfer takes over W/2,
+the bound is the earliest of several ways: whole, in portions, or in *parts* over the relay's passes.
+Times are floats, and infinite beyond the contacts.
 """
 
+import functools
 import math
 from functools import cached_property
 
 import numpy as np
 
-from orbitsplit.contacts.carrier_routes import COST_PER_STEP, UNREACHABLE, search_costs
-from orbitsplit.contacts.rows import (
-    CONTACT_DTYPE,
-    Rows,
-    create_rows,
-    merge_overlapping,
-    select_rows,
-    subtract_contacts,
-)
+from orbitsplit.contacts.rows import Rows, select_crosslinks, select_rows
+from orbitsplit.scenario.sections.network import ROUTER_TIERS
 from orbitsplit.units import to_microseconds
+from orbitsplit.verify.carriers.core import Core
+from orbitsplit.verify.carriers.relay_hop import RelayHop, find_minimum_from
+from orbitsplit.verify.carriers.remaining_links import LinkLosses, index_router_tiers
+from orbitsplit.verify.carriers.route_table import RouteTable, create_grid, expand_counts
 from orbitsplit.verify.cycle import ROUND_TRIP_BYTE_COUNT, compute_loss_factor
-from orbitsplit.verify.links import Contacts, FloatArray, IntArray
+from orbitsplit.verify.links import FloatArray, IntArray
 from orbitsplit.verify.run_records import RunRecords
 
-STEPS_PER_PASS_WINDOW = 64  # A carrier's hop ends at a multiple of the step.
-MAX_CELL_COUNT = 2**25  # of a table of carriers and steps; a larger job has longer steps
 STATUS_BYTES_PER_RELAY = 50
+MAX_SLOWED_SPLIT_COUNT = 32  # of a transfer over slowed links, into portions or parts
 
 
 class DeliveryBounds:
-    def __init__(self, records: RunRecords, contacts: Contacts) -> None:
-        self._records = records
-        self._node_table = node_table = records.node_table
-        self._rows = _remove_faults(records, contacts)
-        window_us, links = records.pass_window_us, records.scenario.links
-        end_us = records.end_us + window_us
-        self._step_us = max(
-            window_us // STEPS_PER_PASS_WINDOW,
-            end_us * len(node_table.carriers) // MAX_CELL_COUNT,
-            1,
+    def __init__(
+        self, records: RunRecords, core: Core, losses: LinkLosses, rows: Rows, has_crashes: bool
+    ) -> None:
+        """`rows` are those of `RemainingLinks`. With `has_crashes`, routers lose what they hold."""
+        self._records, self._core, self._losses = records, core, losses
+        self._rows, self._has_crashes = rows, has_crashes
+        self._node_table = records.node_table
+        self._grid = create_grid(records)
+        scenario = records.scenario
+        self._margin_us = _compute_margin_us(records, "relay")
+        # By the index in `ROUTER_TIERS`.
+        self._margins_us = np.array([_compute_margin_us(records, tier) for tier in ROUTER_TIERS])
+        self._loss_factors = np.array(
+            [compute_loss_factor(scenario, "", tier) for tier in ROUTER_TIERS]
         )
-        self._step_count = end_us // self._step_us + 1
-        delays_s = [
-            item.latency_s + item.late_delay_s * bool(item.late_fraction)
-            for item in links.impairments
-            if item.tier != "sensor"
-        ]
-        self._margin_us = window_us / 16 + 2 * to_microseconds(max(delays_s, default=0))
-        fractions = [
-            item.loss_fraction or 0 for item in links.impairments if item.tier == "crosslink"
-        ]
-        self._carrier_loss_factor = 1 / (1 - max([links.loss_fraction, *fractions]))
-        self._payload_byte_count = records.max_payload_byte_count + ROUND_TRIP_BYTE_COUNT
-        self._version_byte_count = records.facts.version_byte_count + ROUND_TRIP_BYTE_COUNT
-        self._relay_hops: dict[bool, tuple[Rows, FloatArray, FloatArray]] = {}
+        self._byte_counts = {  # by `is_upload`
+            True: records.max_payload_byte_count + ROUND_TRIP_BYTE_COUNT,
+            False: records.facts.version_byte_count + ROUND_TRIP_BYTE_COUNT,
+        }
+        byte_count = self._node_table.relay_count * records.max_payload_byte_count
+        self._buffer_count = math.ceil(byte_count / records.scenario.constellation.buffer_bytes)
+        self._get_table = functools.cache(self._search_table)
+        self._list_hops = functools.lru_cache(2)(self._build_hops)
 
-    def compute_upload_us(self, relay: int, ready_us: FloatArray, loss_us: float = 0) -> FloatArray:
-        """Return U. The relay's own hop takes `loss_us` more."""
-        rows, durations_us, portion_count = self._select_passes(relay, is_upload=True)
-        durations_us = durations_us + loss_us
-        for _ in range(portion_count):
-            # From a pass that has begun, or else from the start of the best later one.
-            finishes_us = rows["start_us"] + durations_us
-            first_us = np.where(
-                finishes_us <= rows["end_us"],
-                self._look_up(True, rows["destination"], finishes_us),
-                np.inf,
-            )
-            arrivals_us = _find_minimum_from(rows["start_us"], first_us, ready_us)
-            times, passes = _pair_with_open(
-                ready_us, rows["start_us"], rows["end_us"] - durations_us
-            )
-            finishes_us = ready_us[times] + durations_us[passes]
-            np.minimum.at(
-                arrivals_us, times, self._look_up(True, rows["destination"][passes], finishes_us)
-            )
-            ready_us = arrivals_us + self._compute_terrestrial_us(is_upload=True)
-        return ready_us
+    def compute_upload_us(self, relay: int, ready_us: FloatArray) -> FloatArray:
+        """Return U."""
+        arrivals_us = np.full(len(ready_us), np.inf)
+        for portion_count, hop in self._list_hops(relay, True):
+            times_us = ready_us
+            for _ in range(portion_count):
+                times_us = hop.find_arrivals_us(times_us)
+            arrivals_us = np.minimum(arrivals_us, times_us)
+        return arrivals_us
 
-    def compute_download_us(
-        self, relay: int, issued_us: FloatArray, loss_us: float = 0
-    ) -> FloatArray:
-        """Return D. The relay's own hop takes `loss_us` more."""
-        rows, durations_us, portion_count = self._select_passes(relay, is_upload=False)
-        durations_us = durations_us + loss_us
-        # Each pass is sampled at its start, and at each step while the transfer still fits.
-        last_us = np.minimum(rows["end_us"] - durations_us, self._step_count * self._step_us)
-        counts = np.ceil((last_us - rows["start_us"]) / self._step_us).clip(min=0).astype(np.int64)
-        passes, offsets = _expand_counts(counts)
-        starts_us = rows["start_us"][passes] + offsets * float(self._step_us)
-        statuses_us = self._look_up(False, rows["source"][passes], starts_us)
-        for _ in range(portion_count):
-            loaded_us = issued_us + self._compute_terrestrial_us(is_upload=False)
-            issued_us = _find_minimum_from(statuses_us, starts_us + durations_us[passes], loaded_us)
-        return issued_us
+    def compute_download_us(self, relay: int, issued_us: FloatArray) -> FloatArray:
+        """Return D."""
+        receptions_us = np.full(len(issued_us), np.inf)
+        for portion_count, hop in self._list_hops(relay, False):
+            times_us = issued_us
+            for _ in range(portion_count):
+                times_us = hop.find_receptions_us(times_us)
+            receptions_us = np.minimum(receptions_us, times_us)
+        return receptions_us
 
     def list_covered_starts(self, relay: int, times_us: FloatArray) -> FloatArray:
         """Return the first time from each of `times_us` on at which the relay has an uplink."""
-        rows = self._select_passes(relay, is_upload=True)[0]
-        first_us = _find_minimum_from(rows["end_us"] - 1, rows["start_us"] * 1.0, times_us)
+        rows = self._select_passes(relay, is_upload=True)
+        first_us = find_minimum_from(rows["end_us"] - 1, rows["start_us"] * 1.0, times_us)
         return np.maximum(first_us, times_us)
 
-    def _count_shared_bytes(self, is_upload: bool) -> float:
-        """Return what a hop between carriers is charged. One version serves all relays."""
-        relay_count = self._node_table.relay_count
-        status_byte_count = self._version_byte_count + relay_count * STATUS_BYTES_PER_RELAY
-        byte_count = relay_count * self._payload_byte_count if is_upload else status_byte_count
-        return byte_count * self._carrier_loss_factor
+    def _time_shared_transfers(self, rows: Rows, is_upload: bool) -> FloatArray:
+        """Return what each link between routers is charged. One version serves all relays."""
+        relay_count, byte_count = self._node_table.relay_count, self._byte_counts[is_upload]
+        status_byte_count = byte_count + relay_count * STATUS_BYTES_PER_RELAY
+        byte_count = relay_count * byte_count if is_upload else status_byte_count
+        durations_us: FloatArray = byte_count * 8000 / (rows["kbit_s"] * rows["rate_factor"])
+        return durations_us
 
-    def _compute_terrestrial_us(self, is_upload: bool) -> float:
-        links = self._records.scenario.links
-        transfer_us = self._count_shared_bytes(is_upload) * 8000 / links.terrestrial_kbit_s
-        return transfer_us + to_microseconds(links.terrestrial_latency_s) + self._margin_us
+    def _list_split_counts(self, rows: Rows, transfers_us: FloatArray) -> set[int]:
+        """Return 1, and the counts that bring the usual and the slowed transfers under W/2."""
+        counts, is_slowed = {1}, rows["rate_factor"] < 1
+        for selection, limit in ((~is_slowed, math.inf), (is_slowed, MAX_SLOWED_SPLIT_COUNT)):
+            if selection.any():
+                count = math.ceil(
+                    2 * np.median(transfers_us[selection]) / self._records.pass_window_us
+                )
+                counts.add(int(min(count, limit)))
+        return counts
 
     @cached_property
-    def _carrier_links(self) -> Rows:
-        rows, limit = self._rows, self._node_table.carriers.stop
-        return select_rows(rows, (rows["source"] < limit) & (rows["destination"] < limit))
+    def _portion_counts(self) -> dict[bool, set[int]]:
+        """By direction, the alternatives. Each tier of links between routers can need its own."""
+        rows, counts = select_crosslinks(self._rows, self._node_table), {}
+        for is_upload, far_end in ((True, "source"), (False, "destination")):
+            minimum = self._buffer_count if is_upload else 1
+            counts[is_upload] = {minimum}
+            used = select_rows(rows, self._node_table.is_forwarder(rows[far_end]))
+            tiers = index_router_tiers(self._node_table, used["source"], used["destination"])
+            for tier, loss_factor in enumerate(self._loss_factors):
+                own = select_rows(used, tiers == tier)
+                transfers_us = self._time_shared_transfers(own, is_upload) * loss_factor
+                counts[is_upload] |= {
+                    max(count, minimum) for count in self._list_split_counts(own, transfers_us)
+                }
+        return counts
+
+    def _search_table(self, is_upload: bool, portion_count: int) -> RouteTable:
+        records, node_table = self._records, self._node_table
+        table = RouteTable(records, self._grid, self._core, is_upload)
+        for fault in records.faults.faults if self._has_crashes else ():
+            for node in filter(node_table.is_router, fault.nodes if fault.kind == "crash" else ()):
+                table.add_crash(node, fault.time_us)
+        rows = select_crosslinks(self._rows, self._node_table)
+        transfers_us = self._time_shared_transfers(rows, is_upload) / portion_count
+        tiers = index_router_tiers(node_table, rows["source"], rows["destination"])
+        plain_us = transfers_us + self._margins_us[tiers]
+        mean_us = transfers_us * self._loss_factors[tiers] + self._margins_us[tiers]
+        owners = rows["source" if is_upload else "destination"]
+        lossy = [node for node in node_table.routers if self._losses.has_losses(node, is_upload)]
+        is_lossless = ~np.isin(owners, lossy)
+        table.add_links(select_rows(rows, is_lossless), mean_us[is_lossless])
+        for node in lossy:
+            own = np.flatnonzero(owners == node)
+            time_hops = functools.partial(self._time_hops, is_upload, plain_us[own], mean_us[own])
+            table.add_links(select_rows(rows, own), mean_us[own], time_hops)
+        table.search_routes()
+        return table
+
+    def _time_hops(
+        self,
+        is_upload: bool,
+        plain_us: FloatArray,
+        mean_us: FloatArray,
+        node: int,
+        links: IntArray,
+        times_us: FloatArray,
+    ) -> FloatArray:
+        sign = 1 if is_upload else -1
+        real_us = self._losses.add_losses(node, is_upload, times_us, plain_us[links], sign)
+        return np.maximum(real_us, mean_us[links])
 
     @cached_property
-    def _portion_counts(self) -> dict[bool, int]:
-        """By direction, the portions that the hops between carriers and their buffers need."""
-        rows, counts = self._carrier_links, {}
+    def _passes(self) -> dict[bool, tuple[Rows, IntArray]]:
+        """By direction, the relays' contacts in the order of their nodes, and those."""
+        passes, rows = {}, self._rows
         for is_upload, end in ((True, "source"), (False, "destination")):
-            kbit_s = rows["kbit_s"][self._node_table.is_satellite(rows[end])].min(initial=np.inf)
-            transfer_us = self._count_shared_bytes(is_upload) * 8000 / kbit_s
-            counts[is_upload] = max(math.ceil(transfer_us / (self._records.pass_window_us / 2)), 1)
-        byte_count = self._node_table.relay_count * self._records.max_payload_byte_count
-        buffer_count = math.ceil(byte_count / self._records.scenario.constellation.buffer_bytes)
-        return counts | {True: max(counts[True], buffer_count)}
+            own = select_rows(rows, self._node_table.is_relay(rows[end]))
+            own = select_rows(own, np.argsort(own[end], kind="stable"))
+            passes[is_upload] = own, own[end].copy()
+        return passes
 
-    @cached_property
-    def _costs(self) -> dict[bool, np.ndarray]:
-        """By direction, the result of `search_costs`. Downward, the steps go back from the last."""
-        rows, step_us, step_count, tables = self._carrier_links, self._step_us, self._step_count, {}
-        last_us = (step_count - 1) * step_us
-        for is_upload, senders, receivers, starts_us, ends_us in (
-            (True, rows["source"], rows["destination"], rows["start_us"], rows["end_us"]),
-            (
-                False,
-                rows["destination"],
-                rows["source"],
-                last_us - rows["end_us"],
-                last_us - rows["start_us"],
-            ),
-        ):
-            byte_count = self._count_shared_bytes(is_upload) / self._portion_counts[is_upload]
-            durations_us = byte_count * 8000 / rows["kbit_s"] + self._margin_us
-            delays = np.ceil(durations_us / step_us).astype(np.int64)
-            firsts = np.maximum(-(-starts_us // step_us), 0)
-            ends = np.minimum((ends_us - durations_us) // step_us + 1, step_count - delays)
-            hops = np.stack([senders, receivers, firsts, ends.astype(np.int64), delays], axis=1)
-            hops = hops[(firsts < ends) & self._node_table.is_satellite(senders)]
-            tables[is_upload] = search_costs(hops, self._node_table.stations, step_count)
-        return tables
+    def _select_passes(self, relay: int, is_upload: bool) -> Rows:
+        (rows, nodes), node = self._passes[is_upload], self._node_table.get_relay_node(relay)
+        return rows[slice(*np.searchsorted(nodes, [node, node + 1]))]
 
-    def _look_up(self, is_upload: bool, satellites: IntArray, times_us: FloatArray) -> FloatArray:
-        """Return the arrival at a station, or the time at which the newest status left one."""
-        step_us, last_step = self._step_us, self._step_count - 1
-        steps = np.ceil(times_us / step_us) if is_upload else last_step - times_us // step_us
-        costs = self._costs[is_upload][satellites, steps.clip(0, last_step).astype(np.int64)]
-        steps = np.where(costs == UNREACHABLE, np.inf, costs // COST_PER_STEP)
-        return (steps if is_upload else last_step - steps) * step_us
-
-    def _select_passes(self, relay: int, is_upload: bool) -> tuple[Rows, FloatArray, int]:
-        """Return the relay's contacts, the time of one portion on each, and the portions' count."""
-        records, facts = self._records, self._records.facts
-        if is_upload not in self._relay_hops:
-            self._relay_hops[is_upload] = self._charge_relay_hops(is_upload)
-        rows, transfers_us, own_us = self._relay_hops[is_upload]
-        node = self._node_table.get_relay_node(relay)
-        own = slice(
-            *np.searchsorted(rows["source" if is_upload else "destination"], [node, node + 1])
-        )
-        loss_factor = compute_loss_factor(
-            records.scenario, facts.region_names[facts.relay_regions[relay]]
-        )
-        transfers_us = transfers_us[own] * loss_factor
-        usual_us = np.median(transfers_us) if len(transfers_us) else 0
-        count = max(
-            math.ceil(usual_us / (records.pass_window_us / 2)), self._portion_counts[is_upload]
-        )
-        # A buffer's space is booked for as much of a payload as the pass can carry.
-        whole_us = (own_us[own] * loss_factor).clip(max=records.pass_window_us / 2)
-        return rows[own], np.maximum(transfers_us / count, whole_us) + self._margin_us, count
-
-    def _charge_relay_hops(self, is_upload: bool) -> tuple[Rows, FloatArray, FloatArray]:
-        """Return the contacts by relay, and on each the time of all sharers' transfers, and of one."""
-        links = self._records.scenario.links
-        relay_end, satellite_end = ("source", "destination")[:: 1 if is_upload else -1]
-        rows = select_rows(self._rows, self._node_table.is_relay(self._rows[relay_end]))
-        rows = select_rows(rows, np.argsort(rows[relay_end], kind="stable"))
-        offsets_us = rows[satellite_end] * (float(rows["end_us"].max(initial=0)) + 1)
-        starts_us, ends_us = offsets_us + rows["start_us"], offsets_us + rows["end_us"]
-        sharer_counts = np.searchsorted(np.sort(starts_us), ends_us)
-        sharer_counts -= np.searchsorted(np.sort(ends_us), starts_us, side="right")
-        sharer_counts = sharer_counts.clip(1, self._node_table.relay_count)
-        byte_count = self._payload_byte_count if is_upload else self._version_byte_count
+    def _build_hops(self, relay: int, is_upload: bool) -> list[tuple[int, RelayHop]]:
+        """Return each way of splitting the relay's transfer, with its number of portions."""
+        facts, links = self._records.facts, self._records.scenario.links
+        rows, bit_count = self._select_passes(relay, is_upload), self._byte_counts[is_upload] * 8000
         budget_kbit_s = (
             links.satellite_uplink_kbit_s if is_upload else links.satellite_downlink_kbit_s
         )
-        own_us = byte_count * 8000 / rows["kbit_s"].clip(max=budget_kbit_s)
+        own_us = bit_count / (rows["kbit_s"] * rows["rate_factor"]).clip(max=budget_kbit_s)
         # A budget is granted in whole transfers, so the relay's own follows those of all others.
-        return rows, (sharer_counts - 1) * byte_count * 8000 / budget_kbit_s + own_us, own_us
+        shared_us = (rows["sharer_count"] - 1) * bit_count / budget_kbit_s + own_us
+        region_name = facts.region_names[facts.relay_regions[relay]]
+        loss_factor = compute_loss_factor(self._records.scenario, region_name)
+        hops = []
+        for portion_count in sorted(self._portion_counts[is_upload]):
+            table = self._get_table(is_upload, portion_count)
+            portion_us = shared_us / portion_count
+            if is_upload:  # A portion that fills a buffer has whole payloads.
+                whole_count = portion_count / self._buffer_count
+                portion_us = np.maximum(portion_us, own_us / whole_count)
+            for part_count in self._list_split_counts(rows, portion_us * loss_factor):
+                columns = self._sample_passes(
+                    relay, is_upload, portion_us / part_count, loss_factor
+                )
+                satellites, starts_us, ends_us = columns
+                if is_upload:
+                    costs_us = table.look_up(satellites, ends_us)
+                else:
+                    costs_us = -table.look_up(satellites, starts_us)
+                hops.append((portion_count, RelayHop(starts_us, ends_us, costs_us, part_count)))
+        return hops
+
+    def _sample_passes(
+        self, relay: int, is_upload: bool, transfers_us: FloatArray, loss_factor: float
+    ) -> tuple[IntArray, FloatArray, FloatArray]:
+        """Return the satellite, start and end of a transfer from each step of a pass that it fits."""
+        rows, (step_us, step_count) = self._select_passes(relay, is_upload), self._grid
+        mean_us = transfers_us * loss_factor + self._margin_us
+        last_us = np.minimum(rows["end_us"] - mean_us, step_count * step_us)
+        counts = ((last_us - rows["start_us"]) // step_us + 1).clip(min=0).astype(np.int64)
+        passes, offsets = expand_counts(counts)
+        starts_us = rows["start_us"][passes] + offsets * float(step_us)
+        node, plain_us = self._node_table.get_relay_node(relay), transfers_us + self._margin_us
+        real_us = self._losses.add_losses(node, is_upload, starts_us, plain_us[passes], 1)
+        ends_us = starts_us + np.maximum(real_us, mean_us[passes])
+        fits = ends_us <= rows["end_us"][passes]
+        satellites = rows["destination" if is_upload else "source"][passes]
+        return satellites[fits], starts_us[fits], ends_us[fits]
 
 
-def _remove_faults(records: RunRecords, contacts: Contacts) -> Rows:
-    """Return the parts of `contacts` that no fault cut or slowed."""
-    columns = (contacts.source, contacts.destination, contacts.start_us, contacts.end_us)
-    rows = create_rows(CONTACT_DTYPE, *columns, contacts.kbit_s, 0)
-    for fault in records.faults.faults:
-        is_source, is_destination = (
-            np.isin(rows[end], fault.nodes) for end in ("source", "destination")
-        )
-        is_affected = is_source | is_destination
-        if fault.kind == "partition":
-            is_crosslink = records.node_table.is_crosslink(rows["source"], rows["destination"])
-            is_affected = is_crosslink & (is_source != is_destination)
-        removed = select_rows(
-            rows, is_affected & (rows["start_us"] < fault.end_us) & (fault.time_us < rows["end_us"])
-        )
-        if len(removed) and fault.time_us < fault.end_us:
-            removed["start_us"] = removed["start_us"].clip(min=fault.time_us)
-            removed["end_us"] = removed["end_us"].clip(max=fault.end_us)
-            rows = subtract_contacts(rows, merge_overlapping(removed))
-    return rows
-
-
-def _find_minimum_from(keys: np.ndarray, values: FloatArray, lowest_keys: FloatArray) -> FloatArray:
-    """Return for each of `lowest_keys` the lowest value whose key is at least that, or infinity."""
-    order = np.argsort(keys)
-    minima = np.minimum.accumulate(np.append(values[order], np.inf)[::-1])[::-1]
-    result: FloatArray = minima[np.searchsorted(keys[order], lowest_keys)]
-    return result
-
-
-def _pair_with_open(
-    times_us: FloatArray, starts_us: np.ndarray, ends_us: FloatArray
-) -> tuple[IntArray, IntArray]:
-    """Return the indices of each time and each closed interval that contains it."""
-    order = np.argsort(times_us)
-    firsts = np.searchsorted(times_us[order], starts_us)
-    counts = np.searchsorted(times_us[order], ends_us, side="right") - firsts
-    intervals, offsets = _expand_counts(counts.clip(min=0))
-    return order[firsts[intervals] + offsets], intervals
-
-
-def _expand_counts(counts: IntArray) -> tuple[IntArray, IntArray]:
-    """Return each index of `counts` that many times, and beside it the numbers from 0."""
-    indices = np.repeat(np.arange(len(counts)), counts)
-    return indices, np.arange(len(indices)) - (np.cumsum(counts) - counts)[indices]
+def _compute_margin_us(records: RunRecords, tier: str) -> float:
+    """Return W/16, and a round trip of the latency that is configured for `tier`."""
+    links = records.scenario.links
+    latency_s = max((item.latency_s for item in links.impairments if item.tier == tier), default=0)
+    latency_s += links.terrestrial_latency_s * (tier == "terrestrial")
+    return records.pass_window_us / 16 + 2 * to_microseconds(latency_s)

@@ -1,13 +1,15 @@
-"""Judges P4, F1 and the parts of F2 that differ in a job with ground stations."""
+"""Judges P4, and the parts of F2 that differ in a job with carriers."""
 
-from orbitsplit.records import events
+from orbitsplit.verify.carriers.attempts import Attempts
+from orbitsplit.verify.carriers.inclusion import CarriedInclusion
 from orbitsplit.verify.carriers.progress import CarriedProgress
+from orbitsplit.verify.carriers.relay_progress import check_outcomes, check_trainings
 from orbitsplit.verify.carriers.resources import (
     check_antennas,
     check_buffers,
-    check_exclusions,
     report_merge_rates,
 )
+from orbitsplit.verify.carriers.rule_results import RuleResults
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
@@ -18,13 +20,18 @@ def check_carriers(records: RunRecords, checks: dict[str, Check]) -> None:
     waits = records.work.relay_times.list_waits()
     if table := records.contacts:
         contacts = table.select_all()
-        CarriedProgress(records, contacts, waits, checks["P4"]).check_rules()
+        attempts, results = Attempts(records, contacts), RuleResults(records, checks["P4"])
+        progress = CarriedProgress(records, attempts, waits, results)
+        progress.check_deliveries()
+        if records.scenario.round.commit_deadline:
+            progress.check_commit_gaps()
+            progress.check_open_rounds()
+            check_outcomes(records, attempts, waits, results)
+            check_trainings(records, waits, results)
+        results.report_results()
+        CarriedInclusion(records, attempts, waits).check_waits(checks["F2"])
         check_antennas(records, checks["F2"], contacts)
     check_buffers(records, checks["F2"])
-    check_exclusions(records, checks["F2"], waits)
     report_merge_rates(records, checks["F2"])
-    checks["P3"].title = "Versions survive the loss of two servers"
-    takeover_count = sum(row.cause == "takeover" for row in records.get_rows(events.TermStarted))
-    checks["F1"].applies = False
-    checks["F1"].notes.append(f"a server does not set; {takeover_count} takeovers")
-    checks["F1"].measures["takeover_count"] = takeover_count
+    if records.node_table.has_ground_core:
+        checks["P3"].title = "Versions survive the loss of two servers"

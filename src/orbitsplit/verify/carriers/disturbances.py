@@ -1,66 +1,253 @@
-"""The faults after which a carried transfer's bound starts again.
+"""Which faults and failed contacts were on the route that a relay's transfers used.
 
-A fault does so at its start and at its end, if its victim can be on the relay's route. Meanwhile
-the bound uses the links that remain. A status names the silent stations, but no satellite. So each
-pass of one that is down starts the bound again, and the detours around it over crosslinks have no
-bound. Nor has a route over a slowed link.
+The link logs name no payload. So a router counts as a *holder* from an upload that it received
+from the relay or another holder, until its buffer is next empty. A version's route is traced back
+from the relay in the same way.
 """
+
+import bisect
+import functools
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
-from orbitsplit.verify.exemptions import find_exemptions
-from orbitsplit.verify.faults import is_disconnecting
-from orbitsplit.verify.intervals import Interval, merge_intervals
-from orbitsplit.verify.links import BoolArray, Contacts, FloatArray
+from orbitsplit.contacts.rows import Rows, select_crosslinks, select_overlapping, select_rows
+from orbitsplit.records.events import BufferChanged
+from orbitsplit.units import NEVER_US
+from orbitsplit.verify.carriers.bounds import DeliveryBounds
+from orbitsplit.verify.carriers.core import Core
+from orbitsplit.verify.carriers.remaining_links import RemainingLinks
+from orbitsplit.verify.carriers.route_table import RouteTable, create_grid
+from orbitsplit.verify.links import IntArray
 from orbitsplit.verify.run_records import RunRecords
 
 
+class Disturbance(NamedTuple):
+    time_us: float  # from which a status can show its effect
+    cause: int | tuple[int, int]  # as in `RemainingLinks`, or a period without a core
+
+
+class Holding(NamedTuple):
+    node: int
+    start_us: float
+    end_us: float
+
+
+class Attempt(NamedTuple):
+    """The times of one bound of rule 5."""
+
+    relay: int
+    first_ready_us: float  # of the contribution
+    ready_us: float  # or the restart
+    arrival_us: float  # U
+    issued_us: float
+    deadline_us: float
+
+    def end_at(self, time_us: float) -> "Attempt":
+        """Return the part in which a disturbance can have struck by `time_us`."""
+        return self._replace(deadline_us=min(self.deadline_us, time_us))
+
+
 class Disturbances:
-    def __init__(self, records: RunRecords, contacts: Contacts) -> None:
-        self._contacts = contacts
-        self._records, table = records, records.contacts
-        assert table is not None
-        node_table, window_us = records.node_table, records.pass_window_us
-        is_satellite = node_table.is_satellite
-        has_crosslinks = (is_satellite(contacts.source) & is_satellite(contacts.destination)).any()
-        self._shared: list[Interval] = [(item, item) for item in records.faults.cold_starts_us]
-        self._shared += records.exempt_periods
-        self.unbounded: list[Interval] = []
-        for fault in records.faults.faults:
-            routers = list(filter(node_table.is_router, fault.nodes))
-            if not routers:
-                continue
-            self._shared += [(fault.time_us, fault.time_us), (fault.end_us, fault.end_us)]
-            is_noticed = is_disconnecting(fault) or (
-                fault.kind == "partition" and all(map(node_table.is_server, routers))
+    def __init__(
+        self,
+        records: RunRecords,
+        core: Core,
+        links: RemainingLinks,
+        bounds: DeliveryBounds,
+        create_bounds: Callable[[Rows, bool], DeliveryBounds],
+    ) -> None:
+        """`bounds` are those of the remaining links. `create_bounds` gives those of other links."""
+        self._records, self._core, self._links, self._bounds = records, core, links, bounds
+        self._planned_bounds = create_bounds(links.planned, False)
+        self._exclude_station = functools.lru_cache(4)(
+            lambda station: create_bounds(
+                select_rows(links.remaining, links.remaining["destination"] != station), True
             )
-            if not is_noticed or (has_crosslinks and any(map(is_satellite, routers))):
-                self.unbounded.append((fault.time_us, fault.end_us))
-            if any(map(node_table.is_server, routers)):
-                end_us = min(fault.end_us, records.end_us) + window_us
-                self._shared += find_exemptions(records, table, fault.time_us, end_us).periods
-        if records.scenario.links.has_contact_faults():  # contacts.csv lacks the failed contacts.
-            self.unbounded.append((0, records.end_us))
-        self.unbounded = merge_intervals(self.unbounded)
+        )
+        self._margin_us = records.pass_window_us // 16  # for a hop's messages around its bytes
+        self._read_window = functools.cache(self._read_transfers)
+        rows = links.disturbed
+        self._rows = select_rows(rows, np.argsort(rows["source"], kind="stable"))
+        self._sources = self._rows["source"].copy()
 
-    def mark_restarts(self, relay: int, starts_us: FloatArray, ends_us: FloatArray) -> BoolArray:
-        """Mark the closed ranges in which a bound of `relay` starts again."""
-        periods = list(self._shared)
+    def list_route_disturbances(self, attempt: Attempt, is_header: bool) -> list[Disturbance]:
+        """With `is_header`, the relay may have sent only a header, which no log tells from a query."""
+        relay, ready_us, deadline_us = attempt.relay, attempt.first_ready_us, attempt.deadline_us
+        found = self.list_download_disturbances(relay, ready_us, deadline_us)
+        if len(self._rows):
+            found += self._iterate_upload_disturbances(attempt, is_header)
+            found += self._iterate_returned_stations(attempt)
+            found += self._list_status_disturbances(attempt)
+        return found
+
+    def list_core_disturbances(self, attempt: Attempt) -> list[Disturbance]:
+        """Return the aggregator's faults, the exemptions and the cold starts."""
+        core, cold_starts_us = self._core, self._records.faults.cold_starts_us
+        periods = [*core.exempt_periods, *zip(cold_starts_us, cold_starts_us, strict=True)]
+        return [
+            Disturbance(period[1], period)
+            for period in periods
+            if period[0] <= attempt.deadline_us and attempt.first_ready_us <= period[1]
+        ] + [
+            Disturbance(start_us, cause)
+            for cause, start_us, end_us in core.aggregator_faults
+            if start_us <= attempt.deadline_us and attempt.first_ready_us <= end_us
+        ]
+
+    def list_download_disturbances(
+        self, relay: int, start_us: float, end_us: float
+    ) -> list[Disturbance]:
+        """Return the relay's crashes and pauses, and the faults of the links that carried versions toward it."""
         node = self._records.node_table.get_relay_node(relay)
-        for fault in self._records.faults.list_node_faults(node):
-            periods += [(fault.time_us, fault.time_us), (fault.end_us, fault.end_us)]
-        uplinks = self._contacts.select_source(node)
-        for fault in filter(is_disconnecting, self._records.faults.faults):
-            passes = uplinks.select_overlapping(fault.time_us, fault.end_us)
-            passes = passes.select_rows(np.isin(passes.destination, fault.nodes))
-            periods += zip(passes.start_us.tolist(), passes.end_us.tolist(), strict=True)
-        return mark_overlaps(merge_intervals(periods), starts_us, ends_us)
+        found = [
+            Disturbance(fault.end_us if fault.kind == "crash" else fault.time_us, cause)
+            for cause, fault in enumerate(self._records.faults.faults)
+            if node in fault.nodes
+            and fault.kind in ("crash", "pause")
+            and fault.time_us <= end_us
+            and start_us <= fault.end_us
+        ]
+        if not len(self._rows):
+            return found
+        needed_until_us = {node: end_us}
+        transfers = self._select_transfers(node, False, start_us, end_us)
+        for source, destination, first_us, last_us in reversed(transfers):
+            if first_us <= needed_until_us.get(destination, -1):
+                needed_until_us.setdefault(source, last_us)
+                rows = self._select_disturbed(source, first_us, last_us + self._margin_us)
+                causes = rows["cause"][rows["destination"] == destination].tolist()
+                found += [Disturbance(first_us, cause) for cause in causes]
+        return found
 
+    def _iterate_upload_disturbances(
+        self, attempt: Attempt, is_header: bool
+    ) -> Iterator[Disturbance]:
+        """Yield the holders' crashes, and the disturbed links that the plan gave them a reason to use."""
+        faults = self._records.faults.faults
+        for node, start_us, end_us in self._trace_holdings(attempt, is_header):
+            for cause, fault in enumerate(faults):
+                is_lost = node in fault.nodes and fault.kind == "crash"
+                if is_lost and start_us <= fault.time_us <= end_us:
+                    yield Disturbance(fault.time_us, cause)
+            rows = self._select_disturbed(node, start_us, end_us)
+            rows = select_rows(rows, self._records.node_table.is_router(rows["destination"]))
+            times_us = np.maximum(rows["start_us"], float(start_us))
+            limits_us = np.full(len(rows), attempt.arrival_us)
+            if self._records.node_table.is_router(node):
+                own_us = self._idle_table.look_up(rows["source"], times_us)
+                limits_us = np.maximum(limits_us, own_us)
+            is_useful = self._idle_table.look_up(rows["destination"], times_us) <= limits_us
+            yield from map(
+                Disturbance, times_us[is_useful].tolist(), rows["cause"][is_useful].tolist()
+            )
 
-def mark_overlaps(periods: list[Interval], starts_us: FloatArray, ends_us: FloatArray) -> BoolArray:
-    """Mark the closed ranges that overlap one of the merged `periods`."""
-    first_us, last_us = np.array(periods, np.float64).reshape(-1, 2).T
-    is_overlapping: BoolArray = np.searchsorted(first_us, ends_us, "right") > np.searchsorted(
-        last_us, starts_us
-    )
-    return is_overlapping
+    def _list_status_disturbances(self, attempt: Attempt) -> list[Disturbance]:
+        """A status takes every route. So those of its time count, if they delay D beyond the plan's."""
+        relay, *_, issued_us, deadline_us = attempt
+        (planned_us,) = self._planned_bounds.compute_download_us(relay, np.array([issued_us]))
+        if planned_us >= deadline_us:
+            return []
+        rows = self._rows
+        rows = select_rows(rows, (rows["start_us"] <= planned_us) & (issued_us < rows["end_us"]))
+        return [Disturbance(attempt.arrival_us, cause) for cause in set(rows["cause"].tolist())]
+
+    def _iterate_returned_stations(self, attempt: Attempt) -> Iterator[Disturbance]:
+        """Yield the ended faults of stations that U needs, if no status could show the relay that end."""
+        records, bounds, relay = self._records, self._bounds, attempt.relay
+        for cause, fault in enumerate(records.faults.faults):
+            stations = list(filter(records.node_table.is_station, fault.nodes))
+            if not stations or fault.end_us > attempt.arrival_us:
+                continue
+            shown_us = np.array([fault.end_us + records.pass_window_us / 2])
+            if bounds.compute_download_us(relay, shown_us)[0] > attempt.ready_us and any(
+                self._exclude_station(station).compute_upload_us(
+                    relay, np.array([attempt.ready_us])
+                )[0]
+                > attempt.arrival_us
+                for station in stations
+            ):
+                yield Disturbance(fault.end_us, cause)
+
+    def _trace_holdings(self, attempt: Attempt, is_header: bool) -> list[Holding]:
+        """The relay needs its own links until its last upload since the restart has ended."""
+        start_us, end_us = attempt.first_ready_us, attempt.deadline_us
+        node = self._records.node_table.get_relay_node(attempt.relay)
+        transfers = self._select_transfers(node, True, start_us, end_us)
+        sent_us = [
+            last_us + self._margin_us
+            for source, _, _, last_us in transfers
+            if source == node and attempt.ready_us <= last_us and not is_header
+        ]
+        holdings = defaultdict(list)  # by node
+        holdings[node].append(Holding(node, start_us, max(sent_us, default=end_us)))
+        if is_header:
+            rows = select_rows(self._links.planned, self._links.planned["source"] == node)
+            for _, satellite, first_us, *_ in select_overlapping(
+                rows, int(start_us), int(end_us)
+            ).tolist():
+                holdings[satellite].append(Holding(satellite, max(first_us, start_us), end_us))
+        for source, destination, first_us, last_us in transfers:
+            if any(
+                item.start_us <= last_us and first_us <= item.end_us for item in holdings[source]
+            ):
+                empty_us = end_us if is_header else self._find_empty_us(destination, last_us)
+                holding, own = (
+                    Holding(destination, first_us, min(empty_us, end_us)),
+                    holdings[destination],
+                )
+                if not any(
+                    item.start_us <= first_us and holding.end_us <= item.end_us for item in own
+                ):
+                    own.append(holding)
+        return [holding for own in holdings.values() for holding in own]
+
+    def _find_empty_us(self, node: int, received_us: int) -> float:
+        """Return when the buffer is empty after it has stored what arrived at `received_us`."""
+        if node not in self._buffer_times_us:  # A server passes an upload on at once.
+            return received_us + self._margin_us
+        filled_us, empty_us = self._buffer_times_us[node]
+        stored_us = filled_us[bisect.bisect_left(filled_us, received_us)]
+        return empty_us[bisect.bisect_left(empty_us, stored_us)] + self._margin_us
+
+    @functools.cached_property
+    def _idle_table(self) -> RouteTable:
+        """When a short message would reach the core if no link failed."""
+        table = RouteTable(self._records, create_grid(self._records), self._core, is_upload=True)
+        rows = select_crosslinks(self._links.planned, self._records.node_table)
+        table.add_links(rows, np.zeros(len(rows)))
+        table.search_routes()
+        return table
+
+    @functools.cached_property
+    def _buffer_times_us(self) -> dict[int, tuple[list[int], list[int]]]:
+        """By carrier, the changes after which its buffer held a payload, and those of the others."""
+        times_us = {node: ([NEVER_US], [NEVER_US]) for node in self._records.node_table.carriers}
+        for row in self._records.get_rows(BufferChanged):
+            bisect.insort(times_us[row.satellite][not row.byte_count], row.time_us)
+        return times_us
+
+    def _select_disturbed(self, source: int, start_us: float, end_us: float) -> Rows:
+        rows = self._rows[slice(*np.searchsorted(self._sources, [source, source + 1]))]
+        return select_rows(rows, (rows["start_us"] <= end_us) & (start_us < rows["end_us"]))
+
+    def _select_transfers(
+        self, node: int, is_upload: bool, start_us: float, end_us: float
+    ) -> list[list[int]]:
+        """Return by start the source, destination, start and end of those of `node` or of routers."""
+        records = self._records
+        windows = records.plan.list_windows(int(start_us), int(min(end_us, records.end_us)))
+        tables = [self._read_window(window)[is_upload] for window in windows]
+        rows = np.vstack([np.empty((0, 4), np.int64), *tables])
+        far_nodes = rows[:, 0 if is_upload else 1]
+        is_near = (far_nodes == node) | records.node_table.is_router(far_nodes)
+        rows = rows[is_near & (rows[:, 2] <= end_us) & (start_us <= rows[:, 3])]
+        transfers: list[list[int]] = rows[np.argsort(rows[:, 2], kind="stable")].tolist()
+        return transfers
+
+    def _read_transfers(self, window: int) -> dict[bool, IntArray]:
+        links = self._records.read_transmissions(window)
+        rows = np.stack([links.source, links.destination, links.start_us, links.end_us], axis=1)
+        return {True: rows[links.is_upload], False: rows[links.is_version]}

@@ -1,6 +1,5 @@
-"""F2 with carriers: buffers and antennas, each relay's merges a day, and the bound on its wait."""
+"""F2 with carriers: buffers and antennas, and each relay's merges a day."""
 
-import itertools
 import statistics
 
 import numpy as np
@@ -8,8 +7,6 @@ import numpy as np
 from orbitsplit.contacts.rows import compute_pair_keys, find_union_starts
 from orbitsplit.records.events import BufferChanged
 from orbitsplit.units import SECOND_US, format_bytes
-from orbitsplit.verify.carriers.waits import Wait
-from orbitsplit.verify.inclusion_bound import ATTEMPT_COUNT
 from orbitsplit.verify.links import Contacts
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
@@ -69,15 +66,3 @@ def report_merge_rates(records: RunRecords, check: Check) -> None:
         f"(relay-{rates.index(min(rates))})"
     )
     check.measures["merges_per_day_by_relay"] = [round(rate, 2) for rate in rates]
-
-
-def check_exclusions(records: RunRecords, check: Check, waits: dict[int, list[Wait]]) -> None:
-    """Rule 5 bounds each attempt, and the passes repeat daily. So no relay stays stale for a day."""
-    for relay, own in sorted(waits.items()):
-        for is_stale, group in itertools.groupby(own, key=lambda wait: wait.is_stale):
-            times_us = [wait.ready_us for wait in group]
-            if is_stale and len(times_us) >= ATTEMPT_COUNT and times_us[-1] - times_us[0] > DAY_US:
-                check.add_violation(
-                    f"relay-{relay} had all {len(times_us)} contributions from "
-                    f"{format_time(times_us[0])} to {format_time(times_us[-1])} refused as stale"
-                )

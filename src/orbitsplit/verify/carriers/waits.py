@@ -25,10 +25,10 @@ class Wait(NamedTuple):
     base_version: int
     ready_us: int
     outcome_us: int
-    is_stale: bool
+    is_rejected: bool  # so the core may have needed only its header
     next_version: int  # the lowest that the relay can train on next
     adopted_us: int  # that version or a later one
-    next_training_us: int  # its start
+    next_result_us: int
 
 
 class RelayTimes:
@@ -36,37 +36,37 @@ class RelayTimes:
 
     def __init__(self, window: Window) -> None:
         adoptions = window.get_rows(events.RelayAdopted)
-        starts = window.get_rows(events.TrainingStarted)
+        ends = [row for row in window.get_rows(events.TrainingFinished) if row.clip_count]
         self._adoptions = [_create_table([(r.relay, r.version, r.time_us) for r in adoptions], 3)]
-        self._starts = [_create_table([(row.relay, row.time_us) for row in starts], 2)]
+        self._ends = [_create_table([(row.relay, row.time_us) for row in ends], 2)]
         self._results = [_create_table(list(_iterate_results(window)), 6)]
 
     def add_times(self, later: "RelayTimes") -> None:
         self._adoptions += later._adoptions
-        self._starts += later._starts
+        self._ends += later._ends
         self._results += later._results
 
     def iterate_first_times(self) -> Iterator[tuple[int, int, int]]:
-        """Yield each relay that has adopted a version, when it first did, and when it first trained."""
-        starts = _group_by_relay(self._starts)
+        """Yield each relay that has adopted a version, when it first did, and its first result."""
+        ends = _group_by_relay(self._ends)
         for relay, rows in _group_by_relay(self._adoptions).items():
-            yield relay, int(rows[0, 1]), int(starts[relay][0, 0]) if relay in starts else NEVER_US
+            yield relay, int(rows[0, 1]), int(ends[relay].min()) if relay in ends else NEVER_US
 
     def list_waits(self) -> dict[int, list[Wait]]:
         """Return each relay's waits in order. Work that a crash destroyed has none."""
-        adoptions, starts = _group_by_relay(self._adoptions), _group_by_relay(self._starts)
+        adoptions, ends = _group_by_relay(self._adoptions), _group_by_relay(self._ends)
         waits: defaultdict[int, list[Wait]] = defaultdict(list)
         for relay, results in _group_by_relay(self._results).items():
             versions, adopted_us = adoptions.get(relay, np.empty((0, 2), np.int64)).T
-            starts_us = np.sort(starts.get(relay, np.empty(0, np.int64)).ravel())
-            adopted_us, starts_us = np.append(adopted_us, NEVER_US), np.append(starts_us, NEVER_US)
+            ends_us = np.sort(ends[relay].ravel())
+            adopted_us, ends_us = np.append(adopted_us, NEVER_US), np.append(ends_us, NEVER_US)
             results = results[np.argsort(results[:, 1], kind="stable")]
             waits[relay] = [
-                Wait(base, ready_us, outcome_us, bool(is_stale), version, *later_us)
-                for (base, ready_us, outcome_us, is_stale, version), *later_us in zip(
+                Wait(base, ready_us, outcome_us, bool(is_rejected), version, *later_us)
+                for (base, ready_us, outcome_us, is_rejected, version), *later_us in zip(
                     results.tolist(),
                     adopted_us[np.searchsorted(versions, results[:, 4])].tolist(),
-                    starts_us[np.searchsorted(starts_us[:-1], results[:, 1])].tolist(),
+                    ends_us[np.searchsorted(ends_us, results[:, 1], "right")].tolist(),
                     strict=True,
                 )
             ]
@@ -93,8 +93,8 @@ def _iterate_results(window: Window) -> Iterator[tuple[int, ...]]:
         if window.records.scenario.round.commit_rule == "all":
             next_version = getattr(first, "version", next_version)
         outcome_us = first.time_us if first else NEVER_US
-        is_stale = getattr(first, "reason", None) == "stale"
-        yield row.relay, row.base_version, row.time_us, outcome_us, is_stale, next_version
+        is_rejected = not isinstance(first, events.ContributionAcknowledged | None)
+        yield row.relay, row.base_version, row.time_us, outcome_us, is_rejected, next_version
 
 
 def _create_table(rows: list[tuple[int, ...]], column_count: int) -> IntArray:

@@ -1,0 +1,41 @@
+# The verdict with carriers
+
+## Problem
+
+The first checker for carriers was weaker than the promises.
+
+| Promise | The checker | Now |
+|---|---|---|
+| A disturbance on the route in use starts the bound again. | Any router's fault did, at its start and its end, and so did each pass of a satellite that was down. | Only one on the traced route does, and each once. |
+| It starts when a status could show the effect. | It started at the missed deadline, which doubled it. | At D(U + W/2) |
+| It holds over the links that remain. | A contact-failure setting removed all bounds, and a slowed link or a fault near crosslinks those of its time. | Slowed links keep their reduced rate, and every wait has a bound. |
+| A hop has W/16. | It also had twice `late_delay_s`, whether or not a message was late. | Removed |
+| The greater of the mean and the real losses | Their sum, with all losses of the wait, and none between carriers | The greater, during each hop |
+| A cycle has W/2 for each lost satellite. | Any fault since the relay's last base removed its cycle. | W/2 for each involved router that is lost |
+| A relay trains within its planned time plus W. | It only had to begin, and any outage excused it. | It needs a result. |
+| Each relay's wait has a stated bound. | No stale refusals for a day | Four attempts of U and D |
+
+## Finding the route in use
+
+The logs name no payload on a carrier's links.
+
+| Option | Assessment |
+|---|---|
+| Let carriers log each bundle | The protocol would supply its own excuse, and the logs would grow by a row for each hop. |
+| Use the route of U | The protocol rarely takes it: a relay uses the first carrier that is early enough. |
+| Log each send that a fault blocks | A carrier that already knows of a silent neighbor tries nothing, and status traffic tries every link. |
+| Follow the `upload` transmissions from the relay, until each buffer is empty | Chosen. It overestimates where other relays' bundles share a carrier. Only late waits are traced. |
+
+Failed contacts are a function of the seed, but the plan's file need not exist where a run is verified. A second contact file would have needed
+its own checkpoint positions, so the link model logs those that a node tries.
+
+## Wrong guesses
+
+| Guess | Result |
+|---|---|
+| A flooded status needs no restart, because D over the remaining links is what flooding achieves. | The promise grants one, and a run in which all satellites were down for 20W was reported for 54 s. |
+| A restart can trace the route from its own start. | The relay had uploaded again 6 s before it, to a carrier that then crashed. |
+| A relay that can train at one instant must have a result W later. | A moving sensor left during that W in 2 of 150 seeds. W now runs only while a sensor is usable. |
+| An attempt of F2 should count only if its bound spans no more versions than the staleness limit. | The bound is about three times a usual cycle, so by `"auto"` hardly any attempt would count. Not built. |
+
+The rule that each portion takes the relay's whole transfer now holds only for a buffer's portions, which consist of whole payloads.

@@ -1,0 +1,65 @@
+"""Where the core is at each time, and when a fault beyond the promises left none."""
+
+import itertools
+from functools import cached_property
+
+from orbitsplit.records import events
+from orbitsplit.units import NEVER_US
+from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
+from orbitsplit.verify.intervals import Interval, merge_intervals
+from orbitsplit.verify.run_records import RunRecords
+
+
+class Core:
+    def __init__(self, records: RunRecords) -> None:
+        self._records = records
+        self.exempt_periods = _list_exempt_periods(records)
+        self.sinks: list[tuple[int, int, int]] = []  # a node, and the period in which it decides
+        # The aggregator's faults, each with the part of the term that it overlaps.
+        self.aggregator_faults: list[tuple[int, int, int]] = []
+        terms = records.get_rows(events.TermStarted)
+        edges_us = [0, *(term.time_us for term in terms[1:]), NEVER_US]
+        for term, period in zip(terms, itertools.pairwise(edges_us), strict=False):
+            self._add_term(term.satellite, *period)
+
+    @cached_property
+    def loss_times_us(self) -> list[int]:
+        """Of each crash of an involved router."""
+        records = self._records
+        recovery_us = records.pass_window_us // 2
+        return [
+            fault.time_us
+            for fault in records.faults.faults
+            if fault.kind == "crash"
+            for node in filter(records.node_table.is_router, fault.nodes)
+            if records.roles.is_involved(node, fault.time_us, fault.time_us + recovery_us)
+        ]
+
+    def _add_term(self, aggregator: int, start_us: int, end_us: int) -> None:
+        """From W/2 after the aggregator's loss, any replica could be the next one."""
+        records = self._records
+        self.sinks.append((aggregator, start_us, end_us))
+        for cause, fault in enumerate(records.faults.faults):
+            first_us, last_us = max(fault.time_us, start_us), min(fault.end_us, end_us)
+            if aggregator not in fault.nodes or first_us > last_us or first_us == end_us:
+                continue
+            self.aggregator_faults.append((cause, first_us, last_us))
+            if fault.kind != "link_outage" or not fault.rate_factor:
+                self.sinks += [
+                    (replica, first_us + records.pass_window_us // 2, last_us)
+                    for row in records.roles.list_replica_sets(first_us)[:1]
+                    for replica in row.satellites
+                    if replica not in fault.nodes
+                ]
+
+
+def _list_exempt_periods(records: RunRecords) -> list[Interval]:
+    assert records.contacts is not None
+    periods = list_repair_periods(records, records.involved_losses)
+    for start_us, end_us in merge_intervals(
+        (fault.time_us, min(fault.end_us, records.end_us) + records.pass_window_us)
+        for fault in records.faults.faults
+        if any(map(records.node_table.is_packet_router, fault.nodes))
+    ):
+        periods += find_exemptions(records, records.contacts, start_us, end_us).periods
+    return merge_intervals(periods)

@@ -1,0 +1,31 @@
+"""The result of each of P4's rules in a job with carriers."""
+
+from orbitsplit.verify.progress import report_turned_off_rules
+from orbitsplit.verify.run_records import RunRecords
+from orbitsplit.verify.verdict import Check
+
+RULES = (1, 2, 3, 4, 5)
+
+
+class RuleResults:
+    def __init__(self, records: RunRecords, check: Check) -> None:
+        self._records, self.check = records, check
+        self._results = dict.fromkeys(RULES, "not_applicable")
+        self._results |= report_turned_off_rules(records, check, RULES)
+
+    def apply_rule(self, rule: int) -> None:
+        if self._results[rule] == "not_applicable":
+            self._results[rule] = "kept"
+
+    def report_miss(self, rule: int, start_us: float, end_us: float, message: str) -> None:
+        has_log_gap = self._records.interruptions.has_gap(int(start_us), int(end_us))
+        self.check.add_finding(f"rule {rule}: {message}", has_log_gap)
+        if not has_log_gap:
+            self._results[rule] = "violated"
+
+    def report_results(self) -> None:
+        check = self.check
+        if idle_rules := [rule for rule, item in self._results.items() if item == "not_applicable"]:
+            check.notes.append(f"rules that never applied: {', '.join(map(str, idle_rules))}")
+        check.applies = len(idle_rules) < len(RULES)
+        check.measures["rule_results"] = {str(rule): item for rule, item in self._results.items()}
