@@ -16,7 +16,7 @@ from tests.cluster.loopback import (
 from tests.cluster.test_pools import assert_same_records, count_remote_rounds, run_locally
 from tests.experiment.studies import read_artifact_words
 
-from orbitsplit import load_run
+from orbitsplit import load_run, read_status
 
 LOGGING_ALGORITHM = """
 import uuid
@@ -113,3 +113,31 @@ def test_pools_return_the_artifacts_of_their_rounds(cluster, scenario_path, vers
     assert not list(cluster.directory.glob("*/*/*/outbox-*"))
     expected = run_locally(study / "job.toml", tmp_path / "local", [])
     assert_same_records(study / "out/jobs/long", expected)
+
+
+def test_job_moves_to_a_worker_that_joins(cluster, scenario_path, version_gate, tmp_path):
+    def list_machines():
+        jobs = read_status(study / "out")["jobs"].values()
+        return {machine for job in jobs for machine in job["machines"]}
+
+    for worker in cluster.workers[1:]:
+        kill_tree(worker.pid)
+    study = write_sweep(tmp_path / "study", scenario_path)
+    (study / "sweep.toml").write_text('base = "job.toml"\ngrid.seed = [1, 2]')
+    directories = [study / f"out/jobs/seed-{seed}" for seed in (1, 2)]
+    version_gate.allow_versions(1)
+    launcher = cluster.start_command(
+        "sweep", "sweep.toml", "--output=out", "--processes=1", cwd=study
+    )
+    for version in (1, 2):  # The estimates of their remaining times then grow while they wait.
+        version_gate.allow_versions(version)
+        for directory in directories:
+            wait_for_version(directory, version)
+    cluster.restart_worker(cluster.workers[1])
+    wait_until(lambda: len(list_machines()) == 2)
+    version_gate.allow_versions()
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    for seed, directory in enumerate(directories, 1):
+        expected = run_locally(study / "job.toml", tmp_path / f"local-{seed}", [f"seed={seed}"])
+        assert_same_records(directory, expected)
+    wait_until(lambda: not cluster.list_scratch_paths())

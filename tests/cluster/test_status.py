@@ -24,5 +24,8 @@ def test_status_follows_the_loss_of_all_workers(cluster, scenario_path, version_
         kill_tree(process.pid)
     wait_until(lambda: "seed-1: pending; waiting for a Dask worker" in read_text())
     assert worker in read_status(tmp_path / "sweep")["launcher"]["lost_workers"]
+    for process in list(cluster.workers):  # Each returns with another port.
+        cluster.restart_worker(process)
+    wait_until(lambda: read_status(tmp_path / "sweep")["launcher"]["lost_workers"] == [])
     cluster.kill_scheduler()
     wait_until(lambda: "Waiting for: the Dask scheduler" in read_text())

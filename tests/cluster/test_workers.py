@@ -21,3 +21,18 @@ def test_silent_worker_delays_a_command_only_once_and_briefly(monkeypatch):
     for _ in range(3):
         assert table.wait_for_workers() == ["alive"]
     assert sum(sleeps_s) - 100 == pytest.approx(workers.LATE_TIMEOUT_S, abs=0.2)
+
+
+def test_worker_with_a_full_disk_is_probed_again(monkeypatch):
+    clock = Mock(monotonic=Mock(return_value=100.0))
+    monkeypatch.setattr(workers, "time", clock)
+    monkeypatch.setattr(workers, "_read_probe", Mock(return_value=Mock(attempts=[])))
+    probes = [Mock(status="error", exception=lambda: workers.ScratchError("full")), Mock()]
+    client = Mock(list_workers=lambda: ["full"], get_metadata=lambda *_: {})
+    client.submit.side_effect = probes
+    table = workers.WorkerTable(client)
+    for expected in ([], ["full"]):
+        for _ in range(3):
+            table.update_workers(0)
+        assert table.list_timely_workers() == expected
+        clock.monotonic.return_value += workers.EXCLUSION_TIME_S

@@ -23,6 +23,7 @@ from orbitsplit.experiment.cluster.idle_workers import IdleWorkers
 from orbitsplit.experiment.cluster.job_key import create_job_key
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.pools import PoolGroup
+from orbitsplit.experiment.cluster.rebalancing import choose_move
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, RetainedAttempts
 from orbitsplit.experiment.cluster.spanning import SpanningJob
@@ -39,6 +40,8 @@ from orbitsplit.experiment.pooling.allocation import can_use_pools
 from orbitsplit.records.machine import (
     Platform,
 )
+
+REBALANCE_INTERVAL_S = 0.25
 
 
 class ClusterExecutor:
@@ -59,6 +62,7 @@ class ClusterExecutor:
         self._speeds = WorkerSpeeds()
         self._idle_workers = IdleWorkers(self._workers)
         self._has_pending_job = False
+        self._rebalance_s = 0.0  # when it is next due
         self._preload_task: Task | None = None
         self._preloaded_workers: set[str] = set()
         self._spanning: SpanningJob | None = None
@@ -103,7 +107,10 @@ class ClusterExecutor:
         self._local.prepare_report()
 
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
-        if not self._spanning:
+        if not self._spanning and time.monotonic() >= self._rebalance_s:
+            self._rebalance_s = time.monotonic() + REBALANCE_INTERVAL_S
+            if not self._has_pending_job:
+                self._move_job()
             self._idle_workers.update_pools(self._jobs, self._has_pending_job)
         results = list(map(self._convert_local_result, self._local.wait_for_results(timeout_s)))
         if self._jobs:
@@ -172,7 +179,7 @@ class ClusterExecutor:
         workers = self._workers
         return Activity(
             {get_job_name(task.directory): names for task, names in machines.items()},
-            sorted(worker for worker in workers.profiles if not workers.is_timely(worker)),
+            workers.list_lost_workers(),
             None if workers.list_timely_workers() else workers.describe_absence(),
         )
 
@@ -245,6 +252,17 @@ class ClusterExecutor:
             job.end_attempts()
             if not job.result:
                 self._start_attempt(job, timely[0].worker)
+
+    def _move_job(self) -> None:
+        """The new attempt collects the former one, which saves a checkpoint when it is stopped."""
+        machines = {
+            name: self._workers.machines[name] for name in self._workers.list_timely_workers()
+        }
+        if move := choose_move(self._jobs, machines, self._matcher.list_equal_workers):
+            job, worker = move
+            job.end_attempts()
+            if not job.result:
+                self._start_attempt(job, worker)
 
     def _list_sources(self, job: RemoteJob) -> list[RetainedAttempt]:
         running_ids = {attempt.progress.attempt_id for attempt in job.list_attempts()}

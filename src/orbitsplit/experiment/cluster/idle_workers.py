@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Sequence
-from pathlib import Path
 
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
@@ -10,11 +9,9 @@ from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.pooling.allocation import (
     MAX_POOL_COUNT,
     PoolDemand,
-    RemainingTime,
     choose_job,
 )
 
-UPDATE_INTERVAL_S = 0.25
 PENDING_JOB_DELAY_S = 5.0  # for which an idle worker starts no pool while a job has yet to start
 
 
@@ -24,15 +21,11 @@ class IdleWorkers:
     def __init__(self, workers: WorkerTable) -> None:
         self._workers = workers
         self._selected: dict[PoolGroup, set[str]] = {}
-        self._estimates: dict[RemoteJob, RemainingTime] = {}
         self._idle_since_s: dict[str, float] = {}
-        self._updated_s = 0.0
 
     def update_pools(self, jobs: Sequence[RemoteJob], has_pending_job: bool) -> None:
-        if (now_s := time.monotonic()) - self._updated_s < UPDATE_INTERVAL_S:
-            return
-        self._updated_s = now_s
-        roots = {job: workers for job in jobs if (workers := _list_computing_workers(job))}
+        now_s = time.monotonic()
+        roots = {job: workers for job in jobs if (workers := job.list_computing_workers())}
         idle_workers = set(self._workers.list_timely_workers()).difference(*roots.values())
         self._idle_since_s = {name: self._idle_since_s.get(name, now_s) for name in idle_workers}
         groups = {job: job.pools for job in roots if job.pools}
@@ -42,10 +35,9 @@ class IdleWorkers:
             group: self._selected.get(group, set()) & idle_workers - group.list_failed_workers()
             for group in groups.values()
         }
-        self._estimates = {job: item for job, item in self._estimates.items() if job in groups}
         delay_s = PENDING_JOB_DELAY_S * has_pending_job
         if ready := [name for name in idle_workers if now_s - self._idle_since_s[name] >= delay_s]:
-            times_s = {job: self._estimate_time_s(job) for job in groups}
+            times_s = {job: job.remaining_time.estimate_time_s() for job in groups}
             for worker in MAX_POOL_COUNT * sorted(ready):
                 self._add_pool(worker, groups, roots, times_s)
         for group, selected in self._selected.items():
@@ -77,11 +69,3 @@ class IdleWorkers:
     def _has_equal_rounding(self, worker: str, root: str, instruction_set: str) -> bool:
         types = (self._workers.profiles[name].machine_type for name in (worker, root))
         return len({item.get_rounding_key(instruction_set) for item in types}) == 1
-
-    def _estimate_time_s(self, job: RemoteJob) -> float:
-        estimate = self._estimates.setdefault(job, RemainingTime(Path(job.task.directory)))
-        return estimate.estimate_time_s()
-
-
-def _list_computing_workers(job: RemoteJob) -> list[str]:
-    return [attempt.worker for attempt in job.list_attempts() if not attempt.progress.is_computed]

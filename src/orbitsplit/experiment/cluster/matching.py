@@ -69,6 +69,13 @@ class WorkerMatcher:
     def has_alternative(self, task: Task, worker: str) -> bool:
         return bool(self._workers.machines.keys() - self._unable[task.directory] - {worker})
 
+    def list_equal_workers(self, task: Task) -> list[str]:
+        """Return those to which the running `task` can move without a risk to its digests."""
+        workers, identity = self.match_workers(task)
+        return (
+            [name for name in workers if name not in self._lost[task.directory]] if identity else []
+        )
+
     def match_workers(self, task: Task) -> tuple[list[str], MachineIdentity | None]:
         """Return the workers that may take `task`, and the identity that they must prove."""
         workers, record = self._workers, find_machine_record(Path(task.directory))

@@ -20,6 +20,7 @@ from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
+from orbitsplit.experiment.pooling.allocation import RemainingTime
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import (
     CHECKPOINT_COPY_DIRECTORY,
@@ -85,11 +86,17 @@ class RemoteJob:
         self._all_attempts = attempts
         self._attempts: list[Attempt] = []
         self._directory = Path(request.task.directory)
+        self.remaining_time = RemainingTime(self._directory)
         self._lock = threading.Lock()  # of the directory
         self._checkpoint = CheckpointCopy(self._directory)
 
     def list_attempts(self) -> list[Attempt]:
         return [attempt for attempt in self._attempts if not attempt.is_ended]
+
+    def list_computing_workers(self) -> list[str]:
+        return [
+            attempt.worker for attempt in self.list_attempts() if not attempt.progress.is_computed
+        ]
 
     def list_lost_workers(self) -> set[str]:
         return {attempt.worker for attempt in self._attempts if attempt.is_machine_lost}

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import socket
 import statistics
 import subprocess
 import sys
@@ -99,6 +100,7 @@ class MachineProfile(msgspec.Struct):
     machine_type: MachineType
     loop_time_s: float  # of fixed Python code, which predicts the speed of a job's hosts
     attempts: list[AttemptState]  # of any launcher, whose files are on this machine
+    location: tuple[str, bytes] = ("", b"")  # its host and directory, which outlast its address
 
 
 class JobRequest(msgspec.Struct):
@@ -134,7 +136,8 @@ def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
         timeit.repeat("sorted(map(str, range(10_000)))", number=5, repeat=7)
     )
     attempts = attempt_store.list_attempts(scratch_directory)
-    profile = MachineProfile(measure_machine(), get_machine_type(), loop_time_s, attempts)
+    location = socket.gethostname(), os.fsencode(scratch_directory)
+    profile = MachineProfile(measure_machine(), get_machine_type(), loop_time_s, attempts, location)
     is_unchanged = compute_source_digest() == SOURCE_DIGEST  # Jobs run in new interpreters.
     return SOURCE_DIGEST if is_unchanged else "", msgspec.msgpack.encode(profile)
 

@@ -27,6 +27,7 @@ POLL_INTERVAL_S = 1.0
 START_POLL_INTERVAL_S = 0.05
 LATE_TIMEOUT_S = 5.0  # without a heartbeat, after which a worker's jobs get second copies
 MAX_CLOCK_STEP_S = 0.5  # a longer gap between two updates is the launcher's own pause
+EXCLUSION_TIME_S = 60.0  # of a worker whose disk is full, which another user may then have freed
 ENDED_RUNS_KEY = "orbitsplit-ended-runs"  # in the scheduler's metadata, which outlives a launcher
 
 _logger = logging.getLogger(__name__)
@@ -41,6 +42,7 @@ class WorkerTable:
         self.profiles: dict[str, tasks.MachineProfile] = {}  # likewise, with those that have left
         self._probes: dict[str, Any] = {}  # the future of each worker that has yet to answer
         self._exclusions: dict[str, str] = {}  # why each of these workers gets no job
+        self._retry_times_s: dict[str, float] = {}  # at which each of them is probed again
         self.session_id = uuid.uuid4().hex
         self._sessions: dict[str | None, Any] = {}  # the future of `serve_session`, by its worker
         self._heard_s: dict[str, float] = {}  # by `_clock_s`
@@ -74,6 +76,8 @@ class WorkerTable:
             self._update_table(self._client.list_workers(), now_s)
 
     def _update_table(self, workers: list[str], now_s: float) -> None:
+        for worker in [name for name in self._exclusions if now_s >= self._retry_times_s[name]]:
+            del self._exclusions[worker]
         for worker in workers:
             self._exclude_if_failed(worker, self._probes.get(worker) or self._sessions.get(worker))
         workers = [worker for worker in workers if worker not in self._exclusions]
@@ -109,6 +113,13 @@ class WorkerTable:
 
     def list_timely_workers(self) -> list[str]:
         return [worker for worker in self.machines if not self.is_late(worker)]
+
+    def list_lost_workers(self) -> list[str]:
+        """Return the last address of each machine that has left or is silent, and has not returned."""
+        last_workers = {profile.location: worker for worker, profile in self.profiles.items()}
+        live_locations = {self.profiles[worker].location for worker in self.list_timely_workers()}
+        absent = (last_workers[location] for location in last_workers.keys() - live_locations)
+        return sorted({*absent, *filter(self.is_late, self.machines)})
 
     def open_session(self, worker: str | None) -> None:
         """It keeps an adaptive cluster from retiring `worker`. With None, it keeps or starts one."""
@@ -150,7 +161,8 @@ class WorkerTable:
                 self._answered_s + straggler_timeout_s if workers else deadline_s
             ):
                 break
-            if not (self.machines or self._probes) and self._exclusions:
+            has_other_worker = self._probes or self.profiles.keys() - self._exclusions.keys()
+            if self._exclusions and not has_other_worker:  # One that has left may return.
                 raise JobError("; ".join(self._exclusions.values()))
             if not (workers or self._probes):
                 self.open_session(None)
@@ -181,7 +193,9 @@ class WorkerTable:
     def _exclude_if_failed(self, worker: str, future: Any) -> None:
         if future is not None and (error := _get_scratch_error(future)):
             self._exclusions[worker] = f"worker {worker} cannot store a job's files: {error}"
-            _logger.warning("%s; it is left out", self._exclusions[worker])
+            if worker not in self._retry_times_s:
+                _logger.warning("%s; it is left out", self._exclusions[worker])
+            self._retry_times_s[worker] = time.monotonic() + EXCLUSION_TIME_S
 
     def _submit_probe(self, worker: str) -> Any:
         run_ids = list(self._client.get_metadata([ENDED_RUNS_KEY], {}))
