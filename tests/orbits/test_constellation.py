@@ -241,3 +241,12 @@ def test_recorded_decay_date_applies(tmp_path, format_text):
     assert positions_km.any(axis=0)[1:3].tolist() == [[True, True], [True, False]]
     with pytest.raises(InputError, match=r"'TEST-2' has decayed .* -86400 s .*DECAY_DATE"):
         load_orbits(tmp_path, format_text(records), start_utc=datetime.datetime(2027, 1, 4))
+
+
+def test_cached_samples_are_the_computed_positions():
+    orbits = build_orbits(SMALL)
+    ranges = [(-2, 40, 32), (30, 100, 32), (30, 100, 4), (0, 3000, 32), (900, 2900, 32), (5, 6, 32)]
+    for first, stop, step_s in ranges:
+        times_s = np.arange(first, stop, dtype=np.float64) * step_s
+        expected_km = build_orbits(SMALL).compute_positions_km(times_s)
+        np.testing.assert_array_equal(orbits.sample_positions_km(times_s, step_s), expected_km)

@@ -21,6 +21,9 @@ from orbitsplit.units import DAY_S
 EARTH_ROTATION_RAD_S = 7.292115855e-5
 # With extreme drag, SGP4 can report success with a position far outside the orbit.
 MAX_APOGEE_FACTOR = 1.1
+CHUNK_SAMPLE_COUNT = 32  # of the cache of positions
+MAX_CHUNK_COUNT = 64  # The stations' passes are searched seven hours at a time.
+MAX_CACHED_POSITION_COUNT = 2**20
 DECAY_CHECK_STEP_S = 600
 # Between an epoch and time 0. The steps grow geometrically, as the spans of SGP4's failures do.
 EARLY_DECAY_CHECK_COUNT = 128
@@ -50,9 +53,13 @@ class Orbits:
             [(e.decay_utc - start_utc).total_seconds() if e.decay_utc else np.inf for e in elements]
         )
         self._checked_day_count = 0
+        self._chunks_km: dict[
+            tuple[int, int], FloatArray
+        ] = {}  # by step and index, oldest use first
 
     def __getstate__(self) -> dict[str, object]:
-        return {name: value for name, value in vars(self).items() if name != "_propagators"}
+        state = {name: value for name, value in vars(self).items() if name != "_propagators"}
+        return state | {"_chunks_km": {}}
 
     @cached_property
     def _propagators(self) -> SatrecArray:
@@ -75,6 +82,28 @@ class Orbits:
         positions_km = np.stack([cosine * x + sine * y, cosine * y - sine * x, z])
         positions_km[:, (errors != 0) | (times_s >= self._decay_s[:, None])] = 0
         return positions_km
+
+    def sample_positions_km(self, times_s: FloatArray, step_s: int) -> FloatArray:
+        """Like `compute_positions_km`, for consecutive multiples of `step_s`, with a cache.
+
+        The relays, the crosslinks and each station search the same times, and ranges overlap.
+        """
+        first, size = int(times_s[0]) // step_s, CHUNK_SAMPLE_COUNT
+        indices = range(first // size, (first + len(times_s) - 1) // size + 1)
+        max_count = min(MAX_CHUNK_COUNT, MAX_CACHED_POSITION_COUNT // size // self.satellite_count)
+        if len(indices) > max_count:
+            return self.compute_positions_km(times_s)
+        chunks_km = self._chunks_km
+        for index in indices:
+            if (chunk_km := chunks_km.pop((step_s, index), None)) is None:
+                chunk_km = self.compute_positions_km(
+                    (index * size + np.arange(size, dtype=np.float64)) * step_s
+                )
+            chunks_km[step_s, index] = chunk_km
+        for key in list(chunks_km)[:-max_count]:
+            del chunks_km[key]
+        positions_km = np.concatenate([chunks_km[step_s, index] for index in indices], axis=2)
+        return np.ascontiguousarray(positions_km[:, :, first % size :][:, :, : len(times_s)])
 
     def compute_ground_tracks(self, times_s: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return latitudes and longitudes in degrees, each of shape (satellite, time)."""

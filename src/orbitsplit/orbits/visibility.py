@@ -65,7 +65,7 @@ def find_passes(
     samples in which a satellite is near the cell. So the cost follows the number of passes.
     """
     times_s = _list_sample_times(start_s, end_s, step_s)
-    satellite_km = orbits.compute_positions_km(times_s)
+    satellite_km = orbits.sample_positions_km(times_s, step_s)
     direction = satellite_km / np.sqrt(_dot(satellite_km, satellite_km)).clip(min=1)
     horizon_angle = compute_horizon_angle(orbits.apogee_radius_km * 1.005, min_elevation_deg)
     is_stationary = motion.is_stationary()
@@ -109,8 +109,10 @@ def find_crosslinks(
     orbits: Orbits, pairs: IntArray | None, range_km: float, start_s: int, end_s: int
 ) -> Intervals:
     """Return the (satellite, satellite) intervals of `pairs`, or of all pairs if it is None."""
+    if pairs is not None and not pairs.size:
+        return _join_parts([], start_s, end_s)
     times_s = _list_sample_times(start_s, end_s, STEP_S)
-    position_km = orbits.compute_positions_km(times_s)
+    position_km = orbits.sample_positions_km(times_s, STEP_S)
     # A segment clears a sphere exactly when it is shorter than its ends' two tangents together.
     clearance_km = EQUATORIAL_RADIUS_KM + CROSSLINK_CLEARANCE_KM
     tangent_km = np.sqrt((_dot(position_km, position_km) - clearance_km**2).clip(min=0))

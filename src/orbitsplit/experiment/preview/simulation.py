@@ -17,11 +17,10 @@ from orbitsplit.protocol.consensus.record import decode_manifest
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.protocol.stored import Reader
 from orbitsplit.records.events import BufferChanged, ContributionRefused, Row
+from orbitsplit.records.readers import collect_garbage_rarely
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.world import World
-from orbitsplit.units import to_seconds
-
-DAY_S = 86400
+from orbitsplit.units import DAY_S, to_seconds
 
 
 class _Statistics(MemoryStorage, DryObserver):
@@ -69,8 +68,9 @@ def simulate_protocol(world: World, duration_s: float) -> dict[str, Any]:
     try:
         check_crosslinks(world)
         simulation.start(0, [])
-        while simulation.stop_reason is None:
-            simulation.run_slot()
+        with collect_garbage_rarely():
+            while simulation.stop_reason is None:
+                simulation.run_slot()
     except (InfeasibleError, JobError) as error:
         failure = str(error)
     simulated_s, relays = min(to_seconds(simulation.now_us), duration_s), world.relays

@@ -36,6 +36,8 @@ def list_cycles(environment: Environment, is_loaded: bool) -> list[list[Cycles]]
     for margin_us in (FORECAST_US // 4, FORECAST_US, 2 * FORECAST_US):
         end_us = min(sample_us + margin_us, plan.get_coverage_end_us() or 3 * FORECAST_US)
         contacts, regions = plan.list_ground_contacts(0, end_us), []
+        if plan.is_onboard:  # Its links have no end.
+            contacts["end_us"] = end_us
         for region in range(len(relays.region_names)):
             members = np.flatnonzero(relays.region_index == region)
             slowest = members[np.argsort(relays.uplink_kbit_s[members], kind="stable")[:1]]
