@@ -48,7 +48,7 @@ class CarrierGateway:
             case m.StatusQuery():
                 self._queries[node] = message
                 self._answer_query(node)
-            case m.DownloadRequest() if not self._context.device.is_transmitting(node):
+            case m.DownloadRequest() if not self._is_answered(node, message):
                 self._add_request(self._downlink, node, message)
             case m.CustodyRequest():
                 self._forwarder.update_routes(message.status_us, message.silent_stations)
@@ -81,6 +81,16 @@ class CarrierGateway:
     def handle_space(self) -> None:
         if self._uplink.waiting:
             self._context.set_timer(self._serve_relays, self._context.now_us)
+
+    def _is_answered(self, node: int, request: m.DownloadRequest) -> bool:
+        """Return whether the link is still carrying a version that suits `request`."""
+        context, booking = self._context, self._downlink.bookings.get(node)
+        return (
+            booking is not None
+            and context.now_us < booking.pass_end_us
+            and booking.version >= request.minimum_version
+            and context.device.is_transmitting(node)
+        )
 
     def _has_downlink(self, node: int) -> bool:
         context = self._context
