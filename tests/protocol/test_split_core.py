@@ -1,11 +1,12 @@
 """A satellite aggregator in a split constellation: the core's schedule, and whole jobs."""
 
 import pickle
+import re
 
 import pytest
-from tests.protocol.harness import WINDOW_S, create_ring_scenario, run_job
+from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
 from tests.seeded import contact_plans, split_scenarios
-from tests.seeded.promises import select_rows
+from tests.seeded.promises import ViolationError, select_rows
 
 from orbitsplit import InputError
 from orbitsplit.experiment.job_limits import check_new_job
@@ -52,13 +53,22 @@ def count_merges(trial):
     return [sum(row.relay == relay for row in rows) for relay in range(3)]
 
 
-@pytest.mark.parametrize("route", ["stations", "crosslinks", "drift", "meetings"])
+@pytest.mark.parametrize("route", ["stations", "crosslinks", "drift"])
 def test_every_relay_with_a_route_is_included(tmp_path, route):
     trial = run_job(create_split_scenario(tmp_path, route), 40 * WINDOW_S)
     assert trial.world.node_table.core_mode == "split"
     assert min(count_merges(trial)) >= 3
     assert any(row.cause == "handoff" for row in select_rows(trial.events, events.TermStarted))
     assert not select_rows(trial.events, events.ColdStarted)
+
+
+def test_replicas_that_only_meet_commit_before_they_part(tmp_path):
+    """No protocol commits without a quorum, so the verdict reports those gaps, and nothing else."""
+    trial = create_trial(create_split_scenario(tmp_path, "meetings"), 40 * WINDOW_S)
+    with pytest.raises(ViolationError) as raised:
+        trial.run()
+    assert all(re.match("P4: rule [125]|handoff: a takeover", text) for text in raised.value.args)
+    assert min(count_merges(trial)) >= 3
 
 
 def test_relay_without_a_route_is_refused(tmp_path):
@@ -104,7 +114,7 @@ def test_schedule_depends_on_no_earlier_query_and_no_cache(tmp_path):
     schedule = build_world(scenario).plan.core_schedule
     expected = [schedule.list_hosts(time_us) for time_us in times_us]
     for directory in (None, tmp_path / "cache", tmp_path / "cache"):
-        other = pickle.loads(pickle.dumps(build_world(scenario, directory).plan)).core_schedule
+        other = pickle.loads(pickle.dumps(build_world(scenario, directory).plan, 5)).core_schedule
         assert [other.list_hosts(time_us) for time_us in reversed(times_us)] == expected[::-1]
     assert list((tmp_path / "cache").glob("contacts-*/core-*.bin"))
 
@@ -116,5 +126,5 @@ def test_new_group_is_connected_to_the_old_one(tmp_path):
         old, new = (set(schedule.list_members(time_us - age_us)) for age_us in (1, 0))
         change_count += old != new
         connected = set(plan.find_components(time_us + WINDOW_S * SECOND_US // 4)[0])
-        assert new <= connected and (old == new or len(old & connected) >= 3)
+        assert len(new & connected) >= 4 and new - old <= connected and len(old & connected) >= 3
     assert change_count >= 4

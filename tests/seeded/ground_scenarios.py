@@ -120,6 +120,14 @@ def extend_impairments(settings):
     return {"links.impairments": entries + added}
 
 
+def draw_contact_failures(generator):
+    failure_fraction, early_end_fraction = generator.choice([(0, 0), (0, 0), (0.1, 0), (0.03, 0.1)])
+    return {
+        "links.contact_failure_fraction": failure_fraction,
+        "links.contact_early_end_fraction": early_end_fraction,
+    }
+
+
 def draw_carrier_fault(generator, window_s, end_s):
     """Up to three satellites or stations fail."""
     fault = {

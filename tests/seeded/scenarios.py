@@ -38,7 +38,9 @@ FIRST_CONTENTION_SEED = 2_000_000_000
 FIRST_GROUND_SEED = 3_000_000_000
 # From this seed on, the aggregator of such a trial is a satellite of a split constellation.
 FIRST_SPLIT_SEED = 3_500_000_000
-# From this offset on, the trials of both ranges have more relays, and partial sums.
+# From this offset on, planned contacts can fail in the trials of both ranges.
+FIRST_FAILURE_OFFSET, FAILURE_PROFILES = 100_000_000, ("scheduled", "orbits", "disks_survive")
+# From this offset on, they also have more relays, and partial sums.
 FIRST_SUM_OFFSET = 250_000_000
 # From this seed on, a trial has no stations, and sensors that differ, sleep, time out and run down.
 FIRST_FIELD_SEED = 4_000_000_000
@@ -332,6 +334,8 @@ def draw_specification(generator, seed, directory):
         if generator.random() < 0.3:
             settings |= draw_contention_settings(generator, settings, window_s)
         settings |= ground_scenarios.extend_impairments(settings)
+        if seed % (2 * FIRST_SUM_OFFSET) >= FIRST_FAILURE_OFFSET and profile in FAILURE_PROFILES:
+            settings |= ground_scenarios.draw_contact_failures(generator)
         if has_partial_sums:
             settings["round.partial_sums"] = settings.get("round.commit_rule") != "buffer"
     elif seed >= FIRST_FIELD_SEED:

@@ -67,7 +67,9 @@ def rank_first_replicas(world: World, now_us: int, satellites: list[int]) -> lis
     hosts = sorted(set(world.plan.list_core_hosts(now_us)).intersection(satellites))
     if len(hosts) < QUORUM_SIZE:
         return _rank_connected(world, now_us, satellites)
-    return list(dict.fromkeys([*_rank_connected(world, now_us, hosts), *hosts]))
+    components = world.plan.find_components(now_us)
+    connected = max(([node for node in item if node in hosts] for item in components), key=len)
+    return list(dict.fromkeys([*_rank_connected(world, now_us, connected), *hosts]))
 
 
 def _rank_connected(world: World, now_us: int, satellites: list[int]) -> list[int]:

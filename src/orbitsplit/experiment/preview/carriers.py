@@ -37,9 +37,9 @@ def summarize_carriers(world: World, contacts: Rows, horizon_us: int) -> dict[st
             node_table.stations, describe_stations(world)["station_names"], strict=True
         )
     ]
-    reason = explain_excluded_regions(world, forecasts)
+    reason, core = explain_excluded_regions(world, forecasts), summarize_core(world, horizon_us)
     return {
-        "split_core": summarize_core(world, horizon_us),
+        "split_core": core,
         "stations": stations,
         "satellites_without_station": node_table.satellite_count - len(np.unique(passes["source"])),
         "regions": [

@@ -178,6 +178,11 @@ def _assess_promise(
             "links.crosslink_kbit_s, lower links.slot_ms or use a smaller model"
         )
     reasons += ground["reasons"] if ground and not reasons else []
+    if ground and (core := ground["split_core"]) and 0 < core["quorum_fraction"] < 1:
+        reasons.append(
+            f"a quorum of the replicas is connected only {core['quorum_fraction']:.0%} of the time, "
+            'and commits wait meanwhile; add crosslinks, or stations with round.aggregator_site = "ground"'
+        )
     if reason := explain_short_step_timeout(world):
         reasons.append(reason)
     if not ground and cycles.covered_interval_fraction == 0:
