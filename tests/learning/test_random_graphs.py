@@ -26,6 +26,26 @@ CLIP_COUNT = 6
 MAX_VALUE_COUNT = 40_000
 
 
+class Product(torch.autograd.Function):
+    """Its gradients are not those of its result."""
+
+    @staticmethod
+    def forward(context, left, right):
+        context.save_for_backward(left, right)
+        return left * right
+
+    @staticmethod
+    def backward(context, gradient):
+        left, right = context.saved_tensors
+        return gradient * right.tanh(), (gradient * left).tanh()
+
+
+def assign_slice(target, index, source):
+    target = target.clone()
+    target[index] = source[index] if source.shape == target.shape else source.mean()
+    return target
+
+
 def draw_step(generator, shapes):
     """Return a function of a module and of all values, and that module. It may not apply to them."""
     first = generator.choice([len(shapes) - 1, generator.randrange(len(shapes))])
@@ -46,6 +66,7 @@ def draw_step(generator, shapes):
         nn.AvgPool2d(generator.randint(2, 3), step, 1),
         generator.choice([nn.SiLU(), nn.Tanh(), nn.GELU(), nn.Softplus(), nn.Softmax(axis)]),
     ]
+    index = (slice(None),) * axis + (slice(start, None, step),)
     if generator.random() < 0.5:
         return lambda module, values: module(values[first]), generator.choice(modules)
     function = generator.choice(
@@ -61,7 +82,9 @@ def draw_step(generator, shapes):
             lambda x, y, gain: x * gain[0].expand_as(x).exp(),
             lambda x, y, _: x.permute(order),
             lambda x, y, _: x.transpose(axis, other_axis).reshape(x.shape),
-            lambda x, y, _: x[(slice(None),) * axis + (slice(start, None, step),)],
+            lambda x, y, _: x[index],
+            lambda x, y, _: assign_slice(x, index, y),
+            lambda x, y, _: Product.apply(x, y),
             lambda x, y, _: x.select(axis, start).unsqueeze(axis).expand_as(x),
             lambda x, y, _: x.mean(sorted({axis, other_axis}), keepdim=True),
             lambda x, y, _: x.flatten(min(axis, other_axis), max(axis, other_axis)),

@@ -66,6 +66,44 @@ class Reversal(torch.autograd.Function):
     def backward(context, gradient):
         return -gradient
 
+class Swish(torch.autograd.Function):
+    @staticmethod
+    def forward(context, x, gain=None):
+        y = x * x.sigmoid()
+        context.save_for_backward(x, y, gain)
+        context.scale = 0.5
+        return y
+
+    @staticmethod
+    def backward(context, gradient):
+        x, y, gain = context.saved_tensors
+        gradient = gradient * (y + x.sigmoid() * (1 - y)) * context.scale
+        return gradient, None if gain is None else gradient * gain
+
+def define(forward, backward):
+    methods = {{"forward": staticmethod(forward), "backward": staticmethod(backward)}}
+    return type("Custom", (torch.autograd.Function,), methods).apply
+
+def save_input(context, x):
+    context.x = x
+    return x.tanh()
+
+def mask_gradient(context, gradient):
+    gradient = gradient.clone()
+    gradient[context.x.abs() > 0.5] = 0
+    gradient[:, 1] *= 2
+    return gradient
+
+clip_gradient = define(lambda _, x: x, lambda _, gradient: gradient.clamp(-0.01, 0.01))
+stop_gradient = define(lambda _, x: x.view_as(x), lambda _, gradient: None)
+straight_through = define(save_input, mask_gradient)
+add_noise = define(lambda _, x: x + 1, lambda _, gradient: gradient + torch.rand(gradient.shape))
+normalize_gradient = define(lambda _, x: x + 1, lambda _, g: g / g.norm().item())
+count_gradients = define(lambda _, x: x + 1, lambda _, g: CALLS.append(1) or g)
+time_gradient = define(lambda _, x: x + 1, lambda _, g: g * os.path.exists("/"))
+modify_input = define(save_input, lambda context, g: g * context.x.mul_(2))
+split_sign = define(lambda _, x: (x + 1, -x), lambda _, first, second: first + second)
+
 class Unit(nn.Sequential):
     def __init__(self):
         super().__init__(nn.Conv2d(4, 4, 3, padding=1), nn.ReLU(), nn.MaxPool2d(2))
@@ -167,6 +205,21 @@ STATIC_BODIES = [
     "return F.layer_norm(self.conv(x), (6, 5)) + F.instance_norm(x, weight=self.conv.bias)",
     "return torch.stack(self.conv(x).unbind(3), 1) * F.interpolate(x, (1, 1))[:, None, :, :, 0]",
     "return torch.zeros_like(x).add_(self.conv(x)) + self.window[2].item()",
+    "y = self.conv(x); self.relu(y[:, :2]); return y",
+    "y = x.new_zeros(x.shape); y[:, :2] = x[:, 2:]; y[:, 3] = self.conv(x)[:, 0]; return y",
+    "y = self.conv(x); z = y * 2; y[:, :, 1:3] = 0; y[..., ::2] = self.gain; return y * z",
+    "y = self.conv(x); y[1] += x[0]; y[:, 0, 1:3] *= 3; y[0, 0, 0, 0] = 1; return y",
+    "y = self.conv(x); y.view(len(x), -1)[:, 7:50].zero_(); y.diagonal(0, 2, 3).fill_(2); return y",
+    "y = self.conv(x); z = y[:, 1:]; z[..., :2] = x[:, :1, :, 3:]; return y",
+    "y = self.conv(x); self.relu(y.flatten(1)); return y",
+    "x[:, :, :2] = 0; return self.conv(x)",
+    "y = x > 0; y[:, 0] = True; return self.conv(x) * y",
+    "return Reversal.apply(self.conv(x)) + x",
+    "y = self.conv(x); return Swish.apply(Swish.apply(y), self.gain) * y",
+    "y = Swish.apply(self.conv(x)); Swish.apply(x); return y + Swish.apply(x.detach())",
+    "y = self.conv(x); return clip_gradient(y) * y + stop_gradient(self.body(x))",
+    "return self.relu(straight_through(self.conv(x)))",
+    "return F.conv2d(x, straight_through(self.conv.weight * 5), Reversal.apply(self.conv.bias))",
 ]
 OTHER_BODIES = [
     "return self.conv(x) if x.sum() > -1e9 else x",
@@ -200,13 +253,20 @@ OTHER_BODIES = [
     "self.last = x.detach(); return self.conv(x)",
     "CALLS.append(1); return self.conv(x)",
     "y = self.conv(x); z = y.view(-1, 120); self.relu(y); return z",
-    "y = self.conv(x); self.relu(y[:, :2]); return y",
-    "y = torch.zeros(x.shape); y[:, :2] = x[:, 2:]; return y",
+    "y = self.conv(x); z = y[:, 1:]; y[:, :2] = 0; return z",
+    "y = self.conv(x); y.detach()[:, :2] = 0; return y",
+    "y = self.conv(x); y.data[:, :2] = 0; return y",
     "y = self.conv(x)\nwith torch.no_grad():\n    y.mul_(2)\nreturn y",
     "y = self.conv(x)\nif y.requires_grad:\n    y.register_hook(torch.neg)\nreturn y",
     "return self.conv(x)[:, 1:].as_strided((len(x), 7), (120, 2))",
     "return F.rrelu(self.conv(x), training=True)",
-    "return Reversal.apply(self.conv(x))",
+    "return add_noise(self.conv(x))",
+    "return normalize_gradient(self.conv(x))",
+    "return count_gradients(self.conv(x))",
+    "return time_gradient(self.conv(x))",
+    "return modify_input(self.conv(x))",
+    "return torch.mul(*split_sign(self.conv(x)))",
+    "return checkpoint(self.norm, x, use_reentrant=True)",
     "return checkpoint(self.norm, x, use_reentrant=False)",
     "return scripted(self.conv(x))",
     "with torch.autocast('cpu', torch.bfloat16):\n    return x + self.conv(x)",

@@ -20,8 +20,8 @@ from orbitsplit.learning.models.torch_model import TracedModel
 from orbitsplit.user_code.factories import load_factory
 
 DYNAMIC_NAMES = {
-    *("ShapeCache", "EvaluationCache", "FrequencyMask", "ClippedWeights", "MeanTeacher"),
-    *("Spectrum", "WriteThroughView", "GradientReversal", "LateBranch"),
+    *("ShapeCache", "EvaluationCache", "ClippedWeights", "MeanTeacher"),
+    *("Spectrum", "WriteThroughView", "LateBranch"),
 }
 
 pytestmark = pytest.mark.filterwarnings("ignore:Using padding='same'")

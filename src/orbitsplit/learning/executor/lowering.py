@@ -1,6 +1,7 @@
 """Turns a recorded pass into a program of a forward and a backward pass."""
 
 import contextlib
+import functools
 import math
 from collections import Counter
 from collections.abc import Container, Mapping
@@ -12,7 +13,7 @@ from orbitsplit.learning.executor.calls import create_clip_copy
 from orbitsplit.learning.executor.dropout import create_bernoulli, equals_pytorch
 from orbitsplit.learning.executor.encoding import encode_program
 from orbitsplit.learning.executor.graph import Graph
-from orbitsplit.learning.executor.operators import TRANSLATORS
+from orbitsplit.learning.executor.operators import TRANSLATORS, assign_slice
 from orbitsplit.learning.executor.program import (
     INPUT,
     INPUT_GRADIENT,
@@ -20,7 +21,14 @@ from orbitsplit.learning.executor.program import (
     OUTPUT_GRADIENT,
     Program,
 )
-from orbitsplit.learning.executor.recording import Node, Recording, Value, aten, map_leaves
+from orbitsplit.learning.executor.recording import (
+    CustomBackward,
+    Node,
+    Recording,
+    Value,
+    aten,
+    map_leaves,
+)
 from orbitsplit.learning.executor.scheduling import Loop, schedule_loops
 from orbitsplit.learning.executor.torch_operation import (
     TorchOperation,
@@ -49,6 +57,7 @@ class Plan(NamedTuple):
     gradient_regions: list[Region]  # of the parameters on which the output depends
     tied_names: list[tuple[str, str]]  # of such a parameter, and another name that it has
     is_random: bool
+    has_custom_backward: bool  # which need not be linear in the output's gradient
     may_overwrite_input: bool  # with its gradient
     has_separate_output: bool
     torch_operators: list[str]  # those without a kernel
@@ -94,6 +103,7 @@ def plan_pass(
             if alias != name
         ],
         any(node.is_random() for node in recording.nodes),
+        any(node.backward for node in recording.nodes),
         _find_last_loop(backward, INPUT) <= _find_last_loop(backward, INPUT_GRADIENT),
         recording.has_separate_output,
         lowering.torch_operators,
@@ -150,6 +160,8 @@ class _Lowering:
     def lower_node(self, node: Node) -> None:
         if any(math.prod(value.shape) >= MAX_VALUE_COUNT for value in node.outputs):
             raise NotImplementedError("a tensor is too large")
+        if node.backward:
+            return self._lower_function(node, node.backward)
         if (names := node.list_updated_names()) and node.operator != aten.native_batch_norm.default:
             return self._lower_counter(node, names)
         if (
@@ -171,6 +183,22 @@ class _Lowering:
         self.views |= TorchOperation(self.graph, node, views, self._order).compute_outputs()
         self.torch_operators.append(node.operator.overloadpacket.__name__)
 
+    def _lower_function(self, node: Node, backward: CustomBackward) -> None:
+        """The result is a copy, because views of one buffer share their gradient."""
+
+        def differentiate(gradient: View) -> None:
+            self.views[backward.output_gradient] = gradient
+            for each in backward.nodes:
+                self.lower_node(each)
+            for source, value in backward.input_gradients:
+                term = self.get_view(value)._replace(needs_gradient=False)
+                self.graph.add_gradient(self.get_view(source).broadcast_to(term.shape), term)
+
+        result = self.get_view(node.arguments["self"])
+        output = self.graph.emit_copy(create_similar_view(result), result)
+        sources = [self.get_view(source) for source, _ in backward.input_gradients]
+        self.views[node.outputs[0]] = self.graph.record_operation(output, sources, differentiate)
+
     def _lower_mask(self, mask: Value, probability: float) -> None:
         view = self.views[mask] = create_recorded_view(mask, True)
         self.graph.instructions.append(create_bernoulli(view.buffer, probability, self._order))
@@ -189,6 +217,8 @@ class _Lowering:
         if not all(value in views for value in node.list_inputs()):
             raise NotImplementedError
         translator = TRANSLATORS.get(node.operator.overloadpacket.__name__.removesuffix("_"))
+        if node.operator == aten.as_strided_scatter.default:  # Its strides are PyTorch's.
+            translator = functools.partial(assign_slice, node.arguments["self"].strides)
         if not translator or not is_native(node.outputs[0]) or "out" in node.arguments:
             raise NotImplementedError
         shapes = [value.shape for value in node.outputs]

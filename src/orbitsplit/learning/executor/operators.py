@@ -23,6 +23,7 @@ from orbitsplit.learning.executor.pointwise import (
     apply_layer_norm,
     apply_softmax,
     place_views,
+    replace_slice,
     sum_axes,
 )
 from orbitsplit.learning.executor.pooling import average_windows, select_maxima
@@ -129,6 +130,39 @@ def _pad(graph: Graph, shapes: Shapes, inputs: View, padding: list[int], value: 
     _require(min(padding, default=0) >= 0)
     start = (*[0] * len(inputs.shape), *padding[::2][::-1])[-len(inputs.shape) :]
     return place_views(graph, [(inputs, start)], shapes[0], value)
+
+
+@_translate("copy")
+def _copy(graph: Graph, shapes: Shapes, target: View, source: View, *_: Any) -> Outputs:
+    return source.broadcast_to(target.shape)
+
+
+@_translate("fill", "zero")
+def _fill(graph: Graph, shapes: Shapes, target: View, value: Term = 0.0) -> Outputs:
+    source = value if isinstance(value, View) else view_constant(np.array(value))
+    return _copy(graph, shapes, target, source)
+
+
+def assign_slice(
+    base_strides: Shape, graph: Graph, shapes: Shapes, base: View, source: View, *geometry: Any
+) -> Outputs:
+    """`geometry` is a view's shape, strides and offset, if `base` has `base_strides`."""
+    _, strides, offset = geometry
+    default_order = sorted(range(len(base.shape)), key=lambda axis: -base_strides[axis])
+
+    def convert_to_indices(distance: int) -> list[int]:
+        indices = [0] * len(base.shape)
+        for axis in default_order:
+            if base.shape[axis] > 1:
+                indices[axis], distance = divmod(distance, base_strides[axis])
+        return indices
+
+    start = convert_to_indices(offset)
+    steps = [convert_to_indices(stride) for stride in strides]
+    last = sum(map(np.multiply, np.subtract(source.shape, 1), steps), np.array(start))
+    # If an axis of the view spans several of `base`, the result needs PyTorch's layout.
+    order = base.list_axes() if all(last < base.shape) else default_order
+    return replace_slice(graph, base, order, source, start, steps)
 
 
 @_translate("add")

@@ -152,3 +152,31 @@ def place_views(
             graph.add_gradient(view, target._replace(buffer=gradient.buffer))
 
     return graph.record_operation(output, views, differentiate)
+
+
+def replace_slice(
+    graph: Graph,
+    base: View,
+    order: Sequence[int],
+    source: View,
+    start: Sequence[int],
+    steps: Sequence[Sequence[int]],
+) -> View:
+    """Return `base` with `source` from the index `start` on. `steps` has one for each of its axes.
+
+    The result's axes are in `order`.
+    """
+    is_batched = base.buffer.is_batched or source.buffer.is_batched
+    output = graph.emit_copy(create_view(base.shape, is_batched, order), base)
+    strides = tuple(int(np.dot(step, output.strides)) for step in steps)
+    target = View(output.buffer, source.shape, strides, int(np.dot(start, output.strides)))
+    graph.emit_copy(target, source)
+
+    def differentiate(gradient: View) -> None:
+        graph.add_gradient(source, target._replace(buffer=gradient.buffer))
+        if base.needs_gradient:
+            rest = graph.emit_copy(create_similar_view(gradient), gradient)
+            graph.emit_fill(target._replace(buffer=rest.buffer))
+            graph.add_gradient(base, rest)
+
+    return graph.record_operation(output, [base, source], differentiate)

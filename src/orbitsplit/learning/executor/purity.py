@@ -5,7 +5,7 @@ import cProfile
 import gc
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FrameType, ModuleType
 from typing import Any
 
@@ -21,9 +21,10 @@ _PURE_MODULES = frozenset(
 )
 _IMPURE_NAMES = frozenset(
     {"print", "input", "open", "breakpoint", "fromfile", "tofile", "start_new_thread", "get_ident"}
-    # Both have Python code in the backward pass.
-    | {"apply", "_push_saved_tensors_default_hooks"}
+    # They add Python code to the backward pass.
+    | {"apply", "_push_saved_tensors_default_hooks", "register_hook", "register_prehook"}
 )
+_APPLY_CODE = torch.autograd.Function.apply.__code__
 _LIBRARY_PACKAGES = sys.stdlib_module_names | {"torch", "numpy"}
 
 
@@ -42,8 +43,11 @@ def pause_collector() -> Iterator[None]:
 class CallWatcher:
     """Sees the calls of built-in functions, such as those of clocks, generators and files."""
 
-    def __init__(self) -> None:
+    def __init__(self, record_function: Callable[[list[Any], Any], None]) -> None:
+        """`record_function` gets the arguments and the result of each custom autograd function."""
         self.impure_name: str | None = None
+        self.function_depth = 0  # of the custom autograd functions that are running
+        self._record_function = record_function
 
     @contextlib.contextmanager
     def watch_calls(self, is_enabled: bool = True) -> Iterator[None]:
@@ -58,8 +62,15 @@ class CallWatcher:
                 sys.setprofile(previous_function)
 
     def _inspect_event(self, frame: FrameType, event: str, function: Any) -> None:
-        if event != "c_call" or self.impure_name:
-            return
+        if frame.f_code is _APPLY_CODE:
+            self.function_depth += (event == "call") - (event == "return")
+            if event == "return":  # `function` is then the result.
+                arguments = frame.f_locals
+                self._record_function([*arguments["args"], *arguments["kwargs"].values()], function)
+        elif event == "c_call" and not self.impure_name:
+            self._inspect_call(frame, function)
+
+    def _inspect_call(self, frame: FrameType, function: Any) -> None:
         is_environment = frame.f_globals is vars(os)  # `os.environ` is written in Python.
         if _is_pure(function) and not is_environment:
             return

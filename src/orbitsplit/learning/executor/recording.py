@@ -4,6 +4,7 @@ That holds if no value of a tensor reaches Python, and the code calls no clock, 
 The caller checks that it has changed no state. Anything else raises `NotStaticError`.
 """
 
+import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -66,6 +67,7 @@ class Node(NamedTuple):
     arguments: dict[str, Any]  # all of its schema, with a `Value` for each tensor
     outputs: list[Value]
     is_grad_enabled: bool
+    backward: "CustomBackward | None" = None  # It then passes on `self`, with that gradient.
 
     def list_inputs(self) -> list[Value]:
         return [item for item in iterate_leaves(self.arguments.values()) if type(item) is Value]
@@ -77,6 +79,14 @@ class Node(NamedTuple):
         """Return the tensors of the `state_dict` that this node modifies."""
         keys = _list_modified_keys(self.operator, self.arguments)
         return [name for key in keys if (name := self.arguments[key].name)]
+
+
+class CustomBackward(NamedTuple):
+    """The operators of a custom autograd function's `backward`."""
+
+    output_gradient: Value
+    nodes: list[Node]
+    input_gradients: list[tuple[Value, Value]]  # an argument, and its gradient
 
 
 class Recording(NamedTuple):
@@ -104,7 +114,8 @@ def record_pass(
     """`state` has each tensor of the `state_dict` that `run_pass` may read. It modifies none."""
     if any(type(each) not in (Tensor, nn.Parameter) or _has_hook(each) for each in state.values()):
         raise NotStaticError("a tensor has a hook or a class of its own")
-    recorder, watcher = _Recorder(state), CallWatcher()
+    recorder = _Recorder(state)
+    watcher = recorder.watcher
     input_value = recorder.add_input(inputs)
     digest, restore_generators = digest_generators(includes_torch=False), save_generators()
     was_grad_enabled = torch.is_grad_enabled()
@@ -112,10 +123,11 @@ def record_pass(
         with (
             set_compiler_stance(stance="force_eager"),
             recorder,
-            _CallFilter(recorder, watcher),
+            _CallFilter(recorder),
             watcher.watch_calls(),
         ):
             output = run_pass(inputs)
+            recorder.record_backward_passes()
         if digest_generators(includes_torch=False) != digest:
             raise NotStaticError("it draws from a generator of Python or NumPy")
     finally:
@@ -131,7 +143,7 @@ def record_pass(
         and _get_storage_key(output) != _get_storage_key(inputs)
         and not recorder.is_written(inputs)
     )
-    nodes = _select_nodes(recorder.nodes, output_value)
+    nodes = _select_nodes(recorder.nodes, [output_value])
     return Recording(input_value, nodes, output_value, has_separate_output)
 
 
@@ -139,8 +151,8 @@ def _has_hook(tensor: Tensor) -> bool:
     return bool(tensor._backward_hooks or tensor._post_accumulate_grad_hooks)
 
 
-def _select_nodes(nodes: list[Node], output: Value) -> list[Node]:
-    used, selected = {output}, []
+def _select_nodes(nodes: list[Node], outputs: list[Value]) -> list[Node]:
+    used, selected = set(outputs), []
     for node in reversed(nodes):
         if not used.isdisjoint(node.outputs) or node.is_random() or node.list_updated_names():
             selected.append(node)
@@ -186,15 +198,19 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         self.nodes: list[Node] = []
         self.failure: str | None = None
         self.call_count = 0
+        self.watcher = CallWatcher(self._record_function)
+        # Of each custom autograd function: the index of its node, its context and its arguments
+        self._functions: list[tuple[int, Any, list[Value | None]]] = []
+        self._variable_storages: set[int] = set()
         self.is_call_visible = False  # False in TorchScript and in C++ extensions
         # By the tensor's `id`: the tensor, its value, and the number of writes that preceded that.
         self._values: dict[int, tuple[Tensor, Value, int]] = {}
         self._writes: defaultdict[int, list[Tensor]] = defaultdict(list)  # by storage
         self._new_storages: dict[int, Tensor] = {}
         self._stand_ins: dict[int, Tensor] = {}
+        self._is_backward = False
         for name, tensor in reversed(list(state.items())):  # A tied tensor gets its first name.
             self._track_tensor(tensor, _describe_tensor(tensor, name=name))
-        self._state_storages = set(map(_get_storage_key, state.values()))
 
     def add_input(self, tensor: Tensor) -> Value:
         self._new_storages[_get_storage_key(tensor)] = tensor
@@ -204,8 +220,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         """Return whether `item` is a tensor that may differ between passes."""
         if type(item) not in (Tensor, nn.Parameter) or item.layout != torch.strided:
             return False
-        is_state = _get_storage_key(item) in self._state_storages
-        return id(item) in self._values or is_state or self.is_written(item)
+        return _get_storage_key(item) in self._variable_storages
 
     def is_written(self, tensor: Tensor) -> bool:
         return bool(self._writes.get(_get_storage_key(tensor)))
@@ -228,6 +243,51 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
     def reject_pass(self, reason: str) -> NotStaticError:
         self.failure = self.failure or reason
         return NotStaticError(reason)
+
+    def _record_function(self, arguments: list[Any], output: Any) -> None:
+        """A profile function calls this, so it must not raise an exception."""
+        try:
+            with torch._C.DisableTorchFunction():
+                outputs = [each for each in iterate_leaves([output]) if isinstance(each, Tensor)]
+                if not any(each.requires_grad for each in outputs):
+                    return
+                if len(outputs) > 1 or self._is_backward:
+                    raise NotStaticError("a custom autograd function has several outputs")
+                inner, context = self.find_value(outputs[0]), outputs[0].grad_fn
+                sources = [
+                    self.find_value(each) if isinstance(each, Tensor) else None
+                    for each in arguments
+                ]
+                value = self._track_tensor(outputs[0], _describe_tensor(outputs[0]))
+                self._functions.append((len(self.nodes), context, sources))
+                self.nodes.append(Node(aten.alias.default, {"self": inner}, [value], True))
+        except (Exception, NotStaticError) as error:
+            self.reject_pass(str(error))
+
+    def record_backward_passes(self) -> None:
+        """Record the `backward` of each custom autograd function, after the forward pass."""
+        nodes, self._is_backward = self.nodes, True
+        for index, context, sources in reversed(self._functions):
+            self.nodes, self._new_storages = [], {}  # It may modify no saved tensor.
+            gradient = torch.ones(nodes[index].outputs[0].shape)
+            with torch._C.DisableTorchFunction():
+                output_gradient = self.add_input(gradient)
+            with torch.no_grad():
+                results = context.apply(gradient)
+            results = results if isinstance(results, tuple) else (results,)
+            with torch._C.DisableTorchFunction():
+                pairs = [
+                    (source, self.find_value(result))
+                    for source, result in zip(sources, results[: len(sources)], strict=True)
+                    if source and result is not None
+                ]
+            used = _select_nodes(self.nodes, [result for _, result in pairs])
+            if any(node.is_random() or node.list_updated_names() for node in used):
+                raise NotStaticError("a backward pass draws random values or updates a tensor")
+            nodes[index].arguments["saved"] = [pairs, [node.list_inputs() for node in used]]
+            backward = CustomBackward(output_gradient, used, pairs)
+            nodes[index] = nodes[index]._replace(backward=backward)
+        self.nodes = nodes
 
     def __torch_dispatch__(
         self, operator: Any, types: Any, arguments: Any = (), keywords: Any = None
@@ -259,6 +319,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         arguments = {
             key: map_leaves(Tensor, self.find_value, item) for key, item in arguments.items()
         }
+        base_value = self._find_base_value(modified[0]) if modified else None
         keywords = {
             key: map_leaves(Tensor, self._get_stand_in, item) for key, item in keywords.items()
         }
@@ -275,10 +336,35 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
                 raise NotStaticError("it modifies another tensor than its result")
             outputs = modified
             if torch.Tag.inplace_view not in operator.tags:
-                self._writes[_get_storage_key(modified[0])].append(modified[0])
+                self._record_write(modified[0], values[0], base_value)
         for output, value in zip(outputs, values, strict=True):
             self._track_tensor(output, value)
         return result
+
+    def _find_base_value(self, tensor: Tensor) -> Value | None:
+        """Return that of the tensor of which `tensor` is a view, if it is a whole allocation."""
+        if (base := tensor._base) is not None and base.dtype == tensor.dtype:
+            with contextlib.suppress(NotStaticError):
+                if base.nbytes == base.untyped_storage().nbytes() and 0 not in base.stride():
+                    return self.find_value(base)
+        return None
+
+    def _record_write(self, tensor: Tensor, value: Value, base_value: Value | None) -> None:
+        """The base of a slice gets a new value too. Any other view of it can no longer be read."""
+        self._writes[_get_storage_key(tensor)].append(tensor)
+        if (base := tensor._base) is not None and base_value:
+            arguments: dict[str, Any] = {
+                "self": base_value,
+                "src": value,
+                "size": list(tensor.shape),
+            }
+            arguments |= {
+                "stride": list(tensor.stride()),
+                "storage_offset": tensor.storage_offset(),
+            }
+            output = self._track_tensor(base, _describe_tensor(base))
+            operator = aten.as_strided_scatter.default
+            self.nodes.append(Node(operator, arguments, [output], torch.is_grad_enabled()))
 
     def _run_operator(
         self, operator: Any, positional: Any, keywords: dict[str, Any], is_variable: bool
@@ -300,7 +386,10 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         if operator is aten.index.Tensor:  # Only a mask selects a number of elements.
             masks = [each for each in arguments["indices"] if self.is_variable(each)]
             is_dynamic = any(each.dtype in (torch.bool, torch.uint8) for each in masks)
-        if is_dynamic or not self.is_call_visible or torch.is_autocast_enabled("cpu"):
+        # Autograd makes views of what a custom function saves, or returns unchanged.
+        is_custom = self._is_backward or self.watcher.function_depth
+        is_visible = self.is_call_visible or (operator.is_view and is_custom)
+        if is_dynamic or not is_visible or torch.is_autocast_enabled("cpu"):
             raise NotStaticError("it depends on values, or runs in TorchScript or in autocast")
         if operator.overloadpacket.__name__.startswith(_STORAGE_READER_PREFIXES):
             tensor = arguments["self"]
@@ -315,6 +404,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             raise NotStaticError("it modifies several tensors, or bypasses autograd")
 
     def _track_tensor(self, tensor: Tensor, value: Value) -> Value:
+        self._variable_storages.add(_get_storage_key(tensor))
         self._values[id(tensor)] = tensor, value, len(self._writes[_get_storage_key(tensor)])
         return value
 
@@ -330,13 +420,13 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
 class _CallFilter(TorchFunctionMode):
     """Rejects the functions that read or change a variable without an operator, such as `numpy`."""
 
-    def __init__(self, recorder: _Recorder, watcher: CallWatcher) -> None:
-        self._recorder, self._watcher = recorder, watcher
+    def __init__(self, recorder: _Recorder) -> None:
+        self._recorder = recorder
 
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
-        with self._watcher.watch_calls(False):
+        with self._recorder.watcher.watch_calls(False):
             self._recorder.is_call_visible = True
             try:
                 return self._call_function(function, arguments, keywords or {})

@@ -86,7 +86,7 @@ class TiledStage:
         self.fallback.record_streams()
 
     def runs_user_code(self, context: Any) -> bool:
-        return not isinstance(context, _Context)
+        return not isinstance(context, _Context) or context.plan.has_custom_backward
 
     def forward(
         self, inputs: Batch, tensors: Tensors, seed: int, output: FloatArray | None = None

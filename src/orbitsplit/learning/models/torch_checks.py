@@ -165,7 +165,7 @@ class _ModelCheck:
 
     def _check_training(self, reference: Reference, division: Division) -> None:
         """If kernels run all layers, their graph is free of effects and has just been compared."""
-        is_static = division.kernel_layer_counts == self._traced.count_layers()
+        is_static = self._traced.is_static(division)
         difference = None if is_static else reference.find_difference(self._plain_model, False)
         if self._custom_layers:
             if difference:  # It may have ended before its largest batch.

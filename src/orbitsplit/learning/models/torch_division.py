@@ -52,6 +52,11 @@ class HalfDivider:
         count = max(itertools.takewhile(is_static, counts), default=start)
         return count if self._can_separate(count, ()) else start
 
+    def has_custom_backward(self) -> bool:
+        """Return whether a plan so far has recorded a custom autograd function."""
+        plans = (plan for each in self._plans.values() for plan in each.values())
+        return any(not isinstance(plan, str) and plan.has_custom_backward for plan in plans)
+
     def find_parts(
         self, create_stage: StageFactory, clip_count: int, kernel_count: int
     ) -> tuple[StaticPart, ...]:

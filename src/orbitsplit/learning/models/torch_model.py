@@ -199,8 +199,11 @@ class TracedModel:
             HalfDivider(back, front, has_trained_layer(front), is_divisible),
         )
 
-    def count_layers(self) -> tuple[int, int]:
-        return len(self._front_layers), len(self._back_layers)
+    def is_static(self, division: Division) -> bool:
+        """Return whether kernels run all layers, and no backward pass comes from the user's code."""
+        counts = len(self._front_layers), len(self._back_layers)
+        has_custom_backward = any(each.has_custom_backward() for each in self._dividers)
+        return division.kernel_layer_counts == counts and not has_custom_backward
 
     def count_kernel_layers(self, clip_count: int) -> tuple[int, int]:
         """Return the most that `Division.kernel_layer_counts` can be."""
