@@ -25,11 +25,11 @@ Kernel = enum.IntEnum(
     "DRAW_BERNOULLI",
     start=0,
 )
-Formula = enum.IntEnum("Formula", "ACTIVATE DIFFERENTIATE COMBINE", start=0)
+Formula = enum.IntEnum("Formula", "ACTIVATE DIFFERENTIATE COMBINE DIVIDE", start=0)
 Function = enum.IntEnum(
     "Function",
     "IDENTITY CLAMP LEAKY_RELU SIGMOID TANH SILU GELU GELU_TANH ELU MISH HARDSIGMOID HARDSWISH "
-    "INVERSE_ROOT",
+    "INVERSE_ROOT ROOT",
     start=0,
 )
 _LINEAR_FUNCTIONS = ("IDENTITY", "CLAMP", "LEAKY_RELU", "HARDSIGMOID", "HARDSWISH")
@@ -141,7 +141,8 @@ def _create_strided_instruction(
 
     divided = find_divided_buffers(views, whole_axes, clip_count)
     cycle_count = math.prod(shape) / LANE_COUNT * 3
-    if kernel == Kernel.COPY_STRIDED or activation.function.name not in _LINEAR_FUNCTIONS:
+    is_linear = activation.function.name in _LINEAR_FUNCTIONS and formula != Formula.DIVIDE
+    if kernel == Kernel.COPY_STRIDED or not is_linear:
         cycle_count *= 5
     inputs = list_buffers(*views[1:])
     return Instruction(

@@ -137,6 +137,7 @@ class _Lowering:
         self.graph = Graph(recording.input.shape[0])
         self.views: dict[Value, View] = {}
         self._counters: dict[Value, View] = {}
+        self._layouts: dict[Value, View] = {}
         self.torch_operators: list[str] = []
         self._trained_names, self._order = trained_names, Buffer(0)
         inputs = [value for node in recording.nodes for value in node.list_inputs()]
@@ -180,7 +181,8 @@ class _Lowering:
         if names:
             raise NotImplementedError(f"{node.operator} updates {names[0]}")
         views = {value: view for value, view in views.items() if value.constant is None}
-        self.views |= TorchOperation(self.graph, node, views, self._order).compute_outputs()
+        operation = TorchOperation(self.graph, node, views, self._order, self._layouts)
+        self.views |= operation.compute_outputs()
         self.torch_operators.append(node.operator.overloadpacket.__name__)
 
     def _lower_function(self, node: Node, backward: CustomBackward) -> None:

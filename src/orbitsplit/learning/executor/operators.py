@@ -22,6 +22,7 @@ from orbitsplit.learning.executor.pointwise import (
     apply_affine,
     apply_layer_norm,
     apply_softmax,
+    divide_views,
     place_views,
     replace_slice,
     sum_axes,
@@ -109,7 +110,7 @@ def _split(graph: Graph, shapes: Shapes, inputs: View, _: Any, axis: int) -> Out
 
 
 @_translate("cat")
-def _concatenate(graph: Graph, shapes: Shapes, views: list[View], axis: int) -> Outputs:
+def _concatenate(graph: Graph, shapes: Shapes, views: list[View], axis: int) -> View:
     axis %= len(shapes[0])
     starts = itertools.accumulate((view.shape[axis] for view in views), initial=0)
     indices = [tuple(start * (each == axis) for each in range(len(shapes[0]))) for start in starts]
@@ -130,6 +131,28 @@ def _pad(graph: Graph, shapes: Shapes, inputs: View, padding: list[int], value: 
     _require(min(padding, default=0) >= 0)
     start = (*[0] * len(inputs.shape), *padding[::2][::-1])[-len(inputs.shape) :]
     return place_views(graph, [(inputs, start)], shapes[0], value)
+
+
+def _pad_with_pixels(
+    is_reflected: bool, graph: Graph, shapes: Shapes, inputs: View, padding: list[int]
+) -> Outputs:
+    _require(min(padding) >= 0)
+    for index, (before, after) in enumerate(zip(padding[::2], padding[1::2], strict=True), 1):
+        length, shape = inputs.shape[-index], list(inputs.shape)
+        shape[-index] += before + after
+        starts = [before - each if is_reflected else 0 for each in range(before)]
+        starts += [length - 1 - (each + 1) * is_reflected for each in range(after)]
+        parts = [inputs.slice_axis(-index, start, 1) for start in starts]
+        parts.insert(before, inputs)
+        inputs = _concatenate(graph, [tuple(shape)], parts, -index) if starts else inputs
+    return inputs
+
+
+TRANSLATORS |= {
+    f"{kind}_pad{rank}d": functools.partial(_pad_with_pixels, kind == "reflection")
+    for kind in ("reflection", "replication")
+    for rank in (1, 2, 3)
+}
 
 
 @_translate("copy")
@@ -192,7 +215,10 @@ def _multiply(graph: Graph, shapes: Shapes, left: Any, right: Any = -1.0) -> Out
 def _divide(
     graph: Graph, shapes: Shapes, left: View, right: Any, mode: str | None = None
 ) -> Outputs:
-    _require(isinstance(right, int | float) and 1e-30 < abs(right) < 1e30 and mode is None)
+    _require(isinstance(left, View) and mode is None)
+    if isinstance(right, View):
+        return divide_views(graph, left, right)
+    _require(isinstance(right, int | float) and 1e-30 < abs(right) < 1e30)
     return apply_affine(graph, left, 1 / right, 0.0)
 
 
@@ -213,7 +239,15 @@ def _activate(
 TRANSLATORS |= {
     name: functools.partial(_activate, Function[name.upper()])
     for name in ("leaky_relu", "sigmoid", "tanh", "silu", "mish", "hardsigmoid", "hardswish")
-} | {"rsqrt": functools.partial(_activate, Function.INVERSE_ROOT)}
+}
+TRANSLATORS["sqrt"] = functools.partial(_activate, Function.ROOT)
+TRANSLATORS["rsqrt"] = functools.partial(_activate, Function.INVERSE_ROOT)
+
+
+@_translate("_prelu_kernel")
+def _apply_prelu(graph: Graph, shapes: Shapes, inputs: View, weight: View) -> Outputs:
+    positive = apply_activation(graph, inputs, Activation(Function.CLAMP, (0, math.inf)))
+    return apply_affine(graph, apply_affine(graph, positive, -1.0, inputs), weight, positive)
 
 
 @_translate("relu", "hardtanh")

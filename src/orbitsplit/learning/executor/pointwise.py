@@ -33,9 +33,7 @@ def apply_affine(
 ) -> View:
     """Return `activation`(`left` x `right` + `addend`), with broadcasting."""
     views = [term for term in (left, right, addend) if isinstance(term, View)]
-    shape = np.broadcast_shapes(*(view.shape for view in views))
-    leader = max(views, key=lambda view: (view.buffer.is_batched, view.value_count))
-    output = create_similar_view(leader.broadcast_to(shape))
+    output = _create_output(views)
     left = _align_view(graph, left, output)
     right, addend = (
         _align_view(graph, term, output) if isinstance(term, View) else term
@@ -59,6 +57,28 @@ def apply_affine(
     if activation == IDENTITY:
         graph.fusions[result] = functools.partial(apply_affine, graph, left, right, addend)
     return result
+
+
+def divide_views(graph: Graph, left: View, right: View) -> View:
+    """Return `left` / `right`, with broadcasting, and rounded once."""
+    output = _create_output([left, right])
+    left, right = _align_view(graph, left, output), _align_view(graph, right, output)
+    graph.emit_map(output, left, 1.0, right, formula=Formula.DIVIDE)
+
+    def differentiate(gradient: View) -> None:
+        for view, factor in ((left, 1.0), (right, -1.0)):
+            if view.needs_gradient:
+                term = create_similar_view(output)
+                graph.emit_map(term, gradient, factor, right, formula=Formula.DIVIDE)
+                graph.add_gradient(view, term, 1.0 if factor > 0 else output)
+
+    return graph.record_operation(output, [left, right], differentiate)
+
+
+def _create_output(views: Sequence[View]) -> View:
+    shape = np.broadcast_shapes(*(view.shape for view in views))
+    leader = max(views, key=lambda view: (view.buffer.is_batched, view.value_count))
+    return create_similar_view(leader.broadcast_to(shape))
 
 
 def _align_view(graph: Graph, view: View, output: View) -> View:

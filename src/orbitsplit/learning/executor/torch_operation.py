@@ -13,29 +13,54 @@ from orbitsplit.learning.executor.graph import Graph
 from orbitsplit.learning.executor.recording import Node, Value, aten, iterate_leaves, map_leaves
 from orbitsplit.learning.executor.views import Buffer, View, create_view
 from orbitsplit.learning.layout import FloatArray
-from orbitsplit.learning.models.torch_stage import create_root, get_gradient, propagate_gradient
+from orbitsplit.learning.models.torch_stage import (
+    copy_to_default_layout,
+    create_root,
+    get_gradient,
+    propagate_gradient,
+)
+
+# Like pointwise operators, these accept any strides, and compute the same values for all.
+_STRIDED_PREFIXES = (
+    *("_to_copy", "amax", "amin", "var", "std", "linalg_vector_norm", "logsumexp"),
+    *("upsample_", "softplus", "masked_fill"),
+)
 
 
 class TorchOperation:
-    """Float32 values are copied from and to their `views`. Others stay in the pass's `state`."""
+    """Float32 values come from and go to their `views`. Others stay in the pass's `state`."""
 
     def __init__(
-        self, graph: Graph, node: Node, views: Mapping[Value, View], order: Buffer
+        self,
+        graph: Graph,
+        node: Node,
+        views: Mapping[Value, View],
+        order: Buffer,
+        layouts: dict[Value, View],
     ) -> None:
-        """All operations write the buffer `order`, so that they draw random numbers in order."""
+        """All operations write the buffer `order`, so that they draw random numbers in order.
+
+        They share `layouts`, which has a view with the axes' order of each strided result.
+        """
         self._graph, self._node, self._order = graph, node, order
         self._inputs = {value: views[value] for value in node.list_inputs() if value in views}
         is_batched = node.is_random() or any(
             view.buffer.is_batched for view in self._inputs.values()
         )
         self._needs_gradient = any(view.needs_gradient for view in self._inputs.values())
-        self._outputs = {
-            value: create_recorded_view(value, is_batched)._replace(
-                needs_gradient=self._needs_gradient
-            )
-            for value in node.outputs
-            if is_native(value)
-        }
+        self._is_strided = not node.is_random() and (
+            torch.Tag.pointwise in node.operator.tags
+            or node.operator.overloadpacket.__name__.startswith(_STRIDED_PREFIXES)
+        )
+        sources = filter(None, (views.get(each, layouts.get(each)) for each in node.list_inputs()))
+        leader = max(sources, key=lambda view: view.value_count, default=None)
+        self._outputs: dict[Value, View] = {}
+        for value in node.outputs:
+            view = create_recorded_view(value, is_batched)
+            if self._is_strided and leader and len(leader.shape) == len(value.shape):
+                layouts[value] = view = create_view(value.shape, is_batched, leader.list_axes())
+            if is_native(value):
+                self._outputs[value] = view._replace(needs_gradient=self._needs_gradient)
         if self._needs_gradient and any(
             value not in self._outputs and (value.dtype.is_floating_point or value.dtype.is_complex)
             for value in node.outputs
@@ -62,8 +87,10 @@ class TorchOperation:
         return self._outputs
 
     def _emit_call(self, function: Any, inputs: list[View], outputs: list[View]) -> None:
+        # Autograd may have saved the memory of a strided operator's inputs.
+        saved = self._inputs.values() if self._is_strided else ()
         calls, written = [Call(function, inputs + outputs)], [*list_buffers(*outputs), self._order]
-        instruction = Instruction(written, list_buffers(*inputs), (), lambda _: calls)
+        instruction = Instruction(written, list_buffers(*inputs, *saved), (), lambda _: calls)
         instruction.is_required = True
         self._graph.instructions.append(instruction)
 
@@ -86,14 +113,15 @@ class TorchOperation:
     def _run_forward(self, state: dict[Any, Any], *arrays: FloatArray) -> None:
         node, leaves = self._node, {}
         for (value, view), array in zip(self._inputs.items(), arrays, strict=False):
-            # The operator gets the layout that it has in PyTorch, which orders its random draws.
-            leaf = torch.empty_permuted(value.shape, _list_axes(value))
-            leaves[value] = leaf.copy_(_view_tensor(array, view)).requires_grad_(
-                view.needs_gradient
-            )
+            leaf = _view_tensor(array, view)
+            if not self._is_strided:  # PyTorch's own layout orders the random draws.
+                leaf = torch.empty_permuted(value.shape, _list_axes(value)).copy_(leaf)
+            leaves[value] = leaf.detach().requires_grad_(view.needs_gradient)
 
         def get_tensor(value: Value) -> Any:
             tensor: Any = leaves.get(value, state.get(value, value.constant))
+            if value in state and not self._is_strided and 0 not in value.strides:
+                tensor = _restore_strides(tensor, value)
             return tensor.clone() if node.operator._schema.is_mutable else tensor
 
         with torch.enable_grad():
@@ -120,8 +148,9 @@ class TorchOperation:
 
     def _run_backward(self, state: dict[Any, Any], *arrays: FloatArray) -> None:
         leaves, roots = state.pop(self)
+        copy_gradient = Tensor.detach if self._is_strided else copy_to_default_layout
         pairs = [
-            (roots[value], _view_tensor(array, view).clone(memory_format=torch.contiguous_format))
+            (roots[value], copy_gradient(_view_tensor(array, view)))
             for (value, view), array in zip(self._output_gradients.items(), arrays, strict=False)
             if value in roots
         ]
@@ -129,6 +158,13 @@ class TorchOperation:
         results = arrays[len(self._output_gradients) :]
         for (value, view), array in zip(self._input_gradients.items(), results, strict=True):
             _view_tensor(array, view).copy_(get_gradient(leaves[value]))
+
+
+def _restore_strides(tensor: Tensor, value: Value) -> Tensor:
+    """A strided operator may have returned other strides than it does in PyTorch."""
+    if tensor.stride() == value.strides:
+        return tensor
+    return tensor.new_empty_strided(value.shape, value.strides).copy_(tensor)
 
 
 def is_native(value: Value) -> bool:

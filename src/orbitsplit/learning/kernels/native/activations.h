@@ -5,7 +5,8 @@
     macro(argument, IDENTITY) macro(argument, CLAMP) macro(argument, LEAKY_RELU)                   \
     macro(argument, SIGMOID) macro(argument, TANH) macro(argument, SILU) macro(argument, GELU)     \
     macro(argument, GELU_TANH) macro(argument, ELU) macro(argument, MISH)                          \
-    macro(argument, HARDSIGMOID) macro(argument, HARDSWISH) macro(argument, INVERSE_ROOT)
+    macro(argument, HARDSIGMOID) macro(argument, HARDSWISH) macro(argument, INVERSE_ROOT)          \
+    macro(argument, ROOT)
 #define NAME_ACTIVATION(unused, name) name,
 enum { FOR_EACH_ACTIVATION(NAME_ACTIVATION, ) ACTIVATION_COUNT };
 
@@ -90,12 +91,13 @@ INLINE Activated compute_activation(int activation, const float *constants, Vect
         const Vector slope = keep_inside(x, -3, 3, broadcast(1.f / 6));
         return activation == HARDSWISH ? (Activated){x * gate, gate + x * slope} : (Activated){gate, slope};
     }
+    case ROOT:
     case INVERSE_ROOT: {
         Vector root;
         FOR_UNROLLED(lane, LANE_COUNT)
             root[lane] = __builtin_sqrtf(x[lane]);
         const Vector y = 1 / root;
-        return (Activated){y, -0.5f * y * y * y};
+        return activation == ROOT ? (Activated){root, 0.5f * y} : (Activated){y, -0.5f * y * y * y};
     }
     default:
         return (Activated){x, one};

@@ -9,8 +9,9 @@ enum { REPLICATED = -1 };
 /* With operands y, a, b, c, d and e:
  *     ACTIVATE       y = f(a * b + c)
  *     DIFFERENTIATE  y = f'(a * b + c) * d
- *     COMBINE        y = a * b + (d * e + c) */
-enum { ACTIVATE, DIFFERENTIATE, COMBINE };
+ *     COMBINE        y = a * b + (d * e + c)
+ *     DIVIDE         y = a * b / c */
+enum { ACTIVATE, DIFFERENTIATE, COMBINE, DIVIDE };
 
 typedef struct {
     Index formula, activation, operand_count, sizes[RANK], strides[][RANK];
@@ -54,7 +55,7 @@ INLINE void map_grid(const VectorGrid *shared_grid, Value *const *matrices, cons
                      const int activation, const bool is_general) {
     const VectorGrid grid = *shared_grid;
     const float constants[2] = {grid.constants[0], grid.constants[1]};
-    const int operand_count = 4 + formula;
+    const int operand_count = formula == DIVIDE ? 4 : 4 + formula;
     for (Index outer = 0; outer < grid.counts[0]; outer++) {
         Value *next[6];
         FOR_UNROLLED(index, operand_count)
@@ -66,7 +67,9 @@ INLINE void map_grid(const VectorGrid *shared_grid, Value *const *matrices, cons
                                              is_general ? grid.lane_count : LANE_COUNT);
             if (formula == COMBINE)
                 values[3] = multiply_add(values[4], values[5], values[3]);
-            const Vector x = multiply_add(values[1], values[2], values[3]);
+            Vector x = multiply_add(values[1], values[2], values[3]);
+            if (formula == DIVIDE)
+                x = values[1] * values[2] / values[3];
             const Vector y = formula == DIFFERENTIATE
                                  ? compute_activation_gradient(activation, constants, x, values[4])
                                  : compute_activation(activation, constants, x).value;
@@ -91,11 +94,13 @@ typedef void GridFunction(const VectorGrid *, Value *const *);
 FOR_EACH_ACTIVATION(DEFINE_GRID_FUNCTION, ACTIVATE)
 FOR_EACH_ACTIVATION(DEFINE_GRID_FUNCTION, DIFFERENTIATE)
 DEFINE_GRID_FUNCTION(COMBINE, IDENTITY)
+DEFINE_GRID_FUNCTION(DIVIDE, IDENTITY)
 
 static GridFunction *const grid_functions[][ACTIVATION_COUNT] = {
     {FOR_EACH_ACTIVATION(NAME_GRID_FUNCTION, ACTIVATE)},
     {FOR_EACH_ACTIVATION(NAME_GRID_FUNCTION, DIFFERENTIATE)},
     {map_COMBINE_IDENTITY},
+    {map_DIVIDE_IDENTITY},
 };
 
 /* Describe vector_count vectors of each row, from column on. The longer loop is the inner one. */
