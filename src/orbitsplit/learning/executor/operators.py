@@ -109,12 +109,14 @@ def _split(graph: Graph, shapes: Shapes, inputs: View, _: Any, axis: int) -> Out
     return [inputs.slice_axis(axis, *pair) for pair in zip(starts, lengths, strict=False)]
 
 
-@_translate("cat")
 def _concatenate(graph: Graph, shapes: Shapes, views: list[View], axis: int) -> View:
     axis %= len(shapes[0])
     starts = itertools.accumulate((view.shape[axis] for view in views), initial=0)
     indices = [tuple(start * (each == axis) for each in range(len(shapes[0]))) for start in starts]
     return place_views(graph, list(zip(views, indices, strict=False)), shapes[0])
+
+
+TRANSLATORS["cat"] = _concatenate
 
 
 @_translate("stack")
