@@ -2,7 +2,7 @@
 
     python -m tests.seeded.mutations [--seeds N] [NAME]...
 
-Each mutation meets both the directed tests and the campaign. Either may catch it.
+Each mutation meets the directed tests and, if none of them fails, the campaign.
 """
 
 import argparse
@@ -162,8 +162,8 @@ GROUND_MUTATIONS = {
     ),
     "receipt_needs_no_sync": (
         "protocol/custody/buffer.py",
-        "visited=()))\n        )\n",
-        "visited=()))\n        )\n        self._context.effects.needs_sync = False\n",
+        "is_summable=False))\n        )\n",
+        "is_summable=False))\n        )\n        self._context.effects.needs_sync = False\n",
     ),
     "receipt_needs_no_space": (
         "protocol/custody/gateway.py",
@@ -234,29 +234,41 @@ def find_new_violation(environment, first_seed, seed_count):
     return []
 
 
-def list_failing_tests(environment, paths):
-    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *paths]
+def run_tests(environment, *arguments):
+    """Return the tests that fail."""
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *arguments]
     process = subprocess.run(
         command, cwd=REPOSITORY, env=environment, capture_output=True, text=True, check=False
     )
     if process.returncode not in (0, 1) or not process.stdout:
         sys.exit(f"{command} did not run:\n{process.stdout}{process.stderr}")
-    lines = process.stdout.splitlines()
-    return [line.split("::")[1].split()[0] for line in lines if line.startswith("FAILED")]
+    return re.findall(r"^(?:FAILED|ERROR) (.+?)(?: - .*)?$", process.stdout, re.MULTILINE)
+
+
+def find_new_failure(environment, paths):
+    """Return the first test that fails only with the mutation. An expected failure shows nothing."""
+    arguments = ["-x", "-m", "not xfail", *paths]
+    while failures := run_tests(environment, *arguments):
+        if not run_tests(os.environ, failures[0]):
+            return failures
+        arguments += ["--deselect", failures[0]]
+    return []
 
 
 def run_mutation(name, seed_count):
-    """Return the directed tests that fail, and the campaign's first violation."""
+    """Return the first directed test that fails, or else the campaign's first violation."""
     file, text, replacement = MUTATIONS[name]
     with tempfile.TemporaryDirectory() as directory:
         package = shutil.copytree(REPOSITORY / "src/orbitsplit", Path(directory) / "orbitsplit")
-        (package / file).write_text((package / file).read_text().replace(text, replacement))
+        if text not in (source := (package / file).read_text()):
+            sys.exit(f"{name}: {file} no longer contains {text!r}")
+        (package / file).write_text(source.replace(text, replacement))
         search_path = os.pathsep.join([directory, os.environ.get("PYTHONPATH", "")])
         environment = os.environ | {"PYTHONPATH": search_path}
         is_ground = name in GROUND_MUTATIONS
-        failures = list_failing_tests(environment, GROUND_TESTS if is_ground else DIRECTED_TESTS)
+        failures = find_new_failure(environment, GROUND_TESTS if is_ground else DIRECTED_TESTS)
         first_seed = FIRST_GROUND_SEED if is_ground else 0
-        return failures + find_new_violation(environment, first_seed, seed_count)
+        return failures or find_new_violation(environment, first_seed, seed_count)
 
 
 def main():
