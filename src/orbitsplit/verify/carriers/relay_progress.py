@@ -104,9 +104,11 @@ def _find_training_deadline_us(
         return sensors.find_result_us(start_us, planned_us)
 
     deadline_us = find_deadline_us(free_us)
-    for fault in records.faults.list_node_faults(node):
-        if fault.kind == "pause" and fault.time_us <= deadline_us and free_us < fault.end_us:
-            deadline_us = max(deadline_us, find_deadline_us(fault.end_us))
+    faults = records.faults.list_node_faults(node)
+    pauses = [(fault.time_us, fault.end_us) for fault in faults if fault.kind == "pause"]
+    for first_us, last_us in sorted(pauses + records.exempt_periods):
+        if first_us <= deadline_us and free_us < last_us:
+            deadline_us = max(deadline_us, find_deadline_us(last_us))
     return result_us if records.faults.has_crashed(node, free_us, deadline_us) else deadline_us
 
 
