@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
 
+import carriers
 from inclusion import check_inclusion_waits
 from promise_checks import CHECKS, compute_digest
 from sensors import fill_unlogged_periods, is_own_log
@@ -27,13 +28,18 @@ from timeliness import (
 )
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
-DEADLINE_CHECKS = (check_commit_gaps, check_open_rounds)
-UNCHECKED_WITH_STATIONS = (
+DEADLINE_CHECKS = (
     check_commit_gaps,
     check_open_rounds,
-    check_delivery,
-    check_inclusion_waits,
+    carriers.check_commit_gaps,
+    carriers.check_outcomes,
+    carriers.check_trainings,
 )
+CARRIED_CHECKS = {  # They replace the others in a job with carriers.
+    check_commit_gaps: carriers.check_commit_gaps,
+    check_delivery: carriers.check_delivery,
+    check_inclusion_waits: carriers.check_inclusion_waits,
+}
 
 
 def run_command(*arguments, check=True):
@@ -86,15 +92,17 @@ class RunRecords:
             self.sensor_events["sensors_available"] = []
         self.info = json.loads((directory / "run.json").read_text())
         self.scenario["links"].setdefault("slot_ms", min(self.info.get("slot_ms", 500), 500))
+        if self.scenario["round"]["max_staleness_versions"] == "auto":
+            self.scenario["round"]["max_staleness_versions"] = self.info["max_staleness_versions"]
         self.window_s = self.summary["pass_window_s"]
-        self.has_stations = "station_names" in self.info
-        # With stations, the five servers take the satellites' place as replicas and holders.
+        core_mode = self.info.get("core_mode", "connected")
+        self.has_carriers = core_mode != "connected"
+        # The five servers of a ground core are the replicas and holders.
         tier, count = (
-            ("server", 5) if self.has_stations else ("satellite", self.info["satellite_count"])
+            ("server", 5) if core_mode == "ground" else ("satellite", self.info["satellite_count"])
         )
         self.satellites = [f"{tier}-{index}" for index in range(count)]
-        relay_count = sum(region["relay_count"] for region in self.scenario["fleet"]["regions"])
-        self.relays = [f"relay-{index}" for index in range(relay_count)]
+        self.relays = [f"relay-{index}" for index in range(self.info["relay_count"])]
         self.exempt_periods = []  # of faults beyond the promises that only a test knows
         self.contacts = read_contacts(directory / "contacts.csv")
         self.crosslinks = {
@@ -171,10 +179,15 @@ class RunRecords:
         }
 
 
+def list_checks(run):
+    if not run.has_carriers:
+        return CHECKS
+    added = [carriers.check_outcomes, carriers.check_trainings, carriers.check_resources]
+    return [CARRIED_CHECKS.get(check, check) for check in CHECKS] + added
+
+
 def run_check(check, run):
     """Return the result and its messages. `partial` marks delays outside the availability log."""
-    if run.has_stations and check in UNCHECKED_WITH_STATIONS:
-        return "skipped", ["not checked in a job with ground stations"]
     if check in DEADLINE_CHECKS and not run.scenario["round"].get("commit_deadline", True):
         return "skipped", ["round.commit_deadline = false turned it off"]
     if violations := list(check(run)):
@@ -197,7 +210,7 @@ def main():
         parser.error(
             'only strategy.optimizer = "adaptive", "fedmuon" or "fedavg" can be recomputed'
         )
-    for check in CHECKS:
+    for check in list_checks(run):
         run.counts.clear()
         result, violations = run_check(check, run)
         failed |= result == "FAIL"

@@ -152,12 +152,15 @@ def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
     return time_s
 
 
+def has_wait_bound(run):
+    admission = run.scenario["admission"]
+    has_plug_in = admission.get("factory") or run.scenario["round"].get("commit_factory")
+    return admission["policy"] == "longest_unserved" and not has_plug_in
+
+
 def check_inclusion_waits(run):
     """F2: under the default policy, a relay that can train is included within the stated bound."""
-    admission = run.scenario["admission"]
-    if admission["policy"] != "longest_unserved" or admission.get("factory"):
-        return
-    if run.scenario["round"].get("commit_factory"):
+    if not has_wait_bound(run):
         return
     coverage, commit_times_s, stop_s = Coverage(run), run.get_commit_times(), get_stop_s(run)
     commits_s = sorted(commit_times_s.values())

@@ -86,7 +86,8 @@ def list_partitions(run):
         served, covered = (
             {relay for relay, node in links if node in nodes} for nodes in (connected, live)
         )
-        is_exempt = not connected or (served < covered and 2 * len(served) < len(run.relays))
+        is_separated = served < covered and 2 * len(served) < len(run.relays)
+        is_exempt = not connected or (is_separated and not run.has_carriers)
         state, start_s = (live - connected, is_exempt), time_s
         if partitions and partitions[-1][1:] == (time_s, *state):
             start_s = partitions.pop()[0]

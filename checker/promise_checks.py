@@ -214,7 +214,6 @@ def check_contribution_outcomes(run):
     merged = {(entry["id"], entry["payload_digest"]) for _, entry in run.entries}
     sent = {(row["id"], row["payload_digest"]): row for row in run.events["contribution_sent"]}
     limit, times = run.scenario["round"]["max_staleness_versions"], run.get_commit_times()
-    limit = run.info["max_staleness_versions"] if limit == "auto" else limit
     outcomes = defaultdict(list)
     for row in (row for event in CONTRIBUTION_OUTCOMES for row in run.events[event]):
         key = (row["id"], row["payload_digest"])

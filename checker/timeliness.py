@@ -262,7 +262,7 @@ class Coverage:
         ]
         if 2 * len(relays) < len(run.relays):
             return math.inf
-        if (outage_s := self.measure_relay_outage_s(start_s, end_s)) > window_s:
+        if (outage_s := measure_relay_outage_s(run, self.faults, start_s, end_s)) > window_s:
             return outage_s - window_s
         write_s = self.compute_quorum_write_s(start_s)
         allowance_s = self.compute_loss_allowance_s(start_s, end_s)
@@ -302,18 +302,19 @@ class Coverage:
                 start_s += excess_s
         return None
 
-    def measure_relay_outage_s(self, start_s, end_s):
-        """Return for how long faults leave fewer than half of the relays able to use a contact."""
-        relays = self.run.relays
-        cuts = [[item for item in self.faults[relay] if not item[2]] for relay in relays]
-        edges_s = {
-            min(max(edge, start_s), end_s) for items in cuts for item in items for edge in item[:2]
-        }
-        return sum(
-            last_s - first_s
-            for first_s, last_s in pairwise(sorted(edges_s))
-            if 2 * sum(is_in_contact(items, first_s, first_s) for items in cuts) > len(relays)
-        )
+
+def measure_relay_outage_s(run, faults, start_s, end_s):
+    """Return for how long faults leave fewer than half of the relays able to use a contact."""
+    relays = run.relays
+    cuts = [[item for item in faults[relay] if not item[2]] for relay in relays]
+    edges_s = {
+        min(max(edge, start_s), end_s) for items in cuts for item in items for edge in item[:2]
+    }
+    return sum(
+        last_s - first_s
+        for first_s, last_s in pairwise(sorted(edges_s))
+        if 2 * sum(is_in_contact(items, first_s, first_s) for items in cuts) > len(relays)
+    )
 
 
 def list_exemptions(run, partitions=None):
@@ -363,9 +364,8 @@ def get_stop_s(run):
     return stops[0]["time_s"] if stops else run.summary["simulated_time_s"]
 
 
-def check_commit_gaps(run):
-    """P4, rules 1 and 2: until training stops, every eligible interval of 3W holds a commit."""
-    window_s, coverage = run.window_s, Coverage(run)
+def check_window(run):
+    window_s = run.window_s
     median_s = np.median(list_passes_s(run.contacts))
     if abs(median_s - window_s) > WINDOW_TOLERANCE * window_s:
         planned_s = np.median(
@@ -376,6 +376,12 @@ def check_commit_gaps(run):
                 f"pass_window_s is {window_s}, but the median opened pass lasts {median_s} s, "
                 f"and the median planned pass {planned_s} s"
             )
+
+
+def check_commit_gaps(run):
+    """P4, rules 1 and 2: until training stops, every eligible interval of 3W holds a commit."""
+    window_s, coverage = run.window_s, Coverage(run)
+    yield from check_window(run)
     stop_s = get_stop_s(run)
     times_s = [
         0,

@@ -445,9 +445,7 @@ def test_pass_window_that_is_not_the_plans_median_fails(checker, run_directory):
     assert "the median planned pass" in next(messages)
 
 
-def test_job_with_stations_is_judged_except_for_its_deadlines(
-    checker, repository_directory, tmp_path
-):
+def test_job_with_stations_passes_every_check(checker, repository_directory, tmp_path):
     faults = [
         {"targets": ["aggregator", "replica"], "at_s": 1500},
         {"targets": ["satellites", "stations"], "at_s": 900, "duration_s": 60, "disk": "empty"},
@@ -460,10 +458,13 @@ def test_job_with_stations_is_judged_except_for_its_deadlines(
         report=False,
     )
     records = checker.RunRecords(run.path)
-    results = {check: checker.run_check(check, records) for check in checker.CHECKS}
-    skipped = {check for check, (result, _) in results.items() if result == "skipped"}
-    assert skipped == set(checker.UNCHECKED_WITH_STATIONS)
-    assert [item for check, item in results.items() if check not in skipped and item[1]] == []
+    results = [checker.run_check(check, records) for check in checker.list_checks(records)]
+    assert results == [("pass", [])] * (len(checker.CHECKS) + 3)
+    assert records.counts["waits"] and records.counts["buffer changes"]
+    records.scenario["constellation"]["buffer_bytes"] = 1
+    records.info["station_antenna_counts"] = [0.5]
+    messages = " ".join(checker.carriers.check_resources(records))
+    assert "stored" in messages and "station-0 had contact" in messages
     for index in range(3):
         shutil.rmtree(run.path / "nodes" / f"server-{index}")
     assert any("is only on" in text for text in checker.run_check(checker.CHECKS[3], records)[1])

@@ -30,6 +30,7 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
     fleet_events["replicas_changed"].append({"time_s": 0, "satellites": SATELLITES[:5]})
     run = SimpleNamespace(
         window_s=640,
+        has_carriers=False,
         satellites=SATELLITES,
         relays=["relay-0"],
         crosslinks=crosslinks,

@@ -12,7 +12,6 @@ from tests.seeded.agreement import check_promises, inclusion
 )
 def test_wait_outside_the_log_is_partial(usable_end_s, logged_end_s, expected_result):
     run = create_starved_run()
-    run.has_stations = False
     set_usable_periods(run, [(0, usable_end_s)])
     run.sensor_events["sensors_available"][0].update(time_s=0, end_s=logged_end_s)
     if logged_end_s is None:

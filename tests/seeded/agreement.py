@@ -13,11 +13,10 @@ from orbitsplit.records.run import load_run
 from orbitsplit.units import NEVER_US, to_seconds
 
 with mock.patch.object(sys, "path", [str(Path(__file__).parents[2] / "checker"), *sys.path]):
-    check_promises, timeliness, inclusion, sensors = map(
-        importlib.import_module, ("check_promises", "timeliness", "inclusion", "sensors")
-    )
+    check_promises, inclusion = map(importlib.import_module, ("check_promises", "inclusion"))
 
-P4_CHECKS = (timeliness.check_commit_gaps, timeliness.check_open_rounds, timeliness.check_delivery)
+P4_CHECKS = ("commit_gaps", "open_rounds", "delivery", "outcomes", "trainings")
+F2_CHECKS = ("inclusion_waits", "depletions", "resources")
 # By subject: the patterns of the two checkers' messages. Their groups identify the wait.
 SUBJECTS = {
     "the commit gap from {} s": (
@@ -26,6 +25,8 @@ SUBJECTS = {
     ),
     "the open round of version {}": (r"rule 3: version (\d+)", r"version (\d+) was due"),
     "the delivery of version {}": (r"no relay had version (\d+)",),
+    "the outcome of relay-{} on version {}": (r"relay-(\d+)\.v(\d+) was ready",),
+    "the training of relay-{} from {} s": (r"relay-(\d+) [\w ]*could train from ([\d.]+) s",),
     "the wait of relay-{} from {} s": (
         r"relay-(\d+) had contact, but was in no version from ([\d.]+) s",
         r"relay-(\d+) waited from ([\d.]+) s",
@@ -45,11 +46,15 @@ def list_checker_violations(run_directory, judged_range_us=(0, NEVER_US)):
     """P4 is judged only in `judged_range_us`, and not at all if that is None."""
     with mock.patch.object(check_promises, "export_history", export_in_process):
         run = check_promises.RunRecords(run_directory)
-    violations = [*inclusion.check_inclusion_waits(run), *sensors.check_depletions(run)]
-    if judged_range_us:
-        start_s, end_s = map(to_seconds, judged_range_us)
+    start_s, end_s = map(to_seconds, judged_range_us or (0, NEVER_US))
+    checks = {
+        check.__name__.removeprefix("check_"): check for check in check_promises.list_checks(run)
+    }
+    violations = []
+    for names in (F2_CHECKS, P4_CHECKS if judged_range_us else ()):
+        violations += [text for name in names if name in checks for text in checks[name](run)]
         run.exempt_periods = [(0, start_s), (end_s, to_seconds(NEVER_US))]
-        violations += [message for check in P4_CHECKS for message in check(run)]
+        vars(run).pop("fleet", None)  # It depends on the exemptions.
     return violations
 
 

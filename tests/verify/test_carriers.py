@@ -20,7 +20,11 @@ LONG_STALL_END_US = 34 * WINDOW_S * SECOND_US
 
 def run_trial(directory, overrides=(), crosslinks="none"):
     scenario = create_ground_scenario(directory, crosslinks, overrides)
-    create_trial(scenario, DURATION_S).run(directory / "run")
+    try:
+        create_trial(scenario, DURATION_S).run(directory / "run", compares_checkers=True)
+    except ViolationError as error:
+        assert not [text for text in error.args if text.startswith("disagreement")]
+        raise
     return verify_run(directory / "run")
 
 

@@ -1,0 +1,300 @@
+"""P4 and F2 in a job with carriers, as docs/ground.md states them."""
+
+import bisect
+import math
+from collections import defaultdict
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from carried_restarts import Restarts
+from carried_routes import is_relay
+from inclusion import ATTEMPT_COUNT, has_wait_bound, list_wait_starts
+from sensors import Sensors
+from spans import advance_clock, is_in_contact, select_spans
+from timeliness import (
+    RECORD_SIZE_IN_VERSIONS,
+    check_window,
+    compute_round_trip_s,
+    get_stop_s,
+    is_involved,
+    list_node_faults,
+    measure_relay_outage_s,
+)
+
+SAMPLES_PER_WINDOW = 16
+OUTCOMES = ("acknowledged", "refused", "superseded", "lost")
+
+
+class Wait(NamedTuple):
+    base_version: int
+    ready_s: float
+    end_s: float  # of the wait for the outcome and for a later version
+    is_refused: bool
+    free_s: float  # when it has both
+    adopted_s: float
+
+
+def get_fleet(run):
+    if not hasattr(run, "fleet"):
+        run.fleet = Fleet(run)
+    return run.fleet
+
+
+class Fleet:
+    def __init__(self, run):
+        self.run, self.restarts = run, Restarts(run)
+        self.routes, self.exemptions = self.restarts.routes, self.restarts.exemptions
+        self.sensors = Sensors(run, compute_round_trip_s(run, "sensor"))
+        self.commit_times_s, self.stop_s = run.get_commit_times(), get_stop_s(run)
+        self.adoptions, outcomes = defaultdict(list), defaultdict(list)
+        for row in run.events["version_adopted"]:
+            self.adoptions[row["client"]].append(row)
+        for row in run.history:
+            if row["event"].removeprefix("contribution_") in OUTCOMES:
+                outcomes[row["client"], row["base_version"]].append(row)
+        self.waits = defaultdict(list)
+        for row in run.events["training_finished"]:
+            later = (
+                r
+                for r in outcomes[row["client"], row["base_version"]]
+                if r["time_s"] >= row["time_s"]
+            )
+            outcome = next(later, {"time_s": math.inf})
+            if row["clip_count"] and outcome.get("reason") != "crash":
+                self.waits[row["client"]].append(self.create_wait(row, outcome))
+        self.losses_s = [
+            row["time_s"]
+            for row in run.fleet_events["fault_fired"]
+            for node in row["nodes"]
+            if row["kind"] == "crash"
+            and node.startswith(("satellite", "station", "server"))
+            and is_involved(run, node, row["time_s"])
+        ]
+
+    def create_wait(self, result, outcome):
+        version = result["base_version"] + 1
+        if self.run.scenario["round"]["commit_rule"] == "all":
+            version = outcome.get("version", version)
+        rows = self.adoptions[result["client"]]
+        adopted_s = min((r["time_s"] for r in rows if r["version"] >= version), default=math.inf)
+        needed_s = min(adopted_s, self.stop_s) if version in self.commit_times_s else 0
+        end_s = min(max(outcome["time_s"], needed_s), self.run.summary["simulated_time_s"])
+        is_refused, free_s = "reason" in outcome, max(outcome["time_s"], adopted_s)
+        return Wait(result["base_version"], result["time_s"], end_s, is_refused, free_s, adopted_s)
+
+    def compute_write_s(self):
+        """Return a quorum write across the widest group of the core's nodes at the start."""
+        run = self.run
+        links = [link for link, spans in run.crosslinks.items() if is_in_contact(spans, 0, 0)]
+        hop_count = 1
+        for origin in run.satellites:
+            reached, count = {origin}, 0
+            while added := {second for first, second in links if first in reached} - reached:
+                reached, count = reached | added, count + 1
+            hop_count = max(hop_count, count)
+        kbit_s = np.median([span[2] for spans in run.crosslinks.values() for span in spans])
+        byte_count = hop_count * self.routes.payload_byte_count
+        byte_count += RECORD_SIZE_IN_VERSIONS * run.info["version_byte_count"]
+        tier = "terrestrial" if run.satellites[0].startswith("server") else "crosslink"
+        return hop_count * compute_round_trip_s(run, tier) + byte_count / (125 * kbit_s)
+
+    def sum_recoveries_s(self, start_s, end_s):
+        half_s = self.run.window_s / 2
+        return half_s * sum(start_s - half_s < time_s <= end_s for time_s in self.losses_s)
+
+    def finish_training(self, relay, time_s, min_s=0):
+        min_s = max(min_s, self.run.info["training_duration_s"])
+        options = self.sensors.list_options(relay, time_s, self.sensors.delays[relay], min_s)
+        return min((end_s for _, end_s in options), default=math.inf)
+
+    def has_cycle(self, relay, start_s, end_s, write_s):
+        recovery_s = self.sum_recoveries_s(start_s, end_s)
+        for before_s, after_s in {(recovery_s, 0), (0, recovery_s)}:
+            fetched_s = self.routes.compute_download_s(relay, start_s + before_s)
+            trained_s = self.finish_training(relay, fetched_s)
+            if trained_s > end_s:
+                return False
+            if self.routes.compute_upload_s(relay, trained_s) + write_s + after_s > end_s:
+                return False
+        restarts = self.restarts
+        if any(restarts.iterate_fetch_disturbances(relay, start_s, end_s)):
+            return False
+        for wait in self.waits[relay]:
+            if wait.ready_s <= end_s and start_s <= wait.end_s:
+                bound = restarts.compute_bound(relay, wait.ready_s)
+                bound = bound._replace(deadline_s=min(bound.deadline_s, end_s))
+                if any(
+                    restarts.iterate_route_disturbances(relay, wait.ready_s, bound, wait.is_refused)
+                ):
+                    return False
+        return True
+
+    def list_own_faults(self, relay, kinds):
+        return [
+            row for row in self.restarts.faults if relay in row["nodes"] and row["kind"] in kinds
+        ]
+
+
+def check_commit_gaps(run):
+    """P4, rules 1 and 2 with carriers: every interval of 3W in which a cycle fits holds a commit."""
+    yield from check_window(run)
+    fleet, window_s, faults = get_fleet(run), run.window_s, list_node_faults(run)
+    times_s = sorted({0, *(s for s in fleet.commit_times_s.values() if s < fleet.stop_s)})
+    write_s = fleet.compute_write_s()
+    for previous_s, next_s in pairwise([*times_s, fleet.stop_s]):
+        for start_s in np.arange(previous_s, next_s - 3 * window_s, window_s / SAMPLES_PER_WINDOW):
+            end_s = advance_clock(fleet.exemptions, start_s, 3 * window_s)
+            relays = [
+                relay
+                for relay in run.relays
+                if any(
+                    is_in_contact(spans, start_s, start_s + window_s)
+                    for spans in fleet.routes.links[relay].values()
+                )
+            ]
+            run.counts["intervals without a commit"] += 1
+            if (
+                end_s < next_s
+                and 2 * len(relays) >= len(run.relays)
+                and measure_relay_outage_s(run, faults, start_s, end_s) <= window_s
+                and any(fleet.has_cycle(relay, start_s, end_s, write_s) for relay in relays)
+            ):
+                yield f"no commit from {previous_s} s to {next_s} s; eligible from {start_s:.1f} s"
+                break
+
+
+def check_delivery(run):
+    """P4, rule 4 with carriers: once D has reached half of the relays, one has the version within W."""
+    fleet, window_s = get_fleet(run), run.window_s
+    adoptions = [row for row in run.events["version_adopted"] if is_relay(row["client"])]
+    write_s, find_fetch_s = fleet.compute_write_s(), fleet.routes.compute_download_s
+    for version, commit_s in fleet.commit_times_s.items():
+        times_s = (row["time_s"] for row in adoptions if row["version"] >= version)
+        received_s = min(times_s, default=run.summary["simulated_time_s"])
+        run.counts["deliveries"] += 1
+        if not version or received_s <= commit_s + window_s:
+            continue
+        issued_s, fetches_s = commit_s + write_s, []
+        for relay in run.relays:
+            fetched_s = find_fetch_s(relay, issued_s)
+            fetched_s = max(
+                fetched_s + fleet.sum_recoveries_s(commit_s, fetched_s + window_s),
+                find_fetch_s(
+                    relay, issued_s + fleet.sum_recoveries_s(commit_s, issued_s + window_s)
+                ),
+            )
+            is_disturbed = fetched_s + window_s < received_s and any(
+                fleet.restarts.iterate_fetch_disturbances(relay, commit_s, fetched_s + window_s)
+            )
+            fetches_s.append(math.inf if is_disturbed else fetched_s)
+        half_s = sorted(fetches_s)[(len(fetches_s) - 1) // 2]
+        if (deadline_s := advance_clock(fleet.exemptions, half_s, window_s)) < received_s:
+            yield f"no relay had version {version}, of {commit_s} s, by {deadline_s:.1f} s"
+
+
+def check_outcomes(run):
+    """P4, rule 5: a relay has its outcome and a later version by D(U(t) + the round's duration + W)."""
+    fleet = get_fleet(run)
+    for relay, waits in fleet.waits.items():
+        for wait in waits:
+            run.counts["waits"] += 1
+            if wait.end_s - wait.ready_s > run.info["round_duration_s"] + run.window_s:
+                *_, bound = fleet.restarts.list_bounds(
+                    relay, wait.ready_s, wait.end_s, wait.is_refused
+                )
+                if bound.deadline_s < wait.end_s:
+                    yield (
+                        f"{relay}.v{wait.base_version} was ready at {wait.ready_s} s and due at "
+                        f"{bound.deadline_s:.1f} s, but its wait ended at {wait.end_s} s"
+                    )
+
+
+def check_trainings(run):
+    """P4, rule 5: a relay that has a version and can train does so within its planned time plus W."""
+    fleet, sensors = get_fleet(run), get_fleet(run).sensors
+    cold_starts = [(row["time_s"],) * 2 for row in run.fleet_events["cold_started"]]
+    for relay in run.relays:
+        crashes = [(row["time_s"], row["end_s"]) for row in fleet.list_own_faults(relay, ["crash"])]
+        usable = select_spans([(a, b, 0) for a, b, _ in sensors.periods[relay]], min)
+        edges_s = [0, *(edge_s for span in usable for edge_s in span[:2]), math.inf]
+        unusable = [(a, b, 0) for a, b in zip(edges_s[::2], edges_s[1::2], strict=True) if a < b]
+        results_s = [row["time_s"] for row in sensors.trainings[relay] if row["clip_count"]]
+        periods = [(row["time_s"],) * 2 for row in fleet.adoptions[relay][:1]]
+        periods += [(min(wait.adopted_s, wait.ready_s), wait.free_s) for wait in fleet.waits[relay]]
+        for since_s, free_s in periods:
+            result_s = min([fleet.stop_s, *(time_s for time_s in results_s if time_s > free_s)])
+            run.counts["trainings"] += 1
+            if result_s <= free_s + run.window_s:
+                continue
+            busy_s = [
+                row["busy_s"]
+                for row in run.sensor_events["training_computed"]
+                if row["client"] == relay and free_s < row["time_s"] <= result_s
+            ]
+            deadline_s = free_s
+            pauses = [
+                (row["time_s"], row["end_s"]) for row in fleet.list_own_faults(relay, ["pause"])
+            ]
+            for first_s, last_s in [(free_s, free_s), *sorted(pauses + run.exempt_periods)]:
+                if first_s <= deadline_s and free_s <= last_s:
+                    start_s = advance_clock(unusable, last_s, run.window_s)
+                    end_s = fleet.finish_training(relay, start_s, max(busy_s, default=0))
+                    deadline_s = max(deadline_s, end_s)
+            if deadline_s < result_s and not is_in_contact(
+                crashes + cold_starts, since_s, deadline_s
+            ):
+                yield f"{relay} could train from {free_s} s, but had no result by {deadline_s:.1f} s"
+
+
+def check_inclusion_waits(run):
+    """F2 with carriers: a relay that can train is included within four attempts."""
+    if not has_wait_bound(run):
+        return
+    fleet = get_fleet(run)
+    commits_s = [*sorted(fleet.commit_times_s.values()), math.inf]
+    cold_starts_s = [row["time_s"] for row in run.fleet_events["cold_started"]]
+    shortest_s = ATTEMPT_COUNT * (2 * run.window_s + run.info["round_duration_s"])
+    for relay, starts_s in list_wait_starts(run, fleet.commit_times_s).items():
+        edges_s = sorted(
+            s for s in {0, fleet.stop_s, *cold_starts_s, *starts_s} if s <= fleet.stop_s
+        )
+        for start_s, end_s in pairwise(edges_s):
+            if end_s - start_s <= shortest_s:
+                continue
+            run.counts["long waits"] += 1
+            faults = fleet.list_own_faults(relay, ("crash", "pause"))
+            added_s = [row["time_s"] for row in faults if start_s <= row["end_s"]]
+            for wait in fleet.waits[relay]:
+                if wait.ready_s < end_s and start_s < wait.end_s:
+                    bounds = fleet.restarts.list_bounds(
+                        relay, wait.ready_s, wait.end_s, wait.is_refused
+                    )
+                    added_s += [bound.start_s for bound in bounds[:-1]]
+            time_s, count = start_s, 0
+            while time_s < end_s and count < ATTEMPT_COUNT + sum(s <= time_s for s in added_s):
+                ready_s = fleet.finish_training(relay, time_s) + run.window_s
+                bound = fleet.restarts.compute_bound(relay, ready_s)
+                commit_s = commits_s[bisect.bisect_left(commits_s, bound.arrival_s)]
+                time_s = fleet.routes.compute_download_s(relay, max(bound.issued_s, commit_s))
+                count += 1
+            if time_s < end_s:
+                yield f"{relay} waited from {start_s} s to {end_s} s, but was due at {time_s} s"
+
+
+def check_resources(run):
+    """F2 with carriers: no buffer or antenna count is exceeded."""
+    limit = run.scenario["constellation"]["buffer_bytes"]
+    for row in run.fleet_events["buffer_changed"]:
+        run.counts["buffer changes"] += 1
+        if row["satellite"].startswith("satellite") and row["byte_count"] > limit:
+            yield f"{row['satellite']} stored {row['byte_count']} bytes at {row['time_s']} s"
+    for index, antenna_count in enumerate(run.info.get("station_antenna_counts", ())):
+        station, passes = f"station-{index}", defaultdict(list)  # by satellite
+        for link, spans in run.contacts.items():
+            if station in link and min(link).startswith("satellite"):
+                passes[min(link)] += spans
+        for time_s in {span[0] for spans in passes.values() for span in spans}:
+            count = sum(is_in_contact(spans, time_s, time_s) for spans in passes.values())
+            if count > (antenna_count or math.inf):
+                yield f"{station} had contact with {count} satellites at {time_s} s"
