@@ -43,12 +43,10 @@ def count_held_jobs(study):
 def test_commands_that_start_together_share_the_jobs_and_leave_an_ordinary_sweep(
     study, version_gate
 ):
-    study.write_sweep([1, 2], 3)
+    study.write_sweep([1, 2], 6)
     commands = [study.start_command("--report", environment=version_gate.environment) for _ in "ab"]
-    version_gate.allow_versions(1)
     commands[0].wait_until(lambda: len(study.read_entries("claimed")) >= 2)
-    version_gate.allow_versions(2)
-    commands[0].wait_until(lambda: count_held_jobs(study) == [1, 1])
+    version_gate.advance_until(lambda: count_held_jobs(study) == [1, 1], range(6), 240)
     assert "in use by another launcher" in study.start_command(join=False).expect_exit(2).stderr
     version_gate.allow_versions()
     for command in commands:
@@ -58,7 +56,7 @@ def test_commands_that_start_together_share_the_jobs_and_leave_an_ordinary_sweep
     assert (study.output / "report.html").exists()
     assert read_status(study.output)["state"] == "finished"
     assert verify_run(study.output / "jobs/seed-1").passed
-    study.write_sweep([1, 2], 4)
+    study.write_sweep([1, 2], 7)
     study.run_sweep(join=False)
     assert "commands" not in read_status(study.output)
     study.assert_undisturbed_result()

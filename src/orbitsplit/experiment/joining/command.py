@@ -142,7 +142,8 @@ class JoinedCommand:
                     self._restart_count *= not scheduler.has_published
             finally:
                 membership.leave_generation(departure)
-        return create_sweep_result(self.directory, jobs, self.verify, scheduler.report_path)
+        report_path = self.directory / layout.REPORT_FILE if self.report else None
+        return create_sweep_result(self.directory, jobs, self.verify, report_path)
 
     def _join_generation(
         self,

@@ -33,7 +33,7 @@ class HeldJob:
         self.is_handed_over = False  # It stops once it has saved a checkpoint.
         self.has_result = False  # that is checked, and can be staged
         self.attempt_id = uuid.uuid4().hex
-        self.retry_s = 0.0  # the earliest time for the next transfer
+        self._retry_s = 0.0
         self._journal = journal
         self._transfer: Future[None] | None = None
         self.assign_lease(lease)
@@ -65,11 +65,16 @@ class HeldJob:
         """Raise the error of a transfer that has just ended."""
         if self._transfer and self._transfer.done():
             transfer, self._transfer = self._transfer, None
+            if isinstance(transfer.exception(), FileNotFoundError):
+                self.assign_lease(self.lease)  # Its directory may have been deleted.
             transfer.result()
         return self._transfer is not None
 
     def can_transfer(self) -> bool:
-        return time.monotonic() >= self.retry_s
+        return time.monotonic() >= self._retry_s
+
+    def delay_transfer(self, delay_s: float) -> None:
+        self._retry_s = time.monotonic() + delay_s
 
     def has_new_checkpoint(self) -> bool:
         return self.is_local and find_last_checkpoint(self.job.directory) > self._packed_name

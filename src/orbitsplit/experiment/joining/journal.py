@@ -24,7 +24,7 @@ REPORT_LEASE = ""  # in place of a job's name, for results.csv and the report
 Departure = Literal["finished", "interrupted", "failed", "lost"]
 
 
-class _Entry(msgspec.Struct, frozen=True, tag=str.lower, tag_field="entry"):
+class _Entry(msgspec.Struct, frozen=True, omit_defaults=True, tag=str.lower, tag_field="entry"):
     command_id: str
 
 
@@ -64,8 +64,9 @@ class Published(_Entry, frozen=True):
 
     job_name: str
     epoch: int
-    has_verdict: bool = False  # For `REPORT_LEASE`: whether there is a report.
+    verdict_digest: str = ""
     failure: str = ""
+    has_report: bool = False  # for `REPORT_LEASE`
 
 
 Entry = Joined | Left | Claimed | Released | Published
@@ -83,6 +84,7 @@ class SweepState:
     """The tables have commands by id, and everything else by the job's name."""
 
     generation_id: str = ""
+    last_epoch: int = -1
     commands: dict[str, Joined] = field(default_factory=dict)
     departures: list[tuple[Joined, Left]] = field(default_factory=list)
     leases: dict[str, Lease] = field(default_factory=dict)
@@ -131,6 +133,7 @@ class SweepState:
                 }
             case Claimed():
                 self.leases[entry.job_name] = Lease(entry.job_name, entry.command_id, index)
+                self.last_epoch = index
                 self.ended_names -= {entry.job_name, REPORT_LEASE}
             case Released():
                 self.leases.pop(entry.job_name, None)

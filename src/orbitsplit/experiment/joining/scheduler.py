@@ -1,30 +1,34 @@
 """The scheduler of one joined command. It runs the jobs whose leases it holds on its local disk."""
 
 import contextlib
+import hashlib
 import logging
 import math
 import shutil
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
+from typing import Any
 
+from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import (
     DiskFullError,
     InputError,
     JobError,
-    StorageUnavailableError,
-    is_caused_by_storage,
 )
 from orbitsplit.experiment.continuation.received_records import find_result_defect
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
 from orbitsplit.experiment.joining.commands import Activity
+from orbitsplit.experiment.joining.final_report import has_final_report, publish_final_report
 from orbitsplit.experiment.joining.generation import Generation, require_pinned_files
 from orbitsplit.experiment.joining.held_job import HeldJob
 from orbitsplit.experiment.joining.journal import REPORT_LEASE, Published, Released
 from orbitsplit.experiment.joining.membership import Membership
+from orbitsplit.experiment.joining.outages import OutageMonitor
 from orbitsplit.experiment.joining.pool_exchange import PoolExchange
 from orbitsplit.experiment.joining.results import fetch_job, has_entry, remove_superseded_files
 from orbitsplit.experiment.joining.shares import count_claimable_jobs, should_hand_over
@@ -58,7 +62,6 @@ class JoinedScheduler(Scheduler):
     pool_exchange: PoolExchange
     originals: dict[str, ScheduledJob]  # by the name of each job that copies another
     generation: Generation = field(init=False)
-    report_path: Path | None = None
     has_published: bool = False
     _held: dict[str, HeldJob] = field(default_factory=dict)
     _accepted_results: dict[str, Published] = field(default_factory=dict)
@@ -67,12 +70,13 @@ class JoinedScheduler(Scheduler):
     _claim_s: float = 0.0  # the earliest time for one
     _activity_s: float = 0.0
     _imbalance_s: float = math.inf  # since when
-    _error_times_s: tuple[float, float] = (-math.inf, -math.inf)  # the first and last of a series
 
     def __post_init__(self) -> None:
         self._journal = self.membership.journal
         self._sweep_directory = self._journal.sweep_directory
         self._delay_s = self.membership.lease_timeout_s / DELAYS_PER_TIMEOUT
+        runtime = self.jobs[0].scenario.runtime
+        self._outages = OutageMonitor(self._sweep_directory, self.local_directory, runtime)
         super().__post_init__()
 
     def begin_generation(self, generation: Generation, is_first: bool) -> None:
@@ -96,7 +100,8 @@ class JoinedScheduler(Scheduler):
                     self._end_attempt(job, TaskResult(task=task, outcome="completed"))
         self._active.clear()
         for held in self._held.values():
-            held.is_stopping, held.retry_s = True, 0.0
+            held.is_stopping = True
+            held.delay_transfer(0)
         while self._held and time.monotonic() < deadline_s:
             for held in list(self._held.values()):
                 try:
@@ -122,16 +127,29 @@ class JoinedScheduler(Scheduler):
         if job.continuation.action == "relabel":  # That changes its files, and so needs its lease.
             _reset_job(job, job.directory)
 
+    def _accept_summary(
+        self, job: ScheduledJob, summary: dict[str, Any], has_current_verdict: bool = False
+    ) -> None:
+        """Until the sweep has ended, no requeued command hashes the published records again."""
+        results = self._journal.state.results
+        result, report = results.get(job.name), results.get(REPORT_LEASE)
+        is_recent = (
+            result and result.verdict_digest and not (report and report.epoch > result.epoch)
+        )
+        if result and is_recent and job.directory == self._get_shared_directory(job):
+            has_current_verdict = result.verdict_digest == _hash_verdict(job.directory)
+        super()._accept_summary(job, summary, has_current_verdict)
+
     def _accept_complete_job(self, job: ScheduledJob) -> None:
         if job.name in self._held:
             super()._accept_complete_job(job)
 
     def _update_jobs(self) -> None:
         self._claimable_count = 0
-        with self._tolerate_storage_errors():
+        with self._outages.tolerate_errors():
             self.membership.update_state()
             for held in list(self._held.values()):
-                with self._tolerate_storage_errors(held):
+                with self._outages.tolerate_errors(partial(held.delay_transfer, self._delay_s)):
                     self._update_held_job(held)
             self._apply_journal()
             self._balance_jobs()
@@ -160,12 +178,12 @@ class JoinedScheduler(Scheduler):
     def _acquire_job(self, job: ScheduledJob, task: Task) -> Task | None:
         state = job.state
         if job.name not in self._held:
-            lease = None
-            with self._tolerate_storage_errors():
+            lease, claimable_count, self._claimable_count = None, self._claimable_count, 0
+            with self._outages.tolerate_errors():
                 lease = self.membership.claim_lease(job.name)
+                self._claimable_count = claimable_count - bool(lease)
             if lease is None:
                 return None
-            self._claimable_count -= 1
             self._held[job.name] = held = HeldJob(job, self._journal, lease)
             try:
                 self._fetch_job(held)
@@ -282,8 +300,7 @@ class JoinedScheduler(Scheduler):
         if held.is_local and not held.is_staged:
             held.start_result_transfer()
             return
-        has_verdict = job.verdict is not None and (job.directory / layout.VERDICT_FILE).exists()
-        self._append_result(held, has_verdict)
+        self._append_result(held, has_verdict=job.verdict is not None)
 
     def _publish_failure(self, held: HeldJob, reason: str, has_records: bool = True) -> None:
         """The first may be the machine's fault. No failure replaces a job's directory."""
@@ -294,12 +311,12 @@ class JoinedScheduler(Scheduler):
         elif has_records and not held.is_staged and not has_entry(self._get_shared_directory(job)):
             held.start_result_transfer()
         else:
-            has_verdict = held.is_staged and (job.directory / layout.VERDICT_FILE).exists()
-            self._append_result(held, has_verdict, reason)
+            self._append_result(held, held.is_staged and job.verdict is not None, reason)
 
     def _append_result(self, held: HeldJob, has_verdict: bool, failure: str = "") -> None:
         job, lease, verdict = held.job, held.lease, held.job.verdict
-        result = Published(lease.command_id, job.name, lease.epoch, has_verdict, failure)
+        digest = _hash_verdict(job.directory) if has_verdict else ""
+        result = Published(lease.command_id, job.name, lease.epoch, digest, failure)
         if self._journal.append_entry(result):
             self.has_published = True
             self._drop_job(held)
@@ -354,7 +371,7 @@ class JoinedScheduler(Scheduler):
         if result.failure and not (summary and summary.get("reason") == result.failure):
             job.state, job.summary = "ended", create_failure_summary(result.failure)
         elif summary:  # Otherwise the user has deleted the job, to run it again.
-            self._accept_summary(job, summary, result.has_verdict)
+            self._accept_summary(job, summary, bool(result.verdict_digest))
             self._record_cpu_time(job)
         self._accepted_results[job.name] = result
 
@@ -392,78 +409,20 @@ class JoinedScheduler(Scheduler):
         )
 
     def _is_finished(self) -> bool:
-        """Whichever command first finds that all jobs have ended writes the table and the report."""
         state = self._journal.state
         if self._held or self._active or any(job.state != "ended" for job in self.jobs):
             return False
         if self._applied_position != (self.membership.command_id, self._journal.entry_count):
             return False
-        if REPORT_LEASE in state.ended_names and (
-            state.results[REPORT_LEASE].has_verdict or not self.report
-        ):
-            self.report_path = self._sweep_directory / layout.REPORT_FILE if self.report else None
+        if has_final_report(state, self.report):
             return True
         if REPORT_LEASE not in state.leases:
-            with self._tolerate_storage_errors():
-                self._publish_report()
+            self.membership.heartbeat.set_activity(self._describe_own_activity())
+            write_page = partial(self.write_report, self._sweep_directory) if self.report else None
+            with self._outages.tolerate_errors():
+                table = encode_table(format_rows(self.jobs))
+                publish_final_report(self.membership, table, write_page)
         return False
-
-    def _publish_report(self) -> None:
-        membership, journal = self.membership, self._journal
-        if (lease := membership.claim_lease(REPORT_LEASE, journal.entry_count)) is None:
-            return
-        membership.heartbeat.set_activity(self._describe_own_activity())
-        membership.remove_drafts(layout.RESULTS_FILE)
-        content = encode_table(format_rows(self.jobs))
-        while not membership.publish_file(layout.RESULTS_FILE, content):
-            if not journal.state.is_held(lease) or self._has_unseen_changes():
-                return
-        try:
-            if self.report:
-                self.write_report(self._sweep_directory)
-        except JobError as error:
-            if journal.state.failures.get(REPORT_LEASE):
-                raise
-            journal.append_entry(Released(lease.command_id, REPORT_LEASE, lease.epoch, str(error)))
-            return
-        membership.remove_superseded_files()
-        journal.read_entries()
-        if not self._has_unseen_changes():
-            entry = Published(lease.command_id, REPORT_LEASE, lease.epoch, self.report)
-            journal.append_entry(entry, journal.entry_count)
-
-    def _has_unseen_changes(self) -> bool:
-        """Return whether a new command has claimed a job that had ended, to run it again."""
-        state = self._journal.state
-        return any(
-            job.name in state.leases
-            or (
-                job.name in state.ended_names
-                and state.results[job.name] != self._accepted_results.get(job.name)
-            )
-            for job in self.jobs
-        )
-
-    @contextlib.contextmanager
-    def _tolerate_storage_errors(self, held: HeldJob | None = None) -> Iterator[None]:
-        """Raise StorageUnavailableError if they have lasted for `runtime.cluster_timeout_s`."""
-        try:
-            yield
-        except (OSError, InputError) as error:
-            if not _is_shared_storage_error(error, self.local_directory):
-                raise
-            now_s, (first_s, last_s) = time.monotonic(), self._error_times_s
-            if now_s - last_s > self.membership.lease_timeout_s:
-                first_s = now_s
-                _logger.warning("Waiting for %s: %s", self._sweep_directory, error)
-            self._error_times_s, self._claimable_count = (first_s, now_s), 0
-            if held:
-                held.retry_s = now_s + self._delay_s
-            if now_s - first_s > (timeout_s := self.jobs[0].scenario.runtime.cluster_timeout_s):
-                raise StorageUnavailableError(
-                    f"{self._sweep_directory} has failed for runtime.cluster_timeout_s = "
-                    f"{timeout_s:g}: {error}"
-                ) from error
 
     def _get_shared_directory(self, job: ScheduledJob) -> Path:
         return self._sweep_directory / layout.JOB_DIRECTORY / job.name
@@ -477,10 +436,12 @@ def _is_complete(summary: dict[str, object] | None) -> bool:
     return summary is not None and summary.get("status") in COMPLETE_STATUSES
 
 
-def _is_shared_storage_error(error: Exception, local_directory: Path) -> bool:
-    if isinstance(error, FileNotFoundError):
-        return not Path(error.filename or "").is_relative_to(local_directory)
-    return is_caused_by_storage(error)
+def _hash_verdict(directory: Path) -> str:
+    """Return no text if the job has none. Another build may judge it differently."""
+    with contextlib.suppress(FileNotFoundError):
+        content = (directory / layout.VERDICT_FILE).read_bytes()
+        return hashlib.sha256(SOURCE_DIGEST.encode() + content).hexdigest()
+    return ""
 
 
 def _describe_job(job: ScheduledJob) -> dict[str, object]:

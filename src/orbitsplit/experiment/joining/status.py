@@ -72,7 +72,9 @@ class JoinedStatus:
         lease = state.leases.get(name)
         if lease and (activity := self._activities.get(lease.command_id)):
             holder = state.commands[lease.command_id]
-            status = activity.jobs.get(name, {"state": "starting"})
+            status = activity.jobs.get(name, {})
+            if "version" not in status:
+                status = self._read_progress(name) | {"state": "starting"}
             return status | {"machines": [holder.host], "launcher_pid": holder.pid}
         if name not in state.ended_names:
             return None

@@ -1,0 +1,49 @@
+"""Lets a command wait while its output directory is full or out of reach."""
+
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from orbitsplit.errors import InputError, StorageUnavailableError, is_caused_by_storage
+from orbitsplit.scenario.sections.control import Runtime
+
+_logger = logging.getLogger(__name__)
+
+
+class OutageMonitor:
+    """Errors that follow each other within a lease's timeout are one outage."""
+
+    def __init__(self, sweep_directory: Path, local_directory: Path, runtime: Runtime) -> None:
+        self._sweep_directory = sweep_directory
+        self._local_directory = local_directory
+        self._runtime = runtime
+        self._first_error_s = self._last_error_s = -math.inf
+
+    @contextlib.contextmanager
+    def tolerate_errors(self, handle_error: Callable[[], None] = lambda: None) -> Iterator[None]:
+        """Raise StorageUnavailableError once an outage has lasted for `runtime.cluster_timeout_s`."""
+        try:
+            yield
+        except (OSError, InputError) as error:
+            if not self._is_outage(error):
+                raise
+            now_s = time.monotonic()
+            if now_s - self._last_error_s > self._runtime.lease_timeout_s:
+                self._first_error_s = now_s
+                _logger.warning("Waiting for %s: %s", self._sweep_directory, error)
+            self._last_error_s = now_s
+            if now_s - self._first_error_s > (timeout_s := self._runtime.cluster_timeout_s):
+                raise StorageUnavailableError(
+                    f"{self._sweep_directory} has failed for runtime.cluster_timeout_s = "
+                    f"{timeout_s:g}: {error}"
+                ) from error
+            handle_error()
+
+    def _is_outage(self, error: Exception) -> bool:
+        """A file system that is no longer mounted has no files."""
+        if isinstance(error, FileNotFoundError):
+            return not Path(error.filename or "").is_relative_to(self._local_directory)
+        return is_caused_by_storage(error)
