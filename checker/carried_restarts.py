@@ -6,7 +6,13 @@ from functools import cache
 from operator import itemgetter
 from typing import NamedTuple
 
-from carried_routes import Routes, is_relay, list_failed_contacts, list_link_faults
+from carried_routes import (
+    Routes,
+    is_relay,
+    list_deposing_replicas,
+    list_failed_contacts,
+    list_link_faults,
+)
 from timeliness import list_exemptions
 
 
@@ -77,8 +83,9 @@ class Restarts:
             for fault in self.faults:
                 first_s = max(fault["time_s"], term["time_s"])
                 last_s = min(fault["end_s"], following["time_s"])
-                if term["satellite"] in fault["nodes"] and max(first_s, start_s) <= min(
-                    last_s, end_s
+                if max(first_s, start_s) <= min(last_s, end_s) and (
+                    term["satellite"] in fault["nodes"]
+                    or list_deposing_replicas(self.run, term["satellite"], fault, first_s)
                 ):
                     yield fault["index"], first_s
 

@@ -12,6 +12,7 @@ from itertools import pairwise
 from operator import itemgetter
 from statistics import median
 
+from partitions import QUORUM_SIZE
 from spans import apply_faults
 from timeliness import ROUND_TRIP_BYTE_COUNT, compute_round_trip_s, get_loss_fraction
 
@@ -51,6 +52,17 @@ def list_failed_contacts(run):
     return failed
 
 
+def list_deposing_replicas(run, aggregator, fault, time_s):
+    """Return the replicas that `fault` separates from `aggregator`, if they are a quorum."""
+    rows = [row for row in run.fleet_events["replicas_changed"] if row["time_s"] <= time_s]
+    replicas, victims = set(rows[-1]["satellites"] if rows else ()), set(fault["nodes"])
+    if aggregator in victims:
+        others = set() if fault.get("rate_factor") else replicas - victims
+    else:
+        others = replicas & victims if fault["kind"] == "partition" else set()
+    return others if len(others) >= QUORUM_SIZE else set()
+
+
 def list_sinks(run, exemptions):
     """Return by node the periods in which it is, or could be, the aggregator."""
     terms, sinks = run.fleet_events["term_started"], defaultdict(list)
@@ -60,10 +72,8 @@ def list_sinks(run, exemptions):
         for fault in run.fleet_events["fault_fired"]:
             first_s = max(fault["time_s"], start_s)
             last_s = min(fault["end_s"] or math.inf, end_s)
-            if term["satellite"] in fault["nodes"] and not fault.get("rate_factor"):
-                rows = [r for r in run.fleet_events["replicas_changed"] if r["time_s"] <= first_s]
-                for node in set(rows[-1]["satellites"] if rows else ()) - set(fault["nodes"]):
-                    sinks[node].append((first_s + run.window_s / 2, last_s, 1, None))
+            for node in list_deposing_replicas(run, term["satellite"], fault, first_s):
+                sinks[node].append((first_s + run.window_s / 2, last_s, 1, None))
     return {
         node: sorted(span[:2] for span in apply_faults(spans, exemptions) if span[0] < span[1])
         for node, spans in sinks.items()

@@ -19,9 +19,9 @@ P4_CHECKS = ("commit_gaps", "open_rounds", "delivery", "outcomes", "trainings")
 F2_CHECKS = ("inclusion_waits", "depletions", "resources")
 # By subject: the patterns of the two checkers' messages. Their groups identify the wait.
 SUBJECTS = {
-    "the commit gap from {} s": (
-        r"no version was committed from ([\d.]+) s",
-        r"no commit from ([\d.]+) s",
+    "the commit gap until {} s": (  # The first one starts at 0, or when the reader has version 0.
+        r"no version was committed from [\d.]+ s to ([\d.]+) s",
+        r"no commit from [\d.]+ s to ([\d.]+) s",
     ),
     "the open round of version {}": (r"rule 3: version (\d+)", r"version (\d+) was due"),
     "the delivery of version {}": (r"no relay had version (\d+)",),

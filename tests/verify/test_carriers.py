@@ -138,6 +138,15 @@ def test_only_a_crash_on_the_route_starts_the_bound_again(
         run_trial(tmp_path, settings)
 
 
+@pytest.mark.parametrize("is_aggregator_victim", [False, True])
+def test_minority_of_the_servers_is_no_core(tmp_path, is_aggregator_victim):
+    """A partition separates the aggregator's quorum from both stations."""
+    sides = ["server-3", "server-4", "station-0", "station-1"], ["server-0", "server-1", "server-2"]
+    fault = {"kind": "partition", "at_s": 10 * WINDOW_S, "duration_s": 10 * WINDOW_S}
+    settings = {"faults": [fault | {"targets": sides[is_aggregator_victim]}]}
+    assert run_trial(tmp_path, settings, "ring").get_check("P4").result == "kept"
+
+
 def test_stall_is_reported_if_an_upload_spans_passes(tmp_path, monkeypatch):
     postpone_method(monkeypatch, Forwarder, "_forward_bundles", end_us=LONG_STALL_END_US)
     with pytest.raises(ViolationError, match=r"rule 5: .* had no outcome"):

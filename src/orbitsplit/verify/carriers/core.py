@@ -5,7 +5,8 @@ from functools import cached_property
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
-from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
+from orbitsplit.verify.exemptions import QUORUM_SIZE, find_exemptions, list_repair_periods
+from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import Interval, merge_intervals
 from orbitsplit.verify.run_records import RunRecords
 
@@ -36,21 +37,27 @@ class Core:
         ]
 
     def _add_term(self, aggregator: int, start_us: int, end_us: int) -> None:
-        """From W/2 after the aggregator's loss, any replica could be the next one."""
+        """From W/2 after a quorum of the replicas has lost the aggregator, each could be the next."""
         records = self._records
         self.sinks.append((aggregator, start_us, end_us))
         for cause, fault in enumerate(records.faults.faults):
             first_us, last_us = max(fault.time_us, start_us), min(fault.end_us, end_us)
-            if aggregator not in fault.nodes or first_us > last_us or first_us == end_us:
+            if first_us > last_us or first_us == end_us:
                 continue
-            self.aggregator_faults.append((cause, first_us, last_us))
-            if fault.kind != "link_outage" or not fault.rate_factor:
-                self.sinks += [
-                    (replica, first_us + records.pass_window_us // 2, last_us)
-                    for row in records.roles.list_replica_sets(first_us)[:1]
-                    for replica in row.satellites
-                    if replica not in fault.nodes
-                ]
+            is_victim = aggregator in fault.nodes
+            others = [
+                replica
+                for row in records.roles.list_replica_sets(first_us)[:1]
+                for replica in row.satellites
+                if (replica in fault.nodes) != is_victim
+            ]
+            is_cut = fault.kind == "partition" or (is_victim and is_disconnecting(fault))
+            is_deposed = is_cut and len(others) >= QUORUM_SIZE
+            if is_victim or is_deposed:
+                self.aggregator_faults.append((cause, first_us, last_us))
+            if is_deposed:
+                ready_us = first_us + records.pass_window_us // 2
+                self.sinks += [(replica, ready_us, last_us) for replica in others]
 
 
 def _list_exempt_periods(records: RunRecords) -> list[Interval]:
