@@ -1,8 +1,13 @@
 """One seed for each cause of a missed deadline in journal/*deadlines.md."""
 
+from dataclasses import replace
+
 import pytest
 from tests.seeded.promises import ViolationError
+from tests.seeded.scenarios import draw_specification
 from tests.seeded.trial import Trial
+
+from orbitsplit.scenario import apply_overrides
 
 SEEDS = {
     "loss_repeats_a_whole_transfer": 5013505,
@@ -124,6 +129,46 @@ def test_both_checkers_report_a_known_miss(seed):
     assert "disagreement" not in str(error.value)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no takeover until the outage ends")
-def test_outage_of_a_new_aggregator_and_both_neighbors_delays_no_commit():
-    Trial(46020091).run()
+def create_fault(kind, satellites, at_s, duration_s):
+    targets = [f"satellite-{index}" for index in satellites]
+    return {"kind": kind, "targets": targets, "at_s": at_s, "duration_s": duration_s}
+
+
+def run_with_faults(seed, faults):
+    """Use the seed's fleet and contacts, but no random loss or kill, whose draws any change moves."""
+
+    def draw_fixed_trial(*arguments):
+        specification = draw_specification(*arguments)
+        settings = {"faults": faults, "links.impairments": []}
+        settings |= {"links.loss_fraction": 0, "links.duplicate_fraction": 0}
+        scenario = apply_overrides(specification.scenario, settings)
+        return replace(specification, scenario=scenario, kill_fraction=0, fault_end_s=450)
+
+    try:
+        Trial(seed, draw_fixed_trial).run(compares_checkers=True)
+    except ViolationError as error:
+        assert "disagreement" not in str(error)
+        raise
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the gateway has only 4.5 s left")
+def test_gateway_that_returns_late_after_a_takeover_delivers_a_version():
+    run_with_faults(19007830, [create_fault("link_outage", [2, 7, 8, 10], 50.5, 30)])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="no log shows the unfinished change of the replicas"
+)
+@pytest.mark.parametrize(
+    ("seed", "faults"),
+    [
+        (46020091, [("link_outage", [4, 5, 6], 70, 300)]),
+        (
+            19009211,
+            [("link_outage", [3, 5], 4.5, 300), ("crash", [4], 5, 0.5), ("crash", [3], 304, 60)],
+        ),
+    ],
+    ids=["three_new_replicas_are_cut_off", "two_are_cut_off_and_a_third_restarts"],
+)
+def test_outage_during_a_change_of_the_replicas_is_no_violation(seed, faults):
+    run_with_faults(seed, [create_fault(*fault) for fault in faults])
