@@ -38,13 +38,15 @@ def create_season(first_day, end_day, **keys):
     return {"start_utc": start, "end_utc": end, **keys}
 
 
-@pytest.mark.parametrize("max_count", [None, 1, 5])
-def test_sensor_holds_what_a_queue_of_its_arrivals_holds(build_tiny, tmp_path, max_count):
+@pytest.mark.parametrize(("max_count", "last_s"), [(None, 60), (1, 60), (5, 60), (5, 1e9)])
+def test_sensor_holds_what_a_queue_of_its_arrivals_holds(build_tiny, tmp_path, max_count, last_s):
+    """With the late clips, a sensor, a time and a clip do not fit one sort key."""
     generator = random.Random(1)
     rows = [
         (generator.randint(-20, 100) / 2, generator.randrange(1, 47), generator.randrange(160))
         for _ in range(500)
     ]
+    rows += [(last_s, 5, 0), (-last_s, 5, 159)]
     text = "time_s,sensor,clip_index\n" + "".join(f"{t},sensor-{s},{c}\n" for t, s, c in rows)
     overrides = {"data.arrivals_path": write_file(tmp_path / "arrivals.csv", text)}
     partition, _ = build_tiny(overrides | ({"data.max_held_clips": max_count} if max_count else {}))

@@ -32,4 +32,6 @@ def draw_season_settings(generator, profile, directory, regions, window_s):
             path = directory / "sensors.csv"
             path.write_text(f"sensor,battery_wh\n0,{battery_wh / 2}\n1,\n2,{battery_wh * 20}\n")
             settings["sensors.path"] = str(path)
+    if generator.random() < 0.3:
+        settings["model.local"] = ["3"]
     return settings

@@ -18,6 +18,9 @@ Factory = Annotated[
     str | None,
     typer.Option(metavar="FILE.py:FUNCTION", help="Replaces a model.factory that has moved."),
 ]
+Relay = Annotated[
+    int | None, typer.Option(metavar="N", min=0, help="Use this relay's tensors of model.local.")
+]
 _CLASS_METRICS = ("recall", "average_precision", "auroc")
 
 
@@ -35,13 +38,16 @@ def print_evaluation(
     version: Version = None,
     split: SplitName = SplitName.TEST,
     factory: Factory = None,
+    relay: Relay = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Print a version's metrics on a data set."""
     from orbitsplit.inference.evaluation import evaluate_run
 
     with divert_standard_output(as_json):
-        metrics = evaluate_run(run, data_path, version=version, split=split.value, factory=factory)
+        metrics = evaluate_run(
+            run, data_path, version=version, split=split.value, factory=factory, relay=relay
+        )
     print(json.dumps(metrics, indent=2) if as_json else _format_evaluation(metrics))
 
 
@@ -60,6 +66,11 @@ def _format_evaluation(metrics: dict[str, Any]) -> str:
     for name, clip_count, *values in rows:
         cells = [clip_count, *("-" if value is None else f"{value:.3f}" for value in values)]
         lines.append(name.ljust(width) + "".join(f"{cell:>9}" for cell in cells))
+    if (recall := metrics.get("own_macro_recall")) is not None:
+        count = len(metrics["own_classes"])
+        lines.append(
+            f"Macro recall of relay-{metrics['relay']} on its own {count} classes: {recall:.3f}"
+        )
     return "\n".join(lines)
 
 
@@ -80,6 +91,7 @@ def write_detections(
     ] = DEFAULT_MIN_SCORE,
     version: Version = None,
     factory: Factory = None,
+    relay: Relay = None,
 ) -> None:
     """Detect species in recordings."""
     from orbitsplit.cli.progress import show_file_progress
@@ -95,6 +107,7 @@ def write_detections(
             min_score=min_score,
             raven_path=raven_path,
             factory=factory,
+            relay=relay,
         )
     for file, reason in report.skipped:
         print(f"Skipped {file}: {reason}")
@@ -114,9 +127,10 @@ def export_model(
     output_directory: OutputDirectory,
     version: Version = None,
     factory: Factory = None,
+    relay: Relay = None,
 ) -> None:
     """Write a version as ONNX, whole and in halves."""
     from orbitsplit.inference.export import export_run
 
-    for path in export_run(run, output_directory, version=version, factory=factory):
+    for path in export_run(run, output_directory, version=version, factory=factory, relay=relay):
         print(f"Wrote {path}")

@@ -12,6 +12,7 @@ from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.shares import Integers
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
+from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.keys import format_suggestion
 from orbitsplit.scenario.sections.base import convert_to_utc
@@ -63,7 +64,7 @@ def draw_season_times_us(
     generator = np.random.default_rng([scenario.get_world_seed(), *b"seasons"])
     fractions, times_s = generator.random(len(indices)), np.empty(len(indices), np.int64)
     ends = np.cumsum(np.bincount(indices, minlength=len(schedules)))
-    groups = np.split(np.argsort(indices, kind="stable"), ends[:-1])
+    groups = np.split(np.argsort(narrow_integers(indices), kind="stable"), ends[:-1])
     for periods, rows in zip(schedules, groups, strict=True):
         starts_s, ends_s = np.array(periods).T
         totals_s = np.cumsum(ends_s - starts_s)

@@ -21,7 +21,7 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLIPS_PER_SENSOR, Data, LogNormalCount
-from orbitsplit.units import NEVER_US
+from orbitsplit.units import NEVER_US, SECOND_US
 
 MAX_HELD_CLIP_COUNT = 200_000_000
 
@@ -119,12 +119,21 @@ def build_partition(
 def _order_arrivals(parts: list[Arrivals], sensor_count: int, max_count: int | None) -> Partition:
     """Of two clips with one time, the one with the higher index counts as the later."""
     holders, clip_indices, times_us = map(np.concatenate, zip(*parts, strict=True))
-    order = np.lexsort((clip_indices, times_us, holders))
-    partition = _create_partition(clip_indices[order], np.bincount(holders, minlength=sensor_count))
+    clip_counts = np.bincount(holders, minlength=sensor_count)
+    first_us, clip_limit = int(times_us.min()), int(clip_indices.max()) + 1
+    unit_us = 1 if (times_us % SECOND_US).any() else SECOND_US
+    time_limit = (int(times_us.max()) - first_us) // unit_us + 1
+    if sensor_count * time_limit * clip_limit < 2**63:  # One key sorts twenty times as fast.
+        keys = (holders * time_limit + (times_us - first_us) // unit_us) * clip_limit + clip_indices
+        keys.sort()
+        keys, clip_indices = np.divmod(keys, clip_limit)
+        times_us = keys % time_limit * unit_us + first_us
+    else:
+        order = np.lexsort((clip_indices, times_us, holders))
+        clip_indices, times_us = clip_indices[order], times_us[order]
+    partition = _create_partition(clip_indices.astype(np.int32), clip_counts)
     return replace(
-        partition,
-        clip_counts=partition.clip_counts.clip(max=max_count or len(order)),
-        times_us=times_us[order],
+        partition, clip_counts=clip_counts.clip(max=max_count or len(holders)), times_us=times_us
     )
 
 

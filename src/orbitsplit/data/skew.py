@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.data.datasets import Dataset
+from orbitsplit.data.holdings import list_held_labels
 from orbitsplit.data.partition import Partition
 from orbitsplit.data.shares import Integers
 from orbitsplit.fleet.relays import Relays
@@ -21,7 +22,7 @@ def summarize_skew(
     A clip counts once for each of its labels.
     """
     class_count = dataset.class_count
-    clip_sensors, labels = _list_held_labels(dataset, partition)
+    clip_sensors, labels = list_held_labels(dataset, partition)
     class_totals = np.bincount(labels, minlength=class_count)
     summary: dict[str, Any] = {
         "held_clip_count": len(partition.clip_indices),
@@ -51,7 +52,7 @@ def list_class_holders(
     dataset: Dataset, partition: Partition, relays: Relays, sensors: Sensors
 ) -> list[dict[str, Any]]:
     """Return, by class, its clips in each region, and its relays as ranges such as `0-3 7`."""
-    clip_sensors, labels = _list_held_labels(dataset, partition)
+    clip_sensors, labels = list_held_labels(dataset, partition)
     keys = labels.astype(np.int64) * relays.count + sensors.home_relay[clip_sensors]
     counts = np.bincount(keys, minlength=dataset.class_count * relays.count)
     holders = []
@@ -66,16 +67,6 @@ def list_class_holders(
             {"region_clip_counts": region_counts.astype(int).tolist(), "relays": " ".join(ranges)}
         )
     return holders
-
-
-def _list_held_labels(dataset: Dataset, partition: Partition) -> tuple[Integers, Integers]:
-    """Return the sensor and the class of each label of each held clip."""
-    clip_sensors = np.repeat(np.arange(len(partition.clip_counts)), np.diff(partition.offsets))
-    labels = dataset.train_labels[partition.clip_indices]
-    if dataset.is_multilabel:
-        held_clips, labels = labels.nonzero()
-        clip_sensors = clip_sensors[held_clips]
-    return clip_sensors, labels
 
 
 def _summarize_counts(counts: Integers) -> dict[str, float]:

@@ -18,7 +18,7 @@ from orbitsplit.data.recording import TEXT_SUFFIXES
 from orbitsplit.data.spectrogram import FrameReader
 from orbitsplit.data.splits import Skip
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.inference.loading import BATCH_SIZE, Classifier, load_classifier
+from orbitsplit.inference.loading import BATCH_SIZE, Classifier, load_classifier, require_relay
 from orbitsplit.inference.outputs import stage_output
 from orbitsplit.inference.sample_rates import TrainedFrequencies
 from orbitsplit.learning.metrics import compute_log_scores
@@ -60,6 +60,7 @@ def predict_audio(
     min_score: float = DEFAULT_MIN_SCORE,
     raven_path: Path | str | None = None,
     factory: str | None = None,
+    relay: int | None = None,
 ) -> PredictionReport:
     """Write a row for each clip and species with at least `min_score` to a new `output_path`.
 
@@ -75,7 +76,8 @@ def predict_audio(
             f"{run.path} has no spectrogram settings, so its clips cannot be made from audio; "
             "train on a data set from this release's import-audio, with its clips unedited"
         )
-    classifier = load_classifier(run, version, factory)
+    require_relay(run, relay)
+    classifier = load_classifier(run, version, factory, relay=relay)
     origin, report = classifier.preprocessing.spectrogram, PredictionReport(classifier.version)
     assert origin is not None
     if classifier.input_shape != origin.settings.get_clip_shape():

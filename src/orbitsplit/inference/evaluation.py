@@ -15,6 +15,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.inference.loading import Classifier, find_data_settings, load_classifier
 from orbitsplit.learning.metrics import compute_evaluation
 from orbitsplit.learning.plugins.datasets import convert_datasets
+from orbitsplit.records.names import parse_ranges
 from orbitsplit.records.run import Run, load_run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import Data
@@ -31,15 +32,17 @@ def evaluate_run(
     version: int | None = None,
     split: str = "test",
     factory: str | None = None,
+    relay: int | None = None,
 ) -> dict[str, Any]:
     """Return the metrics of `version` on `split` of `data_path`, by default the run's own data.
 
     Classes are matched by name if the data set has names. An undefined metric is None.
+    With `relay`, the model has its local tensors, and the result also covers its own classes alone.
     """
     if split not in SPLIT_NAMES:
         raise InputError(f"split = {split!r} must be one of {', '.join(SPLIT_NAMES)}")
     run, path = load_run(run), None if data_path is None else Path(data_path)
-    classifier = load_classifier(run, version, factory, path)
+    classifier = load_classifier(run, version, factory, path, relay)
     is_strict = path is not None  # The run's own data set has passed its job's checks.
     settings = Data(path=str(path)) if path else find_data_settings(run)
     source = Path(settings.path) if settings.path else settings.synthetic
@@ -66,12 +69,27 @@ def evaluate_run(
         "split": split,
         "clip_count": len(images),
         **{name: _replace_nan(value) for name, value in evaluation.get_summary_columns().items()},
+        **({} if relay is None else _summarize_relay(run, relay, evaluation.recalls)),
         "class_names": classifier.class_names,
         "label_counts": flags.sum(axis=0).tolist(),
         **{
             name: list(map(_replace_nan, values))
             for name, values in evaluation.get_class_metrics().items()
         },
+    }
+
+
+def _summarize_relay(run: Run, relay: int, recalls: list[float]) -> dict[str, Any]:
+    classes = [
+        label
+        for label, holders in enumerate(run.info.get("class_holders", ()))
+        if any(relay in relays for relays in parse_ranges(holders["relays"]))
+    ]
+    own = [recalls[label] for label in classes if not math.isnan(recalls[label])]
+    return {
+        "relay": relay,
+        "own_classes": classes,
+        "own_macro_recall": math.fsum(own) / len(own) if own else None,
     }
 
 

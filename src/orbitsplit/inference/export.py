@@ -29,7 +29,7 @@ from orbitsplit.inference.export_check import (
 from orbitsplit.inference.export_operators import TRANSLATIONS
 from orbitsplit.inference.export_parts import select_part
 from orbitsplit.inference.export_passes import narrow_operators, pin_pooling_shapes
-from orbitsplit.inference.loading import Classifier, load_classifier
+from orbitsplit.inference.loading import Classifier, load_classifier, require_relay
 from orbitsplit.inference.outputs import stage_output
 from orbitsplit.records.run import load_run
 
@@ -79,14 +79,16 @@ def export_run(
     *,
     version: int | None = None,
     factory: str | None = None,
+    relay: int | None = None,
 ) -> list[Path]:
     """Write the ONNX files and `preprocessing.json` to a new directory, and return their paths."""
     run, output_directory = load_run(Path(run).absolute()), Path(output_directory)
-    classifier = load_classifier(run, version, factory)
+    require_relay(run, relay)
+    classifier = load_classifier(run, version, factory, relay=relay)
     clips = select_clips(run, classifier)
 
     def load_module(name: str) -> nn.Module:
-        return _create_module(load_classifier(run, classifier.version, factory), name)
+        return _create_module(load_classifier(run, classifier.version, factory, relay=relay), name)
 
     def write_files() -> None:
         modules = {name: load_module(name) for name in ("model", "front", "back")}
@@ -104,6 +106,7 @@ def export_run(
             check_export(path, modules[name], inputs, clip_counts)
         description = _describe_classifier(classifier) | {
             "digest": run.read_manifest(classifier.version)["digest"],
+            **({} if relay is None else {"relay": relay}),
             "activation_shape": activations.shape[1:],
         }
         text = json.dumps(description, indent=2, ensure_ascii=False)

@@ -103,11 +103,15 @@ class Classifier:
 
 
 def load_classifier(
-    run: Run, version: int | None, factory: str | None, data_path: Path | None = None
+    run: Run,
+    version: int | None,
+    factory: str | None,
+    data_path: Path | None = None,
+    relay: int | None = None,
 ) -> Classifier:
     """`data_path` may be the moved data set of a run that stores no preprocessing."""
     version = resolve_version(run, version)
-    model, settings, code = _build_model(run, version, factory)
+    model, settings, code = _build_model(run, version, factory, relay)
     return Classifier(
         model,
         version,
@@ -127,16 +131,27 @@ def resolve_version(run: Run, version: int | None) -> int:
     return convert_version(version, "version")
 
 
-def load_model(run: Run, version: int | None, factory: str | None) -> nn.Module:
-    model = _build_model(run, resolve_version(run, version), factory)[0]
+def require_relay(run: Run, relay: int | None) -> None:
+    """A version alone has the untrained values of the local tensors."""
+    if relay is None and (names := run.info["model"].get("local_names")):
+        raise InputError(
+            f"{run.path}: each relay has its own {names[0]} (model.local); choose one with --relay"
+        )
+
+
+def load_model(
+    run: Run, version: int | None, factory: str | None, relay: int | None = None
+) -> nn.Module:
+    model = _build_model(run, resolve_version(run, version), factory, relay)[0]
     register_reducers(model)
     return model
 
 
 def _build_model(
-    run: Run, version: int, factory: str | None
+    run: Run, version: int, factory: str | None, relay: int | None = None
 ) -> tuple[nn.Module, ProcessSettings, StoredCode | None]:
     tensors, path = _load_checked_version(run, version), run.get_version_path(version)
+    own_tensors = tensors if relay is None else tensors | run.load_local_tensors(version, relay)
     settings = _convert_section(run, "model", Model)
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
     with isolate_caller(is_random=False):
@@ -144,7 +159,7 @@ def _build_model(
 
         if (factory or settings.factory) is None:
             children = list_children(settings, input_shape, class_count)
-            model = torch_model.create_builtin_module(children, tensors)
+            model = torch_model.create_builtin_module(children, own_tensors)
             return model.eval(), ProcessSettings(), None
     code, run = _open_code(run, settings, factory), Run(run.path.absolute())
     settings = code.scenario.model
@@ -185,7 +200,7 @@ def _build_model(
                 description,
             )
             try:
-                load_state(model, {name: value.copy() for name, value in tensors.items()})
+                load_state(model, {name: value.copy() for name, value in own_tensors.items()})
                 if not is_same_model(sample, modules):
                     raise describe_other_model(description, needs_same_logits)
             except InputError:

@@ -5,13 +5,14 @@ import functools
 import hashlib
 import math
 import pickle
-from collections.abc import Callable, Iterable
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 
 from orbitsplit.data.clip_array import Images, list_batches
 from orbitsplit.data.datasets import Dataset
+from orbitsplit.data.holdings import Holdings
 from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
@@ -20,13 +21,15 @@ from orbitsplit.learning.activation_cache import ActivationCache
 from orbitsplit.learning.buffer_words import select_buffer_words
 from orbitsplit.learning.codecs import create_activation_codec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Tensors, parse_tensors
+from orbitsplit.learning.local_tensors import LocalTensors, select_local_names
 from orbitsplit.learning.merge.merger import Merger, Update
-from orbitsplit.learning.metrics import Evaluation, compute_evaluation
+from orbitsplit.learning.metrics import Evaluation, add_holder_metrics, compute_evaluation
 from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
 from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 from orbitsplit.learning.plugins.algorithm import add_prefix, load_algorithm
 from orbitsplit.learning.plugins.instances import HiddenStateError, PluginError
+from orbitsplit.learning.relay_models import BatchMapper, RelayModels
 from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.repeatability import RepeatedTrial
 from orbitsplit.learning.step_times import compute_step_times
@@ -49,7 +52,6 @@ from orbitsplit.scenario.sections.learning import Strategy
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
-BatchMapper = Callable[[Callable[[slice], FloatArray], list[slice]], Iterable[FloatArray]]
 LINK_LABEL_BYTE_COUNT = 2  # that a link carries for one clip's label
 TRIAL_ROUND_COUNT = 3
 _ROUND_FACTORY_KEYS = (
@@ -92,6 +94,8 @@ class Learner:
             class_names=dataset.class_names,
         )
         frozen_names = model.division.frozen_names if model.division else ()
+        self.local_names = select_local_names(scenario, model, frozen_names)
+        frozen_names = (*frozen_names, *self.local_names)  # No version changes or carries either.
         tensors, untrained_names = model.initial_tensors, {*model.buffer_names, *frozen_names}
         self.aliases = {
             alias: name
@@ -108,7 +112,8 @@ class Learner:
         self._initial_bytes = np.frombuffer(self.initial_version, np.uint8)
         self.version_byte_count = len(self.initial_version)
         model = dataclasses.replace(model, initial_tensors={})
-        self._model = model.bind_frozen_tensors(self.version_format.view_frozen_tensors())
+        self._model = self._bind_frozen_tensors(model)
+        self.local_byte_count = self.local_tensors.byte_count
         self._unbound_model = model
         self._pickled_model: Array | None = None  # of a user's model, in a copy
         self.buffer_names = model.buffer_names
@@ -180,7 +185,13 @@ class Learner:
         """
         omitted_names = ("dataset", "partition", "_model", "merger", "train_clips", "setup")
         state = {name: value for name, value in vars(self).items() if name not in omitted_names}
-        for name in ("_unbound_model", "initial_version", "trial", "activation_cache"):
+        for name in (
+            "_unbound_model",
+            "initial_version",
+            "local_tensors",
+            "trial",
+            "activation_cache",
+        ):
             state.pop(name, None)
         return state
 
@@ -230,7 +241,18 @@ class Learner:
             if self._pickled_model is None
             else pickle.loads(self._pickled_model.data)
         )
-        return model.bind_frozen_tensors(self.version_format.view_frozen_tensors())
+        return self._bind_frozen_tensors(model)
+
+    def _bind_frozen_tensors(self, model: SplitModel) -> SplitModel:
+        tensors = self.version_format.view_frozen_tensors()
+        return model.bind_frozen_tensors(
+            {name: value for name, value in tensors.items() if name not in self.local_names}
+        )
+
+    @functools.cached_property
+    def local_tensors(self) -> LocalTensors:
+        tensors = self.version_format.view_frozen_tensors()
+        return LocalTensors({name: tensors[name] for name in self.local_names})
 
     @functools.cached_property
     def merger(self) -> Merger:
@@ -274,6 +296,7 @@ class Learner:
             create_activation_codec(training.activation_bits),
             images,
             labels,
+            self.local_tensors,
         )
 
     @property
@@ -300,6 +323,11 @@ class Learner:
             "value_count": self.value_count,
             "parameter_count": model.front.parameter_count + model.back.parameter_count,
             "frozen_byte_count": len(self.version_format.frozen_part),
+            **(
+                {"local_names": self.local_names, "local_byte_count": self.local_byte_count}
+                if self.local_names
+                else {}
+            ),
             "front_value_count": model.front.layout.value_count,
             "front_byte_count": self.front_byte_count,
             "activation_byte_count": self.activation_byte_count,
@@ -338,22 +366,46 @@ class Learner:
         setup = self.setup.replace_learning_rate(self.get_learning_rate(plan))
         if self._plugins:
             return PluginBackSession(setup, self._plugins, version_file, seed, plan)
-        return BackSession(setup, version_file, seed)
+        return BackSession(setup, version_file, seed, plan.relay_state if plan else b"")
 
     def get_learning_rate(self, plan: RoundPlan | None) -> float:
         return compute_learning_rate(self._scenario.training, plan.base_version if plan else 0)
 
     @np.errstate(all="ignore")
-    def evaluate(self, version_file: Buffer, map_batches: BatchMapper = map) -> Evaluation:
+    def evaluate(
+        self,
+        version_file: Buffer,
+        map_batches: BatchMapper = map,
+        holdings: Holdings | None = None,
+        local_tensors: Mapping[int, Tensors] = {},
+    ) -> Evaluation:
         """Return the metrics of a version on the whole test set, and on any validation set.
 
         Each split starts from the version. `map_batches` may compute its batches in any order.
+        The metrics by region need `holdings`, and the `local_tensors` of each relay that has trained.
         """
         dataset, tensors = self.dataset, parse_tensors(version_file)
 
         def evaluate_split(images: Images, labels: Array) -> Evaluation:
             logits = self.compute_logits(tensors, images, map_batches)
-            return compute_evaluation(logits, labels, dataset.is_multilabel)
+            evaluation = compute_evaluation(logits, labels, dataset.is_multilabel)
+            if holdings is None:
+                return evaluation
+            recalls = np.array(evaluation.recalls)[holdings.classes]
+            if local_tensors:
+                models = RelayModels(
+                    self._model,
+                    self._convert_tensors(self.version_format.omit_frozen(tensors)),
+                    {relay: self._convert_tensors(own) for relay, own in local_tensors.items()},
+                )
+                models.replace_recalls(
+                    recalls,
+                    holdings,
+                    lambda batch: self._order_images(images[batch]),
+                    labels,
+                    map_batches,
+                )
+            return add_holder_metrics(evaluation, holdings, recalls)
 
         evaluation = evaluate_split(dataset.test_images, dataset.test_labels)
         validation = evaluate_split(*dataset.validation) if dataset.validation else None
@@ -361,6 +413,11 @@ class Learner:
         if self._scenario.model.factory:
             probe_logits = self.compute_logits(tensors, self.select_probe_clips()).tobytes()
         return dataclasses.replace(evaluation, validation=validation, probe_logits=probe_logits)
+
+    def _convert_tensors(self, tensors: Tensors) -> Tensors:
+        """Return `tensors` as a node holds them."""
+        tensors = add_remainders(tensors, tensors.keys() & self._model.exact_names)
+        return {name: np.asarray(value, np.float32) for name, value in tensors.items()}
 
     def select_probe_clips(self) -> FloatArray:
         """Every version is evaluated on these anyway, so no layer gets a value that it cannot handle."""
@@ -370,8 +427,9 @@ class Learner:
     def compute_logits(
         self, tensors: Tensors, images: Images, map_batches: BatchMapper = map
     ) -> FloatArray:
-        tensors = add_remainders(self.version_format.omit_frozen(tensors), self._model.exact_names)
-        tensors = {name: np.asarray(value, np.float32) for name, value in tensors.items()}
+        tensors = self._convert_tensors(
+            self.version_format.omit_frozen(tensors) | self.local_tensors.initial_tensors
+        )
         front, back = self._model.front, self._model.back
 
         batches = list_batches(len(images), EVALUATION_BATCH_SIZE)

@@ -1,11 +1,14 @@
 """The metrics of a model's outputs. docs/detection.md defines them."""
 
 import math
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from orbitsplit.data.holdings import Holdings
 from orbitsplit.learning.layout import Array, FloatArray
+from orbitsplit.records.names import list_region_columns
 
 
 @dataclass(frozen=True)
@@ -20,6 +23,11 @@ class Evaluation:
     aurocs: list[float] = field(default_factory=list)
     validation: "Evaluation | None" = None  # of the same version, if this is the test split's
     probe_logits: bytes = b""  # of a user's model, in float32 (records/probes.py)
+
+    # With the model of each relay, on its own classes: of the fleet, and by region. Each pair is
+    # a macro recall and an accuracy.
+    local_metrics: tuple[float, float] | None = None
+    region_metrics: list[tuple[float, float]] = field(default_factory=list)
 
     def get_summary_columns(self) -> dict[str, float]:
         return {
@@ -37,13 +45,18 @@ class Evaluation:
             "auroc": self.aurocs,
         }
 
-    def get_columns(self) -> dict[str, float]:
-        """Return every metric by its column in `metrics.csv`."""
+    def get_columns(self, region_names: Sequence[str] = ()) -> dict[str, float]:
+        """Return every metric by its column in `metrics.csv`, but only the named regions'."""
         columns = self.get_summary_columns()
         for name, values in self.get_class_metrics().items():
             columns |= {f"{name}_{label}": value for label, value in enumerate(values)}
+        if self.local_metrics:
+            columns["local_macro_recall"], columns["local_accuracy"] = self.local_metrics
+        for region, pair in zip(region_names, self.region_metrics, strict=False):
+            columns.update(zip(list_region_columns(region), pair, strict=True))
         if self.validation:
-            columns |= {f"validation_{k}": v for k, v in self.validation.get_columns().items()}
+            validation = self.validation.get_columns(region_names)
+            columns |= {f"validation_{name}": value for name, value in validation.items()}
         return columns
 
 
@@ -64,16 +77,9 @@ def compute_evaluation(logits: FloatArray, labels: Array, is_multilabel: bool) -
 
     A clip with a non-finite logit has no recalled label, and the lowest score in every class.
     """
-    class_count = logits.shape[1]
     is_finite = np.isfinite(logits).all(axis=1, keepdims=True)
-    if labels.ndim == 1:
-        is_positive = labels[:, None] == np.arange(class_count)
-        is_predicted = logits.argmax(axis=1)[:, None] == np.arange(class_count)
-    else:
-        is_positive = labels
-        ranks = np.argsort(-logits, axis=1, kind="stable").argsort(axis=1)
-        is_predicted = ranks < labels.sum(axis=1, keepdims=True)
-    hit_counts = np.count_nonzero(is_positive & is_predicted & is_finite, axis=0)
+    is_positive, is_hit = find_hits(logits, labels)
+    hit_counts = np.count_nonzero(is_hit, axis=0)
     positive_counts = np.count_nonzero(is_positive, axis=0)
     recalls = hit_counts / positive_counts
     log_scores = compute_log_scores(logits, is_multilabel)
@@ -89,6 +95,48 @@ def compute_evaluation(logits: FloatArray, labels: Array, is_multilabel: bool) -
         float(loss / len(logits)),
         [average_precision for average_precision, _ in areas],
         [auroc for _, auroc in areas],
+    )
+
+
+def find_hits(logits: FloatArray, labels: Array) -> tuple[Array, Array]:
+    """Return by clip and class whether it is a label, and whether it is a recalled one."""
+    class_count = logits.shape[1]
+    if labels.ndim == 1:
+        is_positive = labels[:, None] == np.arange(class_count)
+        is_predicted = logits.argmax(axis=1)[:, None] == np.arange(class_count)
+    else:
+        is_positive = labels
+        ranks = np.argsort(-logits, axis=1, kind="stable").argsort(axis=1)
+        is_predicted = ranks < labels.sum(axis=1, keepdims=True)
+    return is_positive, is_positive & is_predicted & np.isfinite(logits).all(axis=1, keepdims=True)
+
+
+@np.errstate(all="ignore")
+def add_holder_metrics(evaluation: Evaluation, holdings: Holdings, recalls: Array) -> Evaluation:
+    """`recalls` has an item for each of `holdings`, which is NaN for a class without clips."""
+    is_known, class_count = ~np.isnan(recalls), len(evaluation.recalls)
+    classes, weights, recalls = (
+        holdings.classes[is_known],
+        holdings.clip_counts[is_known],
+        recalls[is_known],
+    )
+
+    def average_groups(groups: Array, count: int) -> list[tuple[float, float]]:
+        keys, indices = np.unique(groups * class_count + classes, return_inverse=True)
+        class_recalls, owners = (
+            np.bincount(indices, recalls) / np.bincount(indices),
+            keys // class_count,
+        )
+        macro_recalls = np.bincount(owners, class_recalls, count) / np.bincount(owners, None, count)
+        accuracies = np.bincount(groups, weights * recalls, count) / np.bincount(
+            groups, weights, count
+        )
+        return list(zip(macro_recalls.tolist(), accuracies.tolist(), strict=True))
+
+    return replace(
+        evaluation,
+        local_metrics=average_groups(np.zeros_like(classes), 1)[0],
+        region_metrics=average_groups(holdings.regions[is_known], holdings.region_count),
     )
 
 

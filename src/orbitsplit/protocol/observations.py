@@ -49,6 +49,7 @@ class VersionPublished(Row, tag=103):
     merged_sum: bytes
     state: bytes
     training_loss: float | None = None  # which the observer adds
+    local_states: dict[int, bytes] | None = None  # likewise, by relay
 
 
 class OutcomesReleased(Row, tag=104):
@@ -99,8 +100,19 @@ class BatteriesObserved(Row, tag=120):
     reports: dict[int, tuple[int, float]]  # by sensor: a time and its level
 
 
+class LocalStateObserved(Row, tag=121):
+    """A relay's local tensors after a contribution. No link carries them.
+
+    Without a `contribution`, they are those that a restarted relay has found on its disk.
+    """
+
+    relay: int
+    contribution: tuple[int, bytes] | None  # its base version and payload digest
+    state: bytes
+
+
 Observation = (
     HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved | WitnessesRequested
     | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
-    | PayloadCreated | CorruptionDetected | CopiesMissing | BatteriesObserved | UploadAdvanced
+    | PayloadCreated | CorruptionDetected | CopiesMissing | BatteriesObserved | LocalStateObserved | UploadAdvanced
 )  # fmt: skip

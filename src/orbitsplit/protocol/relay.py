@@ -31,7 +31,7 @@ from orbitsplit.protocol.aggregation.ledger import STALE, SUPERSEDED
 from orbitsplit.protocol.aggregation.long_rounds import PENDING
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
 from orbitsplit.protocol.invariants import check_invariant
-from orbitsplit.protocol.observations import PayloadCreated, RelayObserved
+from orbitsplit.protocol.observations import LocalStateObserved, PayloadCreated, RelayObserved
 from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.protocol.training.wakes import find_next_attempt_us
@@ -71,6 +71,7 @@ class Relay:
         contribution, payload = read_contribution(context.read)
         self.upload = Upload(context, contribution, payload) if contribution else None
         self._turns = Turns(context, is_provisioned, has_contribution=self.upload is not None)
+        self._report_local_state(None, load_relay_state(context))
         self._report_payload()  # the observer may have died before it saved the first report
         self._report_activity()
         context.set_timer(self._send_request, context.now_us)
@@ -221,11 +222,20 @@ class Relay:
 
     def _report_payload(self) -> None:
         context, upload = self._context, self.upload
+        if upload:
+            key = upload.header.base_version, upload.header.payload_digest
+            self._report_local_state(key, upload.contribution.relay_state)
         if upload and context.environment.scenario.record.payloads:
             base_version = upload.header.base_version
             context.emit_observation(
                 PayloadCreated(context.now_us, self._relay, base_version, upload.payload[:])
             )
+
+    def _report_local_state(self, key: tuple[int, bytes] | None, relay_state: bytes) -> None:
+        context = self._context
+        if relay_state and (byte_count := context.environment.learner.local_byte_count):
+            state = relay_state[-byte_count:]
+            context.emit_observation(LocalStateObserved(context.now_us, self._relay, key, state))
 
     def _report_activity(self) -> None:
         activity = "training" if self._training_base else "submitting" if self.upload else "idle"

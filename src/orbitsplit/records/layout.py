@@ -39,6 +39,7 @@ FIGURE_DIRECTORY = "figures"
 FIGURE_NAMES = (
     *("recall_by_time", "recall_by_bytes", "recall_by_species", "time_to_target"),
     *("timeline", "inclusion_by_relay", "staleness_and_outcomes", "map", "loss_by_time"),
+    "recall_by_region",
 )
 FIGURE_FORMATS = ("pdf", "png", "csv")
 TENSORBOARD_DIRECTORY = "tensorboard"

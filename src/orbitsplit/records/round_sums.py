@@ -3,9 +3,12 @@
 The sum is `divisor` times a vector whose sign is moved to the lowest bit (zigzag encoding). Tensor
 `plane.N` is the zlib stream of byte N of each value. Formats 1 to 4 have only the tensor `sum`.
 Every `STATE_INTERVAL`-th version also has the strategy's state after it, as the bytes of `state`.
+With `model.local`, `local/NAME` has that tensor of each relay of `local_relays`, after its contribution.
 """
 
 import zlib
+from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 import safetensors.numpy
@@ -18,7 +21,11 @@ DIVISOR_SAMPLE_COUNT = 1024
 MIN_THREADED_VALUE_COUNT = 1 << 20
 
 
-def encode_round_sum(merged_sum: NDArray[np.int64], state: bytes | None = None) -> bytes:
+def encode_round_sum(
+    merged_sum: NDArray[np.int64],
+    state: bytes | None = None,
+    local_tensors: Mapping[str, NDArray[Any]] = {},
+) -> bytes:
     """Weights are mostly multiples of the batch size, so the values have a common divisor."""
     divisor = int(np.gcd.reduce(merged_sum[:: len(merged_sum) // DIVISOR_SAMPLE_COUNT + 1])) or 1
     values = merged_sum // divisor
@@ -32,14 +39,15 @@ def encode_round_sum(merged_sum: NDArray[np.int64], state: bytes | None = None) 
     tensors = {f"plane.{index}": stream for index, stream in enumerate(streams)}
     if state is not None:
         tensors["state"] = np.frombuffer(state, np.uint8)
-    return safetensors.numpy.save(tensors | {"divisor": np.array(divisor, np.int64)})
+    return safetensors.numpy.save(
+        {**tensors, **local_tensors, "divisor": np.array(divisor, np.int64)}
+    )
 
 
 def decode_round_sum(file: bytes) -> NDArray[np.int64]:
     """Raise ValueError if `file` is damaged."""
     try:
         tensors = safetensors.numpy.load(file)
-        tensors.pop("state", None)
         merged_sum = _join_planes(tensors) if "divisor" in tensors else tensors.get("sum")
     except (safetensors.SafetensorError, zlib.error, LookupError, TypeError) as error:
         raise ValueError(str(error)) from error
@@ -64,7 +72,8 @@ def _compress_plane(plane: NDArray[np.uint8]) -> NDArray[np.uint8]:
 
 
 def _join_planes(tensors: dict[str, np.ndarray]) -> NDArray[np.int64]:
-    planes = [zlib.decompress(tensors[f"plane.{index}"].data) for index in range(len(tensors) - 1)]
+    plane_count = sum(not name.startswith(("divisor", "state", "local")) for name in tensors)
+    planes = [zlib.decompress(tensors[f"plane.{index}"].data) for index in range(plane_count)]
     value_bytes = np.zeros((len(planes[0]), 8), np.uint8)
     for index, plane in enumerate(planes):
         value_bytes[:, index] = np.frombuffer(plane, np.uint8)

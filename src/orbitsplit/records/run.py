@@ -272,8 +272,8 @@ class Run:
         stem = format_version_stem(convert_version(number, "number"))
         return self.path / VERSION_DIRECTORY / f"{stem}.safetensors"
 
-    def load_version(self, number: int) -> "dict[str, NDArray[Any]]":
-        """Return the `state_dict` of version `number` as NumPy arrays."""
+    def load_version(self, number: int, relay: int | None = None) -> "dict[str, NDArray[Any]]":
+        """Return the `state_dict` of version `number` as NumPy arrays, with the local tensors of `relay`."""
         import safetensors.numpy  # Imported here to keep `import orbitsplit` fast.
 
         path = self.get_version_path(number)
@@ -281,9 +281,22 @@ class Run:
             last_number = int(manifest_paths[-1].stem)
             raise InputError(f"{path}: no version {number}; the run's last is {last_number}")
         try:
-            return omit_broadcast(safetensors.numpy.load(path.read_bytes()))
+            tensors = omit_broadcast(safetensors.numpy.load(path.read_bytes()))
         except (OSError, safetensors.SafetensorError) as error:
             raise InputError(f"{path}: cannot load version {number}: {error}") from error
+        return tensors if relay is None else tensors | self.load_local_tensors(number, relay)
+
+    def load_local_tensors(self, number: int, relay: int) -> "dict[str, NDArray[Any]]":
+        """Return those after the relay's last contribution up to version `number`, if it has one."""
+        from orbitsplit.records.local_tensors import read_local_tensors  # It imports NumPy.
+
+        if isinstance(relay, bool) or relay not in range(self.node_table.relay_count):
+            raise InputError(
+                f"relay = {relay!r} must be an index from 0 to {self.node_table.relay_count - 1}"
+            )
+        if not self.info["model"].get("local_names"):
+            return {}
+        return read_local_tensors(self.path, range(1, number + 1), [relay]).get(relay, {})
 
     def read_manifest(self, number: int) -> dict[str, Any]:
         return _read_json(self.get_version_path(number).with_suffix(".json"))
@@ -295,15 +308,17 @@ class Run:
             return path.is_file() and hash_file(path) == self.read_manifest(number).get("digest")
         return False
 
-    def load_model(self, version: int | None = None, *, factory: str | None = None) -> "nn.Module":
+    def load_model(
+        self, version: int | None = None, *, factory: str | None = None, relay: int | None = None
+    ) -> "nn.Module":
         """Return `version`, by default the final one, in evaluation mode.
 
         It maps standardised N x C x H x W clips to logits. A `model.factory` is called, which runs
-        its code; `factory` replaces one that has moved.
+        its code; `factory` replaces one that has moved. With `relay`, it has that relay's local tensors.
         """
         from orbitsplit.inference.loading import load_model
 
-        return load_model(self, version, factory)
+        return load_model(self, version, factory, relay)
 
     def load_preprocessing(self) -> "Preprocessing":
         """Return the standardisation and the spectrogram settings of the model's input."""

@@ -449,7 +449,7 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "record": "payloads",
     }
     inactive_names = {
-        "model": "cut",
+        "model": "cut local",
         "training": "sensor_step_s relay_step_s sensor_mflop_s relay_mflop_s",
         "round": "max_staleness_versions",
         "sensors": _list_names(scenario.sensors),

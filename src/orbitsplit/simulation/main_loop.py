@@ -25,6 +25,7 @@ from orbitsplit.simulation.depletion import ChargeRow, DepletionMonitor
 from orbitsplit.simulation.drain import Drain
 from orbitsplit.simulation.faults import FaultSchedule, get_trigger
 from orbitsplit.simulation.liveness import LivenessMonitor
+from orbitsplit.simulation.local_states import LocalStates
 from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.training_losses import TrainingLosses
@@ -94,6 +95,7 @@ class Simulation:
         self._depletion = DepletionMonitor(world)
         self._death_counts: dict[int, int] = {}
         self._losses = TrainingLosses(world.scenario.round.get_max_staleness())
+        self._local_states = LocalStates(world.scenario.round.get_max_staleness())
 
     def start(self, start_us: int, past_events: list[Row]) -> None:
         """Boot the fleet. `start_us` is above 0 for a resumed job, which has `past_events`."""
@@ -306,6 +308,8 @@ class Simulation:
             self._record_charges(rows)
         elif isinstance(observation, o.RelayObserved):
             self._losses.record_loss(observation)
+        elif isinstance(observation, o.LocalStateObserved):
+            self._local_states.record_state(observation)
         elif isinstance(observation, o.PayloadCreated):
             self.observer.save_payload(observation)
         elif isinstance(observation, o.CorruptionDetected):
@@ -318,6 +322,7 @@ class Simulation:
             if self.progress.version > previous_version:
                 self._occurrence_counts.clear()
                 observation.training_loss = self._losses.take_mean(observation.version)
+                observation.local_states = self._local_states.take_states(observation.version)
             if self.world.get_phase(self.progress.version) is not self.world.get_phase(
                 previous_version
             ):

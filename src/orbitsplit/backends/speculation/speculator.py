@@ -47,6 +47,7 @@ def can_speculate(world: World) -> bool:
         len(node_table.disk_nodes) <= MAX_NODE_COUNT
         and byte_count <= MAX_MEMORY_FRACTION * read_memory_allowance().amount
         and list_factories(world.scenario).keys() <= {"model.factory"}
+        and not world.learner.local_byte_count  # A dry run's plans lack the relays' own tensors.
     )
 
 

@@ -10,11 +10,13 @@ import msgspec
 
 from orbitsplit.backends.forking import fork_child, kill_child, map_in_children
 from orbitsplit.backends.transport import Connection, Poller
+from orbitsplit.data.holdings import list_holdings
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import MAX_NODE_PROCESS_COUNT
-from orbitsplit.learning.layout import FloatArray
+from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.records.files import format_version_stem
+from orbitsplit.records.local_tensors import read_local_tensors
 from orbitsplit.simulation.world import World
 from orbitsplit.system_limits import count_cores
 
@@ -98,15 +100,24 @@ class Evaluator:
             raise
 
     def _serve_requests(self, stream: socket.socket) -> None:
-        map_batches = partial(_map_in_processes, self._max_process_count)
+        map_batches, world = partial(_map_in_processes, self._max_process_count), self._world
+        holdings = list_holdings(world.dataset, world.partition, world.relays, world.sensors)
+        local_tensors: dict[int, Tensors] = {}  # by relay, after the versions before `next_number`
+        next_number = 1
 
         def evaluate_version(header: memoryview, payload: memoryview) -> None:
-            path = (
-                self._versions_directory
-                / f"{format_version_stem(msgspec.msgpack.decode(header))}.safetensors"
-            )
+            nonlocal next_number
+            number = msgspec.msgpack.decode(header)
+            path = self._versions_directory / f"{format_version_stem(number)}.safetensors"
             try:
-                connection.send_frame(self._world.learner.evaluate(path.read_bytes(), map_batches))
+                if world.learner.local_names:
+                    versions, next_number = range(next_number, number + 1), number + 1
+                    relays = range(world.relays.count)
+                    local_tensors.update(read_local_tensors(path.parents[1], versions, relays))
+                file = path.read_bytes()
+                connection.send_frame(
+                    world.learner.evaluate(file, map_batches, holdings, local_tensors)
+                )
             except Exception as error:
                 connection.send_frame(repr(error))
 

@@ -19,7 +19,7 @@ class MetricsFile:
         self._written_path.touch()
 
     def append_row(self, number: int, row: Mapping[str, object]) -> None:
-        with self._written_path.open("a", newline="") as stream:
+        with self._written_path.open("a", encoding="utf-8", newline="") as stream:
             csv.writer(stream).writerows(
                 [row.keys(), row.values()] if number == 0 else [row.values()]
             )

@@ -42,6 +42,7 @@ from orbitsplit.records.layout import (
     READER_LOG,
     VERSION_DIRECTORY,
 )
+from orbitsplit.records.local_tensors import name_local_tensors
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.records.probes import format_probe_row, write_probe_clips
@@ -239,9 +240,13 @@ class Results:
         version, number = published.version, published.version.info.number
         if published.merged_sum:
             merged_sum = np.frombuffer(published.merged_sum, dtype=np.int64)
+            state, local_tensors = None if number % STATE_INTERVAL else published.state, {}
+            if local_states := published.local_states:
+                stacked = self._world.learner.local_tensors.stack_states(local_states.values())
+                local_tensors = name_local_tensors(list(local_states), stacked)
             write_atomically(
                 self._get_path(AUDIT_DIRECTORY, number),
-                encode_round_sum(merged_sum, None if number % STATE_INTERVAL else published.state),
+                encode_round_sum(merged_sum, state, local_tensors),
                 sync=True,
             )
         if self._world.scenario.record.payloads:
@@ -289,7 +294,7 @@ class Results:
             is_reset = any(number <= fork.version for fork in self._world.scenario.before_fork)
             if self._stop_rule.track_plateau(evaluation, is_reset):
                 self._plateau_version = number
-        row |= evaluation.get_columns()
+        row |= evaluation.get_columns(self._world.relays.region_names)
         row["is_drain"] = int(is_drain)
         if (scenario := self._world.scenario).before_fork:
             phase = scenario.list_phases()[scenario.find_phase_index(number - 1)]

@@ -231,7 +231,7 @@ def summarize_job(
     final_version = results.final_version
     trained = [] if final_version is None else versions[: final_version + 1]
     evaluation = None if final_version is None else results.evaluations[final_version]
-    columns = evaluation.get_columns() if evaluation else {}
+    columns = evaluation.get_columns(world.relays.region_names) if evaluation else {}
     is_depleted = stopped is not None and stopped.reason == events.BATTERIES_DEPLETED
     is_finished = target_version is not None or not (stop.has_target() or is_depleted)
     stop_time_s = to_seconds(min(stopped.time_us, end_us) if stopped else end_us)
@@ -269,6 +269,11 @@ def summarize_job(
             f"final_validation_{name}": columns.get(f"validation_{name}")
             for name in SUMMARIZED_METRICS
             if world.dataset.validation
+        },
+        **{
+            f"final_{name}": None if math.isnan(value) else value
+            for name, value in columns.items()
+            if name.startswith(("local_", "region_"))
         },
         "final_min_class_recall": float(np.nanmin(evaluation.recalls)) if evaluation else None,
         "class_names": list(world.dataset.class_names),

@@ -21,7 +21,7 @@ def describe_cuts(world: World) -> tuple[list[dict[str, Any]], list[str]]:
             dataset.class_count,
             scenario.seed,
             scenario.training.batch_size,
-            world.learner.version_format.frozen_names,
+            set(world.learner.version_format.frozen_names).difference(world.learner.local_names),
         )
     except InputError as error:
         return [], [f"the valid cuts cannot be listed: {error}"]

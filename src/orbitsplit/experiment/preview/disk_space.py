@@ -56,6 +56,8 @@ def estimate_workload_bytes(
     final_bytes = (
         result_bytes
         + REPLICA_COUNT * frozen_bytes
+        + round(version_count * workload.contribution_count + world.relays.count)
+        * world.learner.local_byte_count
         + _estimate_record_bytes(world, size, workload)
         + _estimate_archive_bytes(size, version_count, workload.contribution_count)
         + size.disk_node_count * EMPTY_DISK_BYTES

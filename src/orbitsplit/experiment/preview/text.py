@@ -242,6 +242,16 @@ def _list_model(model: dict[str, Any], byte_counts: dict[str, int]) -> _Lines:
             f"{format_duration(model['sensor_step_s'])} on the sensor, "
             f"{format_duration(model['relay_step_s'])} on the relay",
         ),
+        *(
+            [
+                (
+                    "Local tensors",
+                    f"{len(names):,}, of {format_bytes(model['local_byte_count'])} at each relay",
+                )
+            ]
+            if (names := model.get("local_names"))
+            else []
+        ),
         ("Server optimiser", model["server_optimizer"]),
         ("BatchNorm", model["batch_norm_policy"]),
         ("Bytes per step", "{step_uplink} up, {step_downlink} down".format_map(sizes)),

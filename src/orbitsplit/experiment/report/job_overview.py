@@ -28,6 +28,10 @@ from orbitsplit.experiment.report.page import (
     format_number,
     format_recall,
 )
+from orbitsplit.experiment.report.region_metrics import (
+    build_job_region_table,
+    describe_local_tensors,
+)
 from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.states import format_state
 from orbitsplit.experiment.report.sweep_jobs import JobResult, format_setting
@@ -135,6 +139,7 @@ def build_overview_page(
         f"For its timeline, map and other figures, run orbitsplit report {JOB_DIRECTORY}/{job.name} "
         "in the sweep's directory."
     )
+    region_table = build_job_region_table(run.info, metric_row)
     return Page(
         title=f"Job {job.name}",
         description=description,
@@ -143,11 +148,12 @@ def build_overview_page(
             *([_build_curves(job.metrics)] if metric_row.get("time_s") else []),
             *([build_job_verdict_table(verdict)] if verdict else []),
             build_species_table(run.info, metric_row, verdict, central_recalls),
+            *([region_table] if region_table.rows else []),
             *build_event_tables(run, job.commit_times_s),
         ],
         listings={"Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8")},
         parent=find_sweep_link(run),
-        notices=list_job_notices(run, job.summary),
+        notices=list_job_notices(run, job.summary) + describe_local_tensors(run.info),
     )
 
 

@@ -29,6 +29,12 @@ from orbitsplit.experiment.report.learning_charts import (
 )
 from orbitsplit.experiment.report.notices import list_job_notices
 from orbitsplit.experiment.report.page import Cell, Page, Table, format_cost, format_number
+from orbitsplit.experiment.report.region_metrics import (
+    build_job_region_table,
+    describe_local_tensors,
+    has_region_metrics,
+    plot_recall_by_region,
+)
 from orbitsplit.experiment.report.relay_charts import plot_inclusion, plot_outcomes
 from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.states import read_state
@@ -79,6 +85,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             _build_work_table(measures),
             _build_energy_table(run, measures["sensor_energy"]),
         ]
+    tables.insert(0, build_job_region_table(run.info, last_metrics))
     if forks := measures.get("forks"):
         facts["Forked at version"] = Cell(", ".join(str(fork["version"]) for fork in forks))
         tables.insert(0, _build_fork_table(forks))
@@ -101,7 +108,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             "Provenance": json.dumps(run.info.get("provenance"), indent=2, ensure_ascii=False),
         },
         parent=find_sweep_link(run),
-        notices=list_job_notices(run, summary),
+        notices=list_job_notices(run, summary) + describe_local_tensors(run.info),
     )
 
 
@@ -152,6 +159,8 @@ def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, An
         charts.append(plot_recall_by_species(metrics, run.info["class_names"]))
     if "relays" not in measures:
         return charts
+    if metrics and has_region_metrics(metrics[-1]):
+        charts.append(plot_recall_by_region(metrics, region_names))
     relays = measures["relays"]
     if measures["staleness"]["counts"]:
         charts += [plot_inclusion(relays, region_names), plot_outcomes(measures)]

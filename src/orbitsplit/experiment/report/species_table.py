@@ -8,6 +8,7 @@ from typing import Any
 from orbitsplit.experiment.measures import list_class_recalls
 from orbitsplit.experiment.report.page import Cell, Table, format_number, format_recall, join_names
 from orbitsplit.experiment.report.verdicts import Verdict
+from orbitsplit.records.names import parse_ranges
 
 MAX_RANGE_COUNT = 12
 
@@ -78,5 +79,4 @@ def _get_waits(verdict: Verdict | None) -> list[int]:
 
 
 def _parse_range(text: str) -> range:
-    first, _, last = text.partition("-")
-    return range(int(first), int(last or first) + 1)
+    return parse_ranges(text)[0]

@@ -26,6 +26,7 @@ from orbitsplit.experiment.report.page import (
     write_page,
 )
 from orbitsplit.experiment.report.parallel import map_in_processes
+from orbitsplit.experiment.report.region_metrics import build_sweep_region_table
 from orbitsplit.experiment.report.setting_tables import (
     build_cost_table,
     build_difference_table,
@@ -103,6 +104,7 @@ def build_sweep_page(
             *([build_difference_table(groups, has_target)] if len(groups) > 1 else []),
             build_cost_table(groups, verdicts),
             build_weakest_species_table(groups, reference),
+            build_sweep_region_table(groups),
         ],
     ]
     linked_names, charts, tables = map_in_processes(operator.call, steps)

@@ -300,10 +300,24 @@ class Chain:
             for name in getattr(stage, "exposed_names", ())
         ]
 
-    def evaluate(self, inputs: FloatArray, tensors: Tensors) -> FloatArray:
-        """Return the output in evaluation mode."""
+    def count_stages_without(self, names: Collection[str]) -> int:
+        """Return how many leading stages are known to read none of the tensors `names`."""
+        if self.layout.shapes.keys().isdisjoint(names):
+            return len(self.stages)
+
+        def is_independent(stage: Stage) -> bool:
+            if isinstance(stage, (ConvStage, LinearStage)):
+                return stage.weight_name not in names and stage.bias_name not in names
+            return isinstance(stage, ReluStage)
+
+        return len(list(itertools.takewhile(is_independent, self.stages)))
+
+    def evaluate(
+        self, inputs: FloatArray, tensors: Tensors, stages: slice = slice(None)
+    ) -> FloatArray:
+        """Return the output of `stages` in evaluation mode."""
         tensors = tensors | self._frozen_tensors
-        for stage in self.stages:
+        for stage in self.stages[stages]:
             inputs = stage.evaluate(inputs, tensors)
         return inputs
 

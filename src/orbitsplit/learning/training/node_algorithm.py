@@ -103,7 +103,8 @@ class NodeAlgorithm:
         """Replace `gradient` of the `parameters` of `chain`, tensor by tensor."""
         layout, aliases = chain.parameter_layout, self._setup.merger.aliases
         views, values = layout.view_tensors(gradient), layout.view_tensors(parameters)
-        names = [name for name in views if name not in aliases]
+        local_names = self._setup.local_tensors.initial_tensors
+        names = [name for name in views if name not in aliases and name not in local_names]
         calls = (
             (
                 functools.partial(

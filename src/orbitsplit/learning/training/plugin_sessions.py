@@ -127,7 +127,7 @@ class PluginBackSession(BackSession):
         seed: int,
         plan: RoundPlan | None,
     ) -> None:
-        super().__init__(setup, version_file, seed)
+        super().__init__(setup, version_file, seed, plan.relay_state if plan else b"")
         self._codec, self._plugins = plugins.create_codec(seed, "relay") or setup.codec, plugins
         self._allows_fused_step = not plugins.changes_steps
         self._algorithm = None
@@ -137,7 +137,7 @@ class PluginBackSession(BackSession):
         self._parameter_layout = Layout(tensors, setup.merger.distinct_names)
         dictionaries = [
             algorithm.read_broadcast(tensors),
-            algorithm.read_relay_state(plan.relay_state if plan else b""),
+            algorithm.read_relay_state(self._algorithm_state),
         ]
         vectors = map(Layout.flatten_tensors, plugins.sensor_layouts, dictionaries)
         self.invitation = b"".join([self.front, *(vector.tobytes() for vector in vectors)])

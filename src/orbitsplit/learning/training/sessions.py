@@ -30,6 +30,7 @@ from orbitsplit.learning.layout import (
     view_bytes,
     view_file_tensors,
 )
+from orbitsplit.learning.local_tensors import LocalTensors
 from orbitsplit.learning.merge.buffers import remove_average_lag, remove_statistics_lag
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
@@ -59,6 +60,7 @@ class TrainingSetup:
     codec: ActivationCodec
     images: Images
     labels: Array
+    local_tensors: LocalTensors
     fused_layers: dict[Chain, fused.FusedLayers | None] = dataclasses.field(default_factory=dict)
 
     @functools.cached_property
@@ -159,11 +161,18 @@ class FrontSession:
 class BackSession:
     """A relay's back layers, from a base version to its contribution."""
 
-    def __init__(self, setup: TrainingSetup, version_file: Buffer, seed: int) -> None:
+    def __init__(
+        self, setup: TrainingSetup, version_file: Buffer, seed: int, relay_state: bytes
+    ) -> None:
         self._setup, self._codec = setup, setup.codec
         self._allows_fused_step = True
         self._correct_gradient: GradientCorrection | None = None
-        tensors = add_remainders(view_file_tensors(version_file), setup.model.exact_names)
+        self._algorithm_state, self._local_bases = setup.local_tensors.split_relay_state(
+            relay_state
+        )
+        tensors = add_remainders(
+            view_file_tensors(version_file) | self._local_bases, setup.model.exact_names
+        )
         self._base_front = setup.model.front.layout.flatten_tensors(tensors)
         self._base_back = setup.model.back.layout.flatten_tensors(tensors)
         self._large_bases = {name: tensors[name].copy() for name in setup.merger.large_buffers}
@@ -218,13 +227,24 @@ class BackSession:
             _check_buffers(model.back, self._base_back, back_terms, large_buffers)
         front_changes = self._compute_changes(model.front, self._base_front, front_terms)
         back_changes = self._compute_changes(model.back, self._base_back, back_terms)
+        local_state = self._setup.local_tensors.apply_changes(
+            self._local_bases, front_changes | back_changes
+        )
         if self._setup.has_lag_correction and model.buffer_names:
             is_sequential = self._setup.settings.scheme == "splitfed_v2"
             back_step_count = self._batch_count if is_sequential else self._step_count
             self._remove_lag(model.front, self._base_front, front_changes, self._step_count)
             self._remove_lag(model.back, self._base_back, back_changes, back_step_count)
         loss = self._loss_sum / max(self._batch_count * self._setup.settings.batch_size, 1)
-        return dataclasses.replace(self._encode_changes(front_changes | back_changes), loss=loss)
+        if local_state is None:
+            merger = self._setup.merger
+            update = merger.encode_change(np.full(merger.layout.value_count, np.nan, np.float32))
+        else:
+            update = self._encode_changes(front_changes | back_changes)
+        if local_state and not update.defect:
+            relay_state = (update.relay_state or self._algorithm_state) + local_state
+            update = dataclasses.replace(update, relay_state=relay_state)
+        return dataclasses.replace(update, loss=loss)
 
     def _remove_lag(
         self, chain: Chain, base: FloatArray, changes: Tensors, step_count: int

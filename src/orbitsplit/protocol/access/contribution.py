@@ -1,6 +1,6 @@
 """A relay's outstanding contribution, and its copy on the relay's disk.
 
-The state of the user's algorithm that results from a contribution is stored in the same commit. The
+The relay state that results from a contribution, of the user's algorithm and the local tensors, is stored in the same commit. The
 commit that deletes an acknowledged contribution makes that state the current one.
 """
 
@@ -70,7 +70,8 @@ def read_contribution(read: Reader) -> tuple[Contribution | None, bytes]:
 def load_relay_state(context: NodeContext) -> bytes:
     """Return the state after the last acknowledgement, or no bytes if the disk has lost it."""
     phases = context.environment.scenario.list_phases()
-    if not any(phase.training.algorithm_factory for phase in phases):
+    has_algorithm = any(phase.training.algorithm_factory for phase in phases)
+    if not (has_algorithm or context.environment.learner.local_byte_count):
         return b""
     return strip_digest(context.read(RELAY_STATE_KEY)) or b""
 

@@ -23,7 +23,7 @@ Trigger = Literal[
 
 _CLASS_METRICS = "(recall|average_precision|auroc)"
 _METRIC_NAME = re.compile(
-    rf"accuracy|macro_{_CLASS_METRICS}|{_CLASS_METRICS}_(0|[1-9][0-9]{{0,8}})"
+    rf"(local_)?accuracy|local_macro_recall|macro_{_CLASS_METRICS}|{_CLASS_METRICS}_(0|[1-9][0-9]{{0,8}})"
 )
 
 
@@ -37,7 +37,7 @@ class Stop(Section):
     target_metric: Annotated[
         str | None,
         Meta(
-            description="With `target_value`, it replaces `target_macro_recall`: `accuracy`, `macro_recall`, `macro_average_precision`, `macro_auroc`, or one class's column of `metrics.csv`, such as `auroc_3`."
+            description="With `target_value`, it replaces `target_macro_recall`: `accuracy`, `macro_recall`, `macro_average_precision`, `macro_auroc`, or one class's column of `metrics.csv`, such as `auroc_3`. Also [`local_macro_recall` and `local_accuracy`](regions.md#metrics)."
         ),
     ] = None
     target_value: Annotated[
@@ -103,7 +103,7 @@ class Stop(Section):
                 raise ValueError(
                     f"{key} = {name!r} must be {', '.join([*other_names, 'accuracy'])}, "
                     "macro_recall, macro_average_precision, macro_auroc, or one class's metric, "
-                    "such as auroc_3"
+                    "such as auroc_3; or local_macro_recall or local_accuracy"
                 )
 
     def get_target(self) -> tuple[str, float]:

@@ -109,6 +109,12 @@ class Model(Section):
             description="Submodules or parameters that are [not trained](extending.md#frozen-parameters). Such a submodule stays in evaluation mode. Shell patterns work."
         ),
     ] = None
+    local: Annotated[
+        tuple[str, ...] | None,
+        Meta(
+            description="Submodules or tensors that [each relay keeps for itself](regions.md#local-tensors): they are trained, but never uploaded or merged. Shell patterns work."
+        ),
+    ] = None
     omit_frozen_parameters: Annotated[
         bool,
         Meta(

@@ -1,0 +1,274 @@
+"""Results by region, and tensors that each relay keeps for itself."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import safetensors.numpy
+import torch
+from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
+
+import orbitsplit
+from orbitsplit.data.datasets import load_dataset
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.report import write_report
+from orbitsplit.learning import relay_models
+from orbitsplit.verify import verify_run
+
+HEAD = {"model.local": ["3"]}
+HEAD_NAMES = ["3.bias", "3.weight"]
+BATCH_NORM_MODEL = """
+from torch import nn
+
+def Plugin(shape, class_count):
+    return nn.Sequential(
+        nn.Sequential(nn.Conv2d(1, 4, 3, padding=1), nn.BatchNorm2d(4), nn.ReLU(), nn.MaxPool2d(2)),
+        nn.Sequential(nn.Conv2d(4, 4, 3, padding=1), nn.BatchNorm2d(4), nn.ReLU(), nn.MaxPool2d(2)),
+        nn.Flatten(),
+        nn.Linear(36, class_count),
+    )
+"""
+# Sensor 8 r holds clips of relay r's two classes, the first three times as often. Clip i has class i % 4.
+RELAY_CLASSES = [(0, 1), (1, 0), (0, 2), (2, 3), (3, 2), (3, 1)]
+
+
+@pytest.fixture
+def skewed(tmp_path):
+    rows = [
+        f"{8 * relay},{4 * index + label}\n"
+        for relay, labels in enumerate(RELAY_CLASSES)
+        for label, count in zip(labels, (9, 3), strict=True)
+        for index in range(count)
+    ]
+    (path := tmp_path / "partition.csv").write_text("sensor,clip_index\n" + "".join(rows))
+    return {
+        "data.partition_path": str(path),
+        "mobility.mobile_fraction": 0,
+        "training.learning_rate": 0.2,
+    }
+
+
+def list_digests(run):
+    return [manifest["digest"] for manifest in run.iterate_manifests()]
+
+
+def has_same_tensors(first, second):
+    return first.keys() == second.keys() and all(
+        np.array_equal(first[key], second[key]) for key in first
+    )
+
+
+@pytest.mark.parametrize(
+    "local", [[], ["3"], ["0"], ["1.0.bias", "3.weight"], "batch_norm"], ids=str
+)
+def test_metrics_by_region_are_those_of_each_relays_pytorch_model(
+    run_tiny, load_tiny, skewed, write_plugin, monkeypatch, local
+):
+    monkeypatch.setattr(relay_models, "MAX_FEATURE_BYTE_COUNT", 1)
+    overrides = skewed | {"model.local": local, "data.synthetic.test_clips_per_class": 40}
+    if local == "batch_norm":
+        overrides |= {"model.factory": write_plugin(BATCH_NORM_MODEL), "model.local": ["?.1"]}
+    run, dataset = run_tiny("run", overrides), load_dataset(load_tiny(overrides))
+    images, labels = torch.from_numpy(np.array(dataset.test_images[:])), dataset.test_labels
+    for version in (1, 4):
+        recalls = {}
+        for relay, own_labels in enumerate(RELAY_CLASSES):
+            predictions = run.load_model(version, relay=relay)(images).argmax(1).numpy()
+            recalls |= {(relay, k): np.mean(predictions[labels == k] == k) for k in own_labels}
+        for prefix, relays in (
+            ("region_north", range(3)),
+            ("region_south", range(3, 6)),
+            ("local", range(6)),
+        ):
+            own = {key: value for key, value in recalls.items() if key[0] in relays}
+            by_class = [[own[key] for key in own if key[1] == k] for k in {k for _, k in own}]
+            weights = [3 if k == RELAY_CLASSES[relay][0] else 1 for relay, k in own]
+            row = run.metrics[version]
+            assert row[f"{prefix}_macro_recall"] == pytest.approx(
+                np.mean(list(map(np.mean, by_class)))
+            )
+            assert row[f"{prefix}_accuracy"] == pytest.approx(
+                np.average([*own.values()], weights=weights)
+            )
+    assert run.summary["final_region_south_accuracy"] == run.metrics[4]["region_south_accuracy"]
+    verdict = verify_run(run.path)
+    assert {check.result for check in verdict.checks} <= {"kept", "not_applicable"}, (
+        verdict.format_text()
+    )
+
+
+def test_one_relay_trains_its_local_tensors_as_if_they_were_averaged(run_tiny, write_plugin):
+    """Under FedAvg, the mean of one relay is that relay's model, up to the fixed point's rounding."""
+    region = {"name": "north", "latitude_deg": 35, "longitude_deg": 20, "relay_count": 1}
+    overrides = {
+        "fleet.regions": [region],
+        "strategy.optimizer": "fedavg",
+        "training.fixed_point_bits": 26,
+    }
+    overrides |= {"model.factory": write_plugin(BATCH_NORM_MODEL), "training.sensors_per_round": 8}
+    overrides |= {
+        "data.clips_per_sensor": 4,
+        "training.learning_rate": 0.1,
+    }  # A batch has every clip.
+    shared, local = (
+        run_tiny("shared", overrides),
+        run_tiny("local", overrides | {"model.local": ["0.0", "1.1", "3"]}),
+    )
+    expected, found = shared.load_version(4), local.load_version(4, relay=0)
+    assert np.abs(expected["3.weight"] - shared.load_version(0)["3.weight"]).max() > 0.01
+    for name, value in expected.items():
+        assert found[name].dtype == value.dtype
+        np.testing.assert_allclose(found[name], value, atol=2e-4, err_msg=name)
+
+
+def test_local_tensors_are_in_no_payload_and_no_version(run_tiny):
+    overrides = {"record.payloads": True}
+    shared, local = run_tiny("shared", overrides), run_tiny("local", overrides | HEAD)
+    assert shared.info["update_byte_count"] - local.info["update_byte_count"] == 4 * (72 * 4 + 4)
+    payload = safetensors.numpy.load_file(next(local.path.glob("payloads/relay-*")))
+    first, last = local.load_version(0), local.load_version(4)
+    assert sorted(first.keys() - payload.keys()) == HEAD_NAMES
+    assert [name for name in sorted(first) if np.array_equal(first[name], last[name])] == HEAD_NAMES
+    heads = [local.load_version(4, relay)["3.weight"] for relay in range(6)]
+    assert len({head.tobytes() for head in [*heads, first["3.weight"]]}) == 7
+    for path in (
+        *local.path.glob("nodes/satellite-*/*"),
+        *local.path.glob("payloads/*.safetensors"),
+    ):
+        assert not any(head.tobytes() in path.read_bytes() for head in heads)
+
+
+@pytest.mark.parametrize("has_algorithm", [False, True])
+def test_local_tensors_survive_a_crash_but_not_a_lost_disk(
+    run_tiny, repository_directory, write_plugin, has_algorithm
+):
+    """BatchNorm's counter shows how many steps a relay's own tensors have had."""
+    overrides = {"model.factory": write_plugin(BATCH_NORM_MODEL)}
+    overrides |= {"model.local": ["1.1"], "stop.max_versions": 6, "mobility.mobile_fraction": 0}
+    if has_algorithm:  # Its relay state is stored with them.
+        overrides["training.algorithm_factory"] = (
+            f"{repository_directory}/examples/scaffold.py:Scaffold"
+        )
+    overrides["faults"] = [
+        {
+            "kind": "crash",
+            "at_s": 1300,
+            "targets": [f"relay-{relay}"],
+            "disk": disk,
+            "duration_s": 30,
+        }
+        for relay, disk in enumerate(("intact", "empty"))
+    ]
+    run = run_tiny("run", overrides)
+    for relay in range(3):
+        entries = [
+            (manifest["version"], entry["base_version"])
+            for manifest in run.iterate_manifests()
+            for entry in manifest["contributions"]
+            if entry["relay"] == f"relay-{relay}"
+        ]
+        counts = [
+            run.load_version(number, relay)["1.1.num_batches_tracked"] for number, _ in entries
+        ]
+        assert len(counts) >= 5
+        if relay == 1:
+            assert counts.count(2) == 2
+        else:
+            assert counts == list(range(2, 2 * len(counts) + 1, 2))
+    assert verify_run(run.path).passed
+
+
+@pytest.mark.parametrize("checkpoint_times_s", [[1000], []])
+def test_resume_and_fork_keep_the_local_tensors(tmp_path, checkpoint_times_s):
+    overrides = {"model.local": ["*.bias"]}
+
+    def run_job(name, changes=None, **options):
+        settings = overrides | (changes or {})
+        return orbitsplit.run_job(
+            SCENARIO_PATH,
+            tmp_path / name,
+            overrides=settings,
+            process_limit=1,
+            report=False,
+            **options,
+        )
+
+    reference = run_job("reference")
+    run_until_killed(tmp_path / "run", 1300, checkpoint_times_s, overrides=overrides)
+    resumed = run_job("run", resume=True)
+    assert_same_record(resumed.path, reference.path)
+    same = run_job("same", fork=reference.path, at_version=2)
+    other = run_job("other", {"training.learning_rate": 0.01}, fork=reference.path, at_version=2)
+    assert [row["local_accuracy"] for row in same.metrics] == [
+        row["local_accuracy"] for row in reference.metrics
+    ]
+    last = reference.final_version
+    for run, version in ((resumed, last), (same, last), (other, 2)):
+        assert has_same_tensors(
+            run.load_local_tensors(version, 1), reference.load_local_tensors(version, 1)
+        )
+    assert not has_same_tensors(
+        other.load_local_tensors(last, 1), reference.load_local_tensors(last, 1)
+    )
+    with pytest.raises(InputError, match="other settings"):
+        run_job("refused", {"model.local": []}, fork=reference.path, at_version=2)
+
+
+def test_sweep_and_many_processes_give_the_same_local_tensors(
+    run_tiny, repository_directory, tmp_path
+):
+    (path := tmp_path / "sweep.toml").write_text(
+        f'base = "{repository_directory}/tests/scenarios/tiny.toml"\n[grid]\n"model.local" = [["3"], []]\n'
+    )
+    orbitsplit.run_sweep(path, tmp_path / "sweep")
+    jobs = [orbitsplit.load_run(path) for path in (tmp_path / "sweep/jobs").iterdir()]
+    [job] = [job for job in jobs if job.info["model"].get("local_names")]
+    for run in (run_tiny("one", HEAD), run_tiny("many", HEAD, None)):
+        assert list_digests(run) == list_digests(job)
+        assert has_same_tensors(run.load_version(4, 5), job.load_version(4, 5))
+    assert "final_region_north_macro_recall" in (tmp_path / "sweep/results.csv").read_text()
+    for directory in (tmp_path / "sweep", job.path):
+        assert "Results by region" in (directory / "report.html").read_text(encoding="utf-8")
+
+
+def test_commands_use_the_model_of_the_named_relay(run_tiny, skewed, tmp_path):
+    target = {
+        "stop.target_metric": "local_macro_recall",
+        "stop.target_value": 0.55,
+        "stop.max_versions": 20,
+    }
+    run = run_tiny("run", skewed | HEAD | target)
+    assert run.summary["reached_target"]
+    command = [sys.executable, "-m", "orbitsplit", "evaluate", run.path, "--relay", "3", "--json"]
+    result = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    assert result["own_classes"] == [2, 3]
+    assert result["own_macro_recall"] == pytest.approx(np.mean(result["recall"][2:]))
+    assert result["recall"] != orbitsplit.evaluate_run(run.path, relay=0)["recall"]
+    assert orbitsplit.evaluate_run(run.path)["macro_recall"] == run.summary["final_macro_recall"]
+    with pytest.raises(InputError, match="choose one with --relay"):
+        orbitsplit.export_run(run.path, tmp_path / "onnx")
+    with pytest.raises(InputError, match="relay = 6 must be an index from 0 to 5"):
+        run.load_model(relay=6)
+    page = write_report(run.path).read_text(encoding="utf-8")
+    assert "Recall by region" in page
+    assert "Each relay keeps its own 3.bias, 3.weight" in page
+    content = (path := run.path / f"audit/{run.final_version:06}.safetensors").read_bytes()
+    head = run.load_version(run.final_version, 3)["3.weight"].tobytes()
+    path.write_bytes(content.replace(head, bytes(len(head))))
+    with pytest.raises(InputError, match="differ from their SHA-256"):
+        run.load_model(relay=3)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "message"),
+    [
+        ({"model.local": ["head"]}, "names no submodule or tensor"),
+        ({"model.local": ["*"]}, "leaves no trained parameter"),
+        ({"model.local": ["0"], "model.frozen": ["0"]}, "names only frozen parameters"),
+    ],
+)
+def test_invalid_selection_is_refused(run_tiny, overrides, message):
+    with pytest.raises(InputError, match=message):
+        run_tiny("run", overrides)
