@@ -6,7 +6,7 @@ import numpy as np
 import safetensors.numpy
 
 from orbitsplit.backends.node_disk import NodeDisk
-from orbitsplit.backends.recovery import write_version
+from orbitsplit.backends.recovery import install_frozen_part, write_version
 from orbitsplit.experiment.job.summary import describe_run, record_arrivals
 from orbitsplit.records.availability_digest import (
     AVAILABILITY_DIGEST_KEY,
@@ -35,8 +35,9 @@ def write_run_directory(directory, world, files, logs, versions, end_us, status)
         if rows:
             (directory / name).parent.mkdir(exist_ok=True)
             (directory / name).write_bytes(encode_frame(rows))
+    frozen_part = world.learner.version_format.frozen_part.data
     for published in versions:
-        write_version(directory / "versions", published.version)
+        write_version(directory / "versions", published.version, frozen_part)
         if published.merged_sum:
             stem = format_version_stem(published.version.info.number)
             merged_sum = np.frombuffer(published.merged_sum, np.int64)
@@ -48,3 +49,4 @@ def write_run_directory(directory, world, files, logs, versions, end_us, status)
             node_disk = NodeDisk(directory / "nodes" / world.node_table.format_name(satellite))
             node_disk.commit(disk, needs_sync=False)
             node_disk.release_descriptors()
+    install_frozen_part(directory, frozen_part)

@@ -44,6 +44,8 @@ def describe_status(status: Mapping[str, Any]) -> str:
 
 def format_status(status: Mapping[str, Any]) -> str:
     """Return the text of `orbitsplit status`, for a run or a sweep."""
+    from orbitsplit.experiment.status import describe_pending_job  # `--help` does not need it.
+
     lines = [f"State: {status['state']}"]
     if launcher := status.get("launcher"):
         lines.append(
@@ -65,7 +67,7 @@ def format_status(status: Mapping[str, Any]) -> str:
             elif "commands" in status and job["waiting_for"]:
                 details += f"; waiting for {job['waiting_for']}"
             elif launcher and job["state"] == "pending":
-                details = f"; waiting for {launcher['waiting_for'] or 'free cores and memory'}"
+                details = f"; waiting for {describe_pending_job(status)}"
             lines.append(f"{name}: {job['state']}{details}")
         return "\n".join(lines)
     if status.get("reason"):

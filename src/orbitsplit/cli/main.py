@@ -1,5 +1,6 @@
 """The commands and their exit statuses. Each imports what it needs, so that `--help` is fast."""
 
+import contextlib
 import io
 import json
 import os
@@ -303,6 +304,19 @@ def write_report_files(path: RunOrSweepPath) -> None:
     from orbitsplit.experiment.report import write_report
 
     print(f"Report: {write_report(path)}")
+
+
+@app.command("watch")
+def serve_live_page(
+    path: RunOrSweepPath,
+    port: Annotated[int, typer.Option(min=0, max=65535, show_default="a free one")] = 0,
+) -> None:
+    """Serve a page that updates while a run or sweep works, on the loopback address."""
+    from orbitsplit.experiment.watch.server import WatchServer
+
+    with WatchServer(path, port) as server, contextlib.suppress(KeyboardInterrupt):
+        print(f"Watching {path} at {server.url} until Ctrl-C", flush=True)
+        server.serve_forever()
 
 
 app.command("import-audio")(import_recordings)

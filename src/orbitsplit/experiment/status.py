@@ -59,6 +59,13 @@ def read_status(path: str | os.PathLike[str]) -> dict[str, Any]:
     return _read_run_status(directory) | _describe_launcher(find_job_heartbeat(directory))
 
 
+def describe_pending_job(status: Mapping[str, Any]) -> str:
+    """Return what a pending job of the run or sweep with `status` waits for, if it names nothing."""
+    if launcher := status.get("launcher"):
+        return str(launcher["waiting_for"] or "free cores and memory")
+    return "the sweep's start" if status["state"] == "running" else "a command; none is running"
+
+
 def is_job_pending(directory: Path, inputs: Mapping[str, str]) -> bool:
     """Return whether a sweep has yet to apply `inputs`, from its sweep.json, to the job.
 

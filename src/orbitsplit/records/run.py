@@ -174,7 +174,7 @@ class Run:
             rows = list(csv.DictReader(io.StringIO(complete_lines)))
         except (OSError, ValueError, csv.Error) as error:
             raise InputError(f"{path}: {error}") from error
-        rows = [{key: _parse_cell(cell) for key, cell in row.items()} for row in rows]
+        rows = [{key: parse_cell(cell) for key, cell in row.items()} for row in rows]
         if rows and "is_drain" not in rows[0]:  # format 1
             stop, target_version = self.settings["stop"], (self.summary or {}).get("target_version")
             for row in rows:
@@ -448,7 +448,7 @@ def _read_json(path: Path) -> dict[str, Any]:
     return content
 
 
-def _parse_cell(cell: object) -> object:
+def parse_cell(cell: object) -> object:
     if not isinstance(cell, str) or not cell:
         return None
     for number_type in (int, float):

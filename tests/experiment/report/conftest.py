@@ -6,6 +6,7 @@ import shutil
 import numpy as np
 import pytest
 import tomli_w
+from tests.experiment.report.chromium import CHROMIUM_PATH, Browser
 
 from orbitsplit import run_sweep
 from orbitsplit.experiment.report import write_report
@@ -17,6 +18,16 @@ VARIANTS = {
     "unreachable": {"stop": {"target_macro_recall": 1.0, "max_versions": 2}},
     "central": {"training": {"scheme": "central"}},
 }
+
+
+@pytest.fixture
+def browser(tmp_path):
+    if CHROMIUM_PATH is None:
+        pytest.skip("chromium is not on PATH")
+    browser = Browser(tmp_path / "profile")
+    yield browser
+    browser.close()
+    assert not browser.errors
 
 
 @pytest.fixture(scope="session")

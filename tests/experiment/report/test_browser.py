@@ -3,7 +3,6 @@
 import base64
 import html
 import json
-import os
 import re
 import shutil
 import subprocess
@@ -11,17 +10,8 @@ from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
 import pytest
+from tests.experiment.report.chromium import CHROMIUM_FLAGS, CHROMIUM_PATH
 
-CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
-CHROMIUM_FLAGS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-]
 PROBE_SCRIPT = """<script>
 addEventListener("load", () => {
   function sortColumn(title) {
@@ -66,8 +56,6 @@ def probe_page(report_path, directory, width=800, is_dark=False):
         f"--window-size={width},800",
         f"--blink-settings=preferredColorScheme={int(not is_dark)}",
     ]
-    if os.geteuid() == 0:
-        command.append("--no-sandbox")
     command += ["--dump-dom", path.as_uri()]
     output = subprocess.run(command, capture_output=True, encoding="utf-8", check=True, timeout=120)
     return json.loads(html.unescape(re.search("<body>(.*)</body>", output.stdout, re.DOTALL)[1]))
@@ -75,7 +63,7 @@ def probe_page(report_path, directory, width=800, is_dark=False):
 
 def test_job_page_is_self_contained_and_shows_user_text(job_report, user_names, tmp_path):
     result = probe_page(job_report, tmp_path)
-    assert result["imageWidths"] == [1400] * 8
+    assert result["imageWidths"] == [1400] * 9
     assert result["externalSources"] == []
     assert not result["hasHorizontalOverflow"]
     assert result["backgroundColor"] == "rgb(255, 255, 255)"

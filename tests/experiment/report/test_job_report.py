@@ -18,6 +18,7 @@ FIGURE_NAMES = {
     "recall_by_time",
     "loss_by_time",
     "recall_by_species",
+    "recall_by_region",
     "timeline",
     "inclusion_by_relay",
     "staleness_and_outcomes",

@@ -36,6 +36,9 @@ class Difference:
         return self.margin is not None and size > self.margin and size >= self.resolution
 
 
+Comparison = Callable[[JobGroup, JobGroup], Difference | str]  # or the reason for none
+
+
 def estimate_difference(
     values: Mapping[object, float], baseline: Mapping[object, float], resolution: float = 0.0
 ) -> Difference | None:
@@ -69,7 +72,7 @@ def compare_target_times(group: JobGroup, baseline: JobGroup) -> Difference | st
     jobs = _list_complete_jobs(group, baseline)
     if any(job.target_time_s is None for job in jobs):
         return _NO_VALUE
-    if len(set(map(_describe_target, jobs))) > 1:
+    if not has_one_target(group, baseline):
         return "not compared: another target"
     if len({is_central(job.inputs) for job in jobs}) > 1:
         return "not compared: central times are nominal"
@@ -78,7 +81,9 @@ def compare_target_times(group: JobGroup, baseline: JobGroup) -> Difference | st
     return estimate_difference(next(values), next(values), resolution_s) or _NO_VALUE
 
 
-def compare_recalls(group: JobGroup, baseline: JobGroup) -> Difference | str:
+def compare_recalls(
+    group: JobGroup, baseline: JobGroup, column: str = "macro_recall"
+) -> Difference | str:
     """Return the difference if all jobs stopped at one time or by one rule, or else the reason."""
     rules = {
         (_describe_target(job), *map(job.stop_settings.get, _LIMIT_KEYS))
@@ -87,10 +92,13 @@ def compare_recalls(group: JobGroup, baseline: JobGroup) -> Difference | str:
     if len(rules) > 1 and not has_one_stop_time(group, baseline):
         return "not compared: another limit or target"
     values = (
-        collect_values(item, lambda job: job.get_final_metric("macro_recall"))
-        for item in (group, baseline)
+        collect_values(item, lambda job: job.get_final_metric(column)) for item in (group, baseline)
     )
     return estimate_difference(next(values), next(values)) or _NO_VALUE
+
+
+def has_one_target(*groups: JobGroup) -> bool:
+    return len(set(map(_describe_target, _list_complete_jobs(*groups)))) <= 1
 
 
 def has_one_stop_time(*groups: JobGroup) -> bool:

@@ -14,6 +14,7 @@ from orbitsplit.units import NEVER_US, to_seconds
 
 MAX_ROW_COUNT = 500
 MAX_NAMED_VICTIM_COUNT = 8
+MAX_LISTED_VICTIM_COUNT = 50_000  # in the expanded lists of all rows
 
 
 def build_event_tables(run: Run, commit_times_s: Sequence[float]) -> list[Table]:
@@ -38,7 +39,14 @@ def build_event_tables(run: Run, commit_times_s: Sequence[float]) -> list[Table]
             "Faults",
             fault_caption + _describe_limit(len(faults)),
             [
-                _format_fault(run, fault, terms, cold_terms, gaps_us)
+                _format_fault(
+                    run,
+                    fault,
+                    terms,
+                    cold_terms,
+                    gaps_us,
+                    MAX_LISTED_VICTIM_COUNT // min(len(faults), MAX_ROW_COUNT),
+                )
                 for fault in faults[:MAX_ROW_COUNT]
             ],
         ),
@@ -71,6 +79,7 @@ def _format_fault(
     terms: Sequence[Term],
     cold_terms: Sequence[events.TermStarted],
     gaps_us: Sequence[tuple[int, int]],
+    max_victim_count: int,
 ) -> dict[str, Cell]:
     time_s = to_seconds(fault.time_us)
     successor = next((term.successor for term in terms if fault in term.ending_faults), None)
@@ -83,13 +92,18 @@ def _format_fault(
     details += [f"{fault.disk} disk"] * (fault.kind == "crash")
     details += [f"rate x {fault.rate_factor:g}"] * (fault.rate_factor > 0)
     details += ["unplanned"] * (fault.fault_index < 0)
-    names = [run.node_table.format_name(node) for node in fault.nodes[:MAX_NAMED_VICTIM_COUNT]]
+    names = [run.node_table.format_name(node) for node in fault.nodes[:max_victim_count]]
+    rest = join_names(
+        names[MAX_NAMED_VICTIM_COUNT:],
+        max_victim_count - MAX_NAMED_VICTIM_COUNT,
+        len(fault.nodes) - MAX_NAMED_VICTIM_COUNT,
+    )
     successor_name = run.node_table.format_name(successor.satellite) if successor else MISSING_TEXT
     has_end = fault.end_us != NEVER_US
     return {
         "Time (s)": _format_seconds(time_s),
         "Fault": Cell(", ".join(details)),
-        "Victims": Cell(join_names(names, MAX_NAMED_VICTIM_COUNT, len(fault.nodes))),
+        "Victims": Cell(join_names(names, MAX_NAMED_VICTIM_COUNT, len(fault.nodes)), rest=rest),
         "Duration (s)": _format_seconds(to_seconds(fault.end_us) - time_s)
         if has_end
         else Cell("no end"),

@@ -14,15 +14,14 @@ from orbitsplit.experiment.measures import (
     STATION_TIERS,
     TIER_LABELS,
     get_end_time_s,
-    list_class_recalls,
 )
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.charts import HOUR_S
+from orbitsplit.experiment.report.curves import build_job_curves
 from orbitsplit.experiment.report.event_tables import build_event_tables
 from orbitsplit.experiment.report.notices import list_job_notices
 from orbitsplit.experiment.report.page import (
     Cell,
-    Curves,
     Page,
     format_cost,
     format_number,
@@ -145,7 +144,7 @@ def build_overview_page(
         description=description,
         facts=facts,
         blocks=[
-            *([_build_curves(job.metrics)] if metric_row.get("time_s") else []),
+            *([build_job_curves(job.metrics, job.target)] if metric_row.get("time_s") else []),
             *([build_job_verdict_table(verdict)] if verdict else []),
             build_species_table(run.info, metric_row, verdict, central_recalls),
             *([region_table] if region_table.rows else []),
@@ -155,12 +154,3 @@ def build_overview_page(
         parent=find_sweep_link(run),
         notices=list_job_notices(run, job.summary) + describe_local_tensors(run.info),
     )
-
-
-def _build_curves(metrics: list[dict[str, Any]]) -> Curves:
-    series = {
-        "Macro recall": [row["macro_recall"] or 0 for row in metrics],
-        "Worst species": [min(list_class_recalls(row).values(), default=0) for row in metrics],
-    }
-    hours = [row["time_s"] / HOUR_S for row in metrics]
-    return Curves("recall_by_time", "Recall against simulated time", hours, series)

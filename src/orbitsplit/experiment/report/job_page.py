@@ -39,8 +39,9 @@ from orbitsplit.experiment.report.relay_charts import plot_inclusion, plot_outco
 from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.states import read_state
 from orbitsplit.experiment.report.targets import read_target
+from orbitsplit.experiment.report.time_map import build_time_map
 from orbitsplit.experiment.report.timeline import plot_timeline
-from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
+from orbitsplit.experiment.report.timeline_entries import TimelineEntry, list_timeline_entries
 from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table
 from orbitsplit.experiment.report.world_map import plot_map
 from orbitsplit.experiment.training_period import list_depletions, summarize_depletions
@@ -92,12 +93,14 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     description += f" Seed {run.settings['seed']}."
     if state == "failed":
         description += f" The job failed: {summary.get('reason')}"
+    entries = list_timeline_entries(run, end_s) if "relays" in measures and end_s else []
     return Page(
         title=f"Job {run.path.name}",
         description=description,
         facts=facts,
         blocks=[
-            *save_charts(_plot_charts(run, metrics, measures), run.path),
+            *save_charts(_plot_charts(run, metrics, measures, entries), run.path),
+            *([build_time_map(run, entries, end_s)] if entries else []),
             build_job_verdict_table(verdict),
             build_species_table(run.info, last_metrics, verdict, find_central_recalls(run)),
             *build_event_tables(run, sorted(run.read_commit_times_s().values())),
@@ -139,7 +142,9 @@ def _build_fork_table(forks: list[dict[str, Any]]) -> Table:
     return Table("forks", "Forks", "The new settings produce the versions after the fork.", rows)
 
 
-def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, Any]) -> list[Chart]:
+def _plot_charts(
+    run: Run, metrics: list[dict[str, Any]], measures: dict[str, Any], entries: list[TimelineEntry]
+) -> list[Chart]:
     target, region_names = read_target(run), run.info["region_names"]
     charts = []
     if metrics:
@@ -154,7 +159,7 @@ def _plot_charts(run: Run, metrics: list[dict[str, Any]], measures: dict[str, An
     if any(row.get("training_loss") is not None for row in metrics):
         charts.append(plot_loss_by_time(metrics))
     if "relays" in measures and (end_s := get_end_time_s(run)):
-        charts.append(plot_timeline(list_timeline_entries(run, end_s), region_names, end_s))
+        charts.append(plot_timeline(entries, region_names, end_s))
     if metrics and list_class_recalls(metrics[-1]):
         charts.append(plot_recall_by_species(metrics, run.info["class_names"]))
     if "relays" not in measures:

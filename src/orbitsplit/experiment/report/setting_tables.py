@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from orbitsplit.experiment.central_reference import (
     CentralReference,
@@ -12,6 +12,7 @@ from orbitsplit.experiment.central_reference import (
 )
 from orbitsplit.experiment.report.charts import HOUR_S
 from orbitsplit.experiment.report.comparisons import (
+    Comparison,
     Difference,
     collect_values,
     compare_recalls,
@@ -72,7 +73,9 @@ def build_result_table(groups: Sequence[JobGroup], has_target: bool) -> Table:
 
 
 def build_difference_table(groups: Sequence[JobGroup], has_target: bool) -> Table:
-    measures = [("final macro recall", compare_recalls, "{:+.3f}", 1.0, ("lower", "higher"))]
+    measures: list[tuple[str, Comparison, str, float, tuple[str, str]]] = [
+        ("final macro recall", compare_recalls, "{:+.3f}", 1.0, ("lower", "higher"))
+    ]
     if has_target:
         time = (
             "time to target (h)",
@@ -210,7 +213,7 @@ def _format_finding(difference: Difference | str, directions: tuple[str, str]) -
 def _list_unresolved(
     group: JobGroup,
     groups: Sequence[JobGroup],
-    compare: Callable[[JobGroup, JobGroup], Difference | str],
+    compare: Comparison,
 ) -> Cell:
     differences = {
         str(other.number): compare(group, other) for other in groups if other is not group

@@ -28,12 +28,12 @@ def build_species_table(
         if central_recalls:
             row["Central training"] = format_recall(central_recalls[label])
         if holders:
-            ranges = holders[label]["relays"].split()
+            relays = holders[label]["relays"]
             row["Clips held"] = format_number(sum(holders[label]["region_clip_counts"]))
             row["Regions"] = Cell(describe_regions([info], label))
-            row["Relays"] = Cell(_describe_relays(ranges))
+            row["Relays"] = _format_relays(relays)
             if waits:
-                holder_waits = [waits[relay] for text in ranges for relay in _parse_range(text)]
+                holder_waits = [waits[relay] for items in parse_ranges(relays) for relay in items]
                 starved_count = sum(wait > metric_row["version"] for wait in holder_waits)
                 median = statistics.median(holder_waits) if holder_waits else None
                 row["Never included"] = Cell(
@@ -44,8 +44,8 @@ def build_species_table(
     caption = "The final version, worst first. "
     if holders:
         caption += (
-            "A sensor's clips count at its home relay. The last columns describe those relays; "
-            "run.json lists all of them under class_holders."
+            "A sensor's clips count at its home relay. The last columns describe those relays. "
+            "Select a long list to expand it."
         )
     else:
         caption += "This run does not record which relays hold a species."
@@ -66,9 +66,10 @@ def describe_regions(infos: Sequence[Mapping[str, Any]], label: int) -> str:
     return join_names(shares, 5) or "none"
 
 
-def _describe_relays(ranges: Sequence[str]) -> str:
-    omitted_count = sum(len(_parse_range(text)) for text in ranges[MAX_RANGE_COUNT:])
-    return join_names(ranges, MAX_RANGE_COUNT, MAX_RANGE_COUNT + omitted_count) or "none"
+def _format_relays(text: str) -> Cell:
+    ranges, omitted_count = text.split(), sum(map(len, parse_ranges(text)[MAX_RANGE_COUNT:]))
+    summary = join_names(ranges, MAX_RANGE_COUNT, MAX_RANGE_COUNT + omitted_count) or "none"
+    return Cell(summary, rest=", ".join(ranges[MAX_RANGE_COUNT:]))
 
 
 def _get_waits(verdict: Verdict | None) -> list[int]:
@@ -76,7 +77,3 @@ def _get_waits(verdict: Verdict | None) -> list[int]:
         if waits := check["measures"].get("max_wait_versions_by_relay"):
             return list(waits)
     return []
-
-
-def _parse_range(text: str) -> range:
-    return parse_ranges(text)[0]

@@ -77,7 +77,7 @@ class JobResult:
         return time_s
 
     def get_final_metric(self, column: str) -> Any:
-        return self.metrics[-1][column] if self.metrics else None
+        return self.metrics[-1].get(column) if self.metrics else None
 
     def list_final_recalls(self) -> list[float | None]:
         recalls = list_class_recalls(self.metrics[-1]) if self.metrics else {}

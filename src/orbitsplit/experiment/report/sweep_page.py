@@ -13,6 +13,7 @@ from urllib.parse import quote
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.central_reference import CentralReference, add_class_recalls
 from orbitsplit.experiment.measures import list_class_recalls
+from orbitsplit.experiment.report.best_setting import describe_best_setting
 from orbitsplit.experiment.report.charts import SavedChart, save_charts
 from orbitsplit.experiment.report.job_overview import build_overview_page
 from orbitsplit.experiment.report.notices import list_sweep_notices
@@ -111,7 +112,7 @@ def build_sweep_page(
     tables.append(_build_job_table(jobs, verdicts, linked_names, has_target))
     return Page(
         title=f"Sweep {directory.name}",
-        description=f"Swept keys: {', '.join(list_swept_keys(jobs)) or 'none'}.",
+        description=f"{describe_best_setting(groups)} Swept keys: {', '.join(list_swept_keys(jobs)) or 'none'}.",
         facts=facts,
         blocks=[
             *charts,

@@ -86,6 +86,11 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
     return Chart("map", "Relays and ground tracks", caption, figure, rows)
 
 
+def read_constellation(run: Run) -> Constellation:
+    keys = [key for key in (*SEED_KEYS, "constellation") if key in run.settings]
+    return msgspec.convert({key: run.settings[key] for key in keys}, Scenario).get_constellation()
+
+
 def _plot_onboard_map(run: Run) -> Chart:
     figure = create_figure(3.6)
     axes = figure.subplots()
@@ -103,10 +108,7 @@ def _draw_constellation(
     axes: Axes, run: Run, entries: list[tuple[Artist, str]], rows: list[dict[str, Any]]
 ) -> str:
     """Add the stations and the satellites to the legend `entries` and to `rows`. Return a caption."""
-    settings = msgspec.convert(
-        {key: run.settings[key] for key in (*SEED_KEYS, "constellation") if key in run.settings},
-        Scenario,
-    ).get_constellation()
+    settings = read_constellation(run)
     if settings.kind == "contact_plan":
         return "A contact plan has no orbits, so there are no ground tracks."
     rows += _draw_stations(axes, run.info, entries)

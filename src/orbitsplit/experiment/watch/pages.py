@@ -1,0 +1,182 @@
+"""The content of the live pages. They only read the directory."""
+
+from collections import Counter
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.output_directory import read_json
+from orbitsplit.experiment.report.charts import HOUR_S
+from orbitsplit.experiment.report.curves import build_job_curves
+from orbitsplit.experiment.report.page import (
+    MISSING_TEXT,
+    Cell,
+    Curve,
+    Curves,
+    Page,
+    Table,
+    format_number,
+    format_recall,
+)
+from orbitsplit.experiment.report.states import format_state
+from orbitsplit.experiment.report.sweep_jobs import JobResult, group_jobs
+from orbitsplit.experiment.report.targets import Target, read_target, select_common_target
+from orbitsplit.experiment.status import describe_pending_job, read_status
+from orbitsplit.experiment.watch.samples import sample_metrics
+from orbitsplit.records.layout import JOB_DIRECTORY, SWEEP_FILE
+from orbitsplit.records.run import Run
+
+MAX_CURVE_COUNT = 200
+MAX_REGION_COUNT = 24
+Status = Mapping[str, Any]
+
+
+def build_live_page(directory: Path, job_name: str | None) -> Page | None:
+    """Return the page of `directory`, or of its job `job_name`. Return None if it has no such job."""
+    status = read_status(directory)
+    if "jobs" not in status:
+        return (
+            None
+            if job_name is not None
+            else _build_job_page(directory, status, _describe_wait(status, status))
+        )
+    if job_name is None:
+        return _build_sweep_page(directory, status)
+    if (job := status["jobs"].get(job_name)) is None:
+        return None
+    parent = Cell(f"Sweep {directory.name}", link="/")
+    return _build_job_page(
+        directory / JOB_DIRECTORY / job_name, job, _describe_wait(job, status), parent
+    )
+
+
+def _build_job_page(directory: Path, status: Status, wait: str, parent: Cell | None = None) -> Page:
+    metrics = sample_metrics(directory) if _has_own_results(status) else []
+    blocks = [build_job_curves(metrics, _read_target(directory))] if metrics else []
+    columns = [
+        name
+        for name in (metrics[0] if metrics else ())
+        if name.startswith("region_") and name.endswith("_macro_recall")
+    ]
+    if 1 < len(columns) <= MAX_REGION_COUNT:
+        names = [column.removeprefix("region_").removesuffix("_macro_recall") for column in columns]
+        curves = [
+            _create_curve(names[index], index, metrics, column)
+            for index, column in enumerate(columns)
+        ]
+        blocks.append(Curves("recall_by_region", "Recall by region, on its own species", curves))
+    return Page(
+        title=f"Job {directory.name}",
+        description=wait[:1].upper() + wait[1:] + "." * bool(wait),
+        facts=_format_progress(status) | {"Aggregator": Cell(status["aggregator"] or MISSING_TEXT)},
+        blocks=[*blocks],
+        listings={},
+        parent=parent,
+        is_live=True,
+    )
+
+
+def _build_sweep_page(directory: Path, status: Status) -> Page:
+    jobs = status["jobs"]
+    paths = {
+        name: directory / JOB_DIRECTORY / name for name in jobs if _has_own_results(jobs[name])
+    }
+    shown = sorted(paths, key=lambda name: jobs[name]["state"] != "running")[:MAX_CURVE_COUNT]
+    targets = [_read_target(paths[name]) for name in shown]
+    target, curves = select_common_target(targets), []
+    for group in group_jobs(
+        [
+            JobResult(name, directory, settings, "")
+            for name, settings in _read_settings(directory, jobs).items()
+        ]
+    ):
+        for name in (job.name for job in group.jobs if job.name in shown):
+            if metrics := sample_metrics(paths[name], (target.column,)):
+                curves.append(
+                    _create_curve(group.label, group.number - 1, metrics, target.column, name)
+                )
+    rows = [
+        {"Job": Cell(name, link=f"/{JOB_DIRECTORY}/{quote(name, safe='')}")}
+        | _format_progress(job)
+        | {"Machine": Cell(", ".join(job["machines"])), "Detail": Cell(_describe_wait(job, status))}
+        for name, job in jobs.items()
+    ]
+    facts = {"State": _format_state(status["state"]), "Jobs": format_number(len(jobs))}
+    for state, count in sorted(Counter(job["state"] for job in jobs.values()).items()):
+        facts[f"Jobs: {state.replace('_', ' ')}"] = format_number(count)
+    is_common = len({item.value for item in targets if item.value}) == 1
+    description = "Each curve is one job, in its setting's colour."
+    description += f" Only {len(shown)} jobs have one, the running ones first." * (
+        len(shown) < len(paths)
+    )
+    return Page(
+        title=f"Sweep {directory.name}",
+        description=description,
+        facts=facts,
+        blocks=[
+            Curves(
+                "recall_by_time",
+                target.format_title("simulated time"),
+                curves,
+                target.value * is_common,
+            ),
+            Table(
+                "jobs", "Jobs", "Select a header to sort, or a name for the job's own page.", rows
+            ),
+        ],
+        listings={},
+        is_live=True,
+    )
+
+
+def _read_settings(directory: Path, jobs: Mapping[str, Status]) -> dict[str, dict[str, Any]]:
+    """Return each job's swept settings. A sweep that is starting has no record of them yet."""
+    path = directory / SWEEP_FILE
+    entries = read_json(path, dict[str, Any])["jobs"] if path.is_file() else {}
+    return {name: entries.get(name, {}).get("settings", {}) for name in jobs}
+
+
+def _has_own_results(status: Status) -> bool:
+    """The directory of a pending job may have the results of former settings."""
+    return status["state"] != "pending" or status["version"] is not None
+
+
+def _read_target(directory: Path) -> Target:
+    try:
+        return read_target(Run(directory))
+    except InputError:  # The job has not started.
+        return Target()
+
+
+def _create_curve(
+    label: str, color: int, metrics: list[dict[str, Any]], column: str, title: str = ""
+) -> Curve:
+    hours = [row["time_s"] / HOUR_S for row in metrics]
+    return Curve(label, color, hours, [row.get(column) for row in metrics], title)
+
+
+def _format_state(state: str) -> Cell:
+    return Cell(state) if state in ("running", "pending") else format_state(state.replace("_", " "))
+
+
+def _format_progress(status: Status) -> dict[str, Cell]:
+    return {
+        "State": _format_state(status["state"]),
+        "Version": format_number(status["version"]),
+        "Simulated time": format_number(status["time_s"], "{:,.2f} h", HOUR_S),
+        "Macro recall": format_recall(status["macro_recall"]),
+    }
+
+
+def _describe_wait(job: Status, status: Status) -> str:
+    """`status` is that of the watched directory, which has `job`."""
+    if reason := job.get("reason"):
+        return f"reason: {reason}"
+    if job["state"] == "interrupted":
+        return "its launcher is gone; repeat the command to continue"
+    cause = job["waiting_for"] or (
+        describe_pending_job(status) if job["state"] == "pending" else None
+    )
+    return f"waiting for {cause}" if cause else ""
