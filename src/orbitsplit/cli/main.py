@@ -311,7 +311,7 @@ def serve_live_page(
     path: RunOrSweepPath,
     port: Annotated[int, typer.Option(min=0, max=65535, show_default="a free one")] = 0,
 ) -> None:
-    """Serve a page that updates while a run or sweep works, on the loopback address."""
+    """Serve a live page on the loopback address."""
     from orbitsplit.experiment.watch.server import WatchServer
 
     with WatchServer(path, port) as server, contextlib.suppress(KeyboardInterrupt):

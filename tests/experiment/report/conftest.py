@@ -1,6 +1,7 @@
 """One real sweep of tiny jobs, with markup and formulas in every name that a user chooses."""
 
 import csv
+import re
 import shutil
 
 import numpy as np
@@ -70,6 +71,11 @@ def copy_job(finished_sweep, tmp_path_factory):
         return shutil.copytree(job.directory, tmp_path_factory.mktemp("job") / "run")
 
     return copy_variant
+
+
+@pytest.fixture(scope="session")
+def read_undated_page():
+    return lambda path: re.sub("<time .*?</time>", "", path.read_text(encoding="utf-8"), count=1)
 
 
 @pytest.fixture(scope="session")

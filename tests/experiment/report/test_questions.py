@@ -153,10 +153,12 @@ def test_the_page_says_when_time_to_target_only_counts_rounds(finished_sweep, tm
     assert "only counts rounds" not in write_report(directory).read_text(encoding="utf-8")
 
 
-def test_a_sweep_keeps_the_full_report_of_a_job(finished_sweep, tmp_path, user_names):
+def test_a_sweep_keeps_the_full_report_of_a_job(
+    read_undated_page, finished_sweep, tmp_path, user_names
+):
     directory = shutil.copytree(finished_sweep.path, tmp_path / finished_sweep.path.name)
     job_directory = directory / "jobs" / finished_sweep.jobs[0].name
-    overview = (job_directory / "report.html").read_text(encoding="utf-8")
+    overview = read_undated_page(job_directory / "report.html")
     assert "Central training" in overview
     assert not any(
         name in overview for name in (user_names["classes"][2], user_names["regions"][0])
@@ -167,7 +169,7 @@ def test_a_sweep_keeps_the_full_report_of_a_job(finished_sweep, tmp_path, user_n
     assert (job_directory / "report.html").read_bytes() == full_page
     os.utime(job_directory / "measures.json", (0, 0))  # as if written while the job ran
     write_report(directory)
-    assert (job_directory / "report.html").read_text(encoding="utf-8") == overview
+    assert read_undated_page(job_directory / "report.html") == overview
 
 
 def test_a_promise_whose_conditions_never_held_is_not_shown_as_kept():

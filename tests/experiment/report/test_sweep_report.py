@@ -108,9 +108,13 @@ def test_labels_omit_seeds_and_keep_ambiguous_keys_whole():
     assert first.jobs == jobs[:2]
 
 
-def test_page_with_figures_drawn_earlier_equals_one_written_at_once(finished_sweep, tmp_path):
+def test_page_with_figures_drawn_earlier_equals_one_written_at_once(
+    finished_sweep, read_undated_page, tmp_path
+):
     directory = shutil.copytree(finished_sweep.path, tmp_path / finished_sweep.path.name)
-    assert write_report(directory).read_bytes() == finished_sweep.report_path.read_bytes()
+    assert read_undated_page(write_report(directory)) == read_undated_page(
+        finished_sweep.report_path
+    )
 
 
 def test_every_drawn_point_of_a_sweep_is_in_its_figures_table():

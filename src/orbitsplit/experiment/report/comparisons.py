@@ -142,7 +142,8 @@ def _identify_model(job: JobResult) -> object:
 
 def _describe_target(job: JobResult) -> str:
     has_floor = job.stop_settings.get("min_class_recall")
-    return repr([job.target, *(job.stop_settings.get(key) for key in _FLOOR_KEYS if has_floor)])
+    target = job.target if job.has_target else None
+    return repr([target, *(job.stop_settings.get(key) for key in _FLOOR_KEYS if has_floor)])
 
 
 def _estimate_round_s(group: JobGroup) -> float:

@@ -64,6 +64,11 @@ def list_sweep_notices(jobs: Sequence[JobResult], groups: Sequence[JobGroup]) ->
             f"{names} ran wholly or partly under an earlier release's formulas. {_REPETITION_NOTICE} "
             "Only jobs with the same formulas count as seeds of one setting."
         )
+    if names := name_jobs(lambda job: job.run and job.run.info.get("model", {}).get("local_names")):
+        notices.append(
+            f"The relays of {names} have local tensors (model.local). Only the local metrics and the "
+            "results by region use those. All others are of the shared version, in which they are untrained."
+        )
     if names := name_jobs(lambda job: job.summary.get("unfired_faults")):
         notices.append(f"A fault never fired in {names}, so no result or verdict shows its effect.")
     if names := name_jobs(lambda job: job.summary.get("digests_may_differ")):

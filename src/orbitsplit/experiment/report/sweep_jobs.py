@@ -88,7 +88,7 @@ class JobResult:
         self, column: str, metric: str
     ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return each version's `time_s` or `uploaded_byte_count`, and its `metric`."""
-        recalls = np.array([row[metric] for row in self.metrics], dtype=float)
+        recalls = np.array([row.get(metric) for row in self.metrics], dtype=float)
         return np.array([row[column] for row in self.metrics], dtype=float), recalls
 
 

@@ -18,13 +18,17 @@ class Target(NamedTuple):
         return f"{subject} against {axis_name}"
 
 
+# A version alone has the untrained values of `model.local`.
+_LOCAL_DEFAULT = Target("local_macro_recall", "Local macro recall")
+
+
 def read_target(run: Run) -> Target:
     """Return the column on which the job stops, or the test set's macro recall if there is none."""
     stop = run.settings["stop"]
     metric = stop.get("target_metric", "macro_recall")
     value = stop.get("target_value", 0) if "target_metric" in stop else stop["target_macro_recall"]
     if not value:
-        return Target()
+        return _LOCAL_DEFAULT if run.info.get("model", {}).get("local_names") else Target()
     name, _, index = metric.rpartition("_")
     name = name if index.isdecimal() else metric
     label = _METRIC_LABELS.get(name, name.replace("_", " "))
@@ -37,5 +41,8 @@ def read_target(run: Run) -> Target:
 
 def select_common_target(targets: Iterable[Target]) -> Target:
     """Return one of `targets` if all that have a value name one column, and else the default."""
+    targets = list(targets)
     by_column = {target.column: target for target in targets if target.value}
-    return by_column.popitem()[1] if len(by_column) == 1 else Target()
+    if len(by_column) == 1:
+        return by_column.popitem()[1]
+    return _LOCAL_DEFAULT if _LOCAL_DEFAULT in targets else Target()
