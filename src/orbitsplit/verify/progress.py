@@ -20,6 +20,7 @@ from orbitsplit.verify.intervals import Interval, group_by_period
 from orbitsplit.verify.measures import list_commit_times
 from orbitsplit.verify.messages import describe_earlier_contacts, format_time
 from orbitsplit.verify.pass_window import check_pass_window
+from orbitsplit.verify.plateau import check_plateau_stop
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
@@ -43,6 +44,7 @@ def check_progress(records: RunRecords, check: Check) -> None:
         report_missing_contacts(records, check, "commit gaps")
     if records.is_finished and not records.get_rows(events.TrainingStopped):
         check.add_violation("the job has finished, but events.log records no end of training")
+    check_plateau_stop(records, check)
     check.add_findings(records.work.checks["P4"])
 
 
