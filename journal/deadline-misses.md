@@ -187,10 +187,21 @@ An independent reading of 14f4e42 found no unsafe schedule: the superseding reco
 
 ## Two seeds that no longer show their misses
 
-19007830 and 19009211 pass since sensor links [draw their losses differently](field-rounds.md). Their causes are not fixed, and now have no test. Each needs a scenario with scheduled faults.
+## Seeds that moved
 
-## Seed 46020091
+A seed with kills draws them by slot, so any change of the protocol moves them. Three misses are now pinned by scheduled faults on their seeds' fleets, without losses.
 
-Of 2,000 trials from 46020000, only this one has a violation. An outage cuts off a new aggregator and both of its neighbours 2.5 s into its term, and no takeover follows for 329 s.
-The last logged replica set has three others, so `verify` reports rules 2 and 3, and `checker/` does not. A change of replicas to the third satellite may have been under way; that is a guess.
-The seed passes at 15c6c52e, where its random crashes fall elsewhere. It is pinned as an expected failure.
+| Seed | Cause |
+|---|---|
+| 19007830 | The gateway returns from an outage 4.5 s before it sets. |
+| 46020091 | A change of the replicas from 1 to 5 to 2 to 6 is under way when 4, 5 and 6 are cut off, so no joint quorum exists. `replicas_changed` is logged only when a change completes. The same outage 0.5 s later stalls as long, and is exempt. |
+| 19009211 | The same, with two cut off and a third restarting. It is exempt if the next logged set happens to be the one that was under way. |
+
+The last two are therefore false violations, in both checkers. Logging a change at its start would remove them; that was not built.
+The checkers seemed to disagree on 46020091 only because one starts the first gap at 0 s and the other at 2 s.
+
+| Seed | Finding |
+|---|---|
+| 4045020231 | F1: a partition ends 2.5 s before the setting, the known cause of 19002624. |
+| 4045020148 | P4 and F2: each sleep costs the whole `round.step_timeout_s`. It is pinned. |
+| 4500002156 | The same cause, but only `checker/` reports F2. `verify` starts attempts on a grid of W/16, which here misses a wake by 2 s. |
