@@ -1,4 +1,4 @@
-"""Known limits of the verdict on F2, in both directions."""
+"""F2 is judged by what a relay could have done, not by its choice of sensors."""
 
 import contextlib
 
@@ -14,6 +14,8 @@ from orbitsplit.verify.run_records import RunRecords
 
 # A step takes 5 s. It completes across a sleep of 0.5 s, because the computation continues.
 BRIEF_SLEEPS = {"sensors.awake_fraction": 0.9, "sensors.duty_period_s": 5}
+# A sleep of 2 s exceeds the timeout's slack, unless the computation covers it.
+LONGER_SLEEPS = {"sensors.awake_fraction": 0.65, "sensors.duty_period_s": 5.7}
 
 
 def run_trial(directory, overrides, duration_s=1500):
@@ -37,15 +39,21 @@ def get_f2_result(run_directory):
     return verify_run(run_directory).get_check("F2").result
 
 
-def test_relay_contributes_although_no_step_fits_in_a_wake(tmp_path):
-    _, *manifests = RunRecords(Run(run_trial(tmp_path, BRIEF_SLEEPS))).manifests.values()
+@pytest.mark.parametrize("settings", [BRIEF_SLEEPS, LONGER_SLEEPS])
+def test_relay_contributes_although_no_step_fits_in_a_wake(tmp_path, settings):
+    _, *manifests = RunRecords(Run(run_trial(tmp_path, settings))).manifests.values()
     assert sum(0 in item.relays for item in manifests) > 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log needs a step in one wake")
 def test_idle_relay_violates_f2_although_no_step_fits_in_a_wake(tmp_path, monkeypatch):
     set_relay_0_selection(monkeypatch, [])
     assert get_f2_result(run_trial(tmp_path, BRIEF_SLEEPS)) == "violated"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log ignores a step's phase")
+def test_idle_relay_violates_f2_if_a_step_completes_only_from_some_phases(tmp_path, monkeypatch):
+    set_relay_0_selection(monkeypatch, [])
+    assert get_f2_result(run_trial(tmp_path, LONGER_SLEEPS)) == "violated"
 
 
 def test_relay_that_invites_only_its_slowest_sensor_violates_f2(tmp_path, monkeypatch):

@@ -33,6 +33,7 @@ class _Spans(NamedTuple):
     first_step_us: Integers
     required_us: Integers
     training_us: Integers
+    slack_us: Integers
 
     def select_rows(self, rows: Integers | NDArray[np.bool_]) -> "_Spans":
         return _Spans(*(column[rows] for column in self))
@@ -160,6 +161,18 @@ class AvailabilityRecorder:
             return spans
         period_us, awake_us = traits.duty_period_us[spans.sensor], traits.awake_us[spans.sensor]
         first_us, can_sleep = np.maximum(spans.start_us, start_us), awake_us < period_us
+        # If no step fits in a wake, one still completes if its timeout outlasts the sleeps.
+        sleep_us, wake_us = period_us - awake_us, np.maximum(awake_us, 1)
+        is_bridged = can_sleep & (awake_us <= spans.first_step_us)
+        is_bridged &= (spans.first_step_us // wake_us + 1.0) * sleep_us <= spans.slack_us
+        if is_bridged.any():
+            can_sleep &= ~is_bridged
+            sleep_us *= is_bridged
+            spans = spans._replace(
+                association_us=spans.association_us + sleep_us,
+                required_us=spans.required_us + (spans.required_us // wake_us + 1) * sleep_us,
+                training_us=spans.training_us + (spans.training_us // wake_us + 1) * sleep_us,
+            )
         # A relay invites a sensor when it wakes, so one step's time suffices for a brief wake.
         is_brief = can_sleep & (awake_us <= spans.association_us + spans.required_us)
         spans = spans._replace(

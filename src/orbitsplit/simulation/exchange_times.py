@@ -6,6 +6,7 @@ import numpy as np
 
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.fleet.moves import Integers
+from orbitsplit.protocol.timing import STEP_TIMEOUT_FACTOR
 from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
 from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.world import World
@@ -23,6 +24,7 @@ class TrainingTimes(NamedTuple):
     first_step_us: Integers
     required_us: Integers  # for which the sensor must stay usable, or UNUSABLE_US
     training_us: Integers  # of all steps
+    slack_us: Integers  # by which its first step can be delayed before it times out
 
 
 def compute_mean_loss_us(transmission_us: _Value, loss_fraction: _Value, timeout_us: int) -> _Value:
@@ -70,7 +72,9 @@ def compute_training_times(
     gradient_us = compute_message_us(to_microseconds(phase.learner.relay_step_s), sizes.gradient)
     first_us = compute_message_us(0, sizes.invitation) + activations_us
     timeout_s = phase.scenario.round.step_timeout_s
-    timeout_us = round_up(to_microseconds(timeout_s), slot_us) if timeout_s else np.inf
+    timeout_us: float | FloatArray = (
+        round_up(to_microseconds(timeout_s), slot_us) if timeout_s else np.inf
+    )
     middle_us = np.minimum(gradient_us + activations_us, timeout_us)
     last_us = np.minimum(gradient_us + compute_message_us(0, sizes.front_weights), timeout_us)
     lossless_us = compute_message_us(0, sizes.invitation, has_loss=False)
@@ -88,9 +92,12 @@ def compute_training_times(
         first_us + (REQUIRED_EXCHANGE_COUNT - 1) * middle_us,
         training_us,
     )
+    if not timeout_s:  # The default follows the planned rate, so a slowed link has no slack.
+        timeout_us = lossless_us * STEP_TIMEOUT_FACTOR * (rate_factor == 1)
     return TrainingTimes(
         2 * (latency_us // slot_us + 1) * slot_us,
         np.minimum(first_us, UNUSABLE_US).astype(np.int64),
         np.minimum(required_us, UNUSABLE_US).astype(np.int64),
         np.minimum(training_us, UNUSABLE_US).astype(np.int64),
+        np.maximum(timeout_us - first_us, 0).astype(np.int64),
     )
