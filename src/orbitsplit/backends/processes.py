@@ -43,6 +43,13 @@ def become_subreaper() -> None:
     _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
 
 
+def get_cpu_clock(pid: int) -> int:
+    """Return the id of the clock of the CPU time of `pid`, for `time.clock_gettime`."""
+    if error_number := _libc.clock_getcpuclockid(pid, ctypes.byref(clock := ctypes.c_int())):
+        raise OSError(error_number, f"clock_getcpuclockid({pid}): {os.strerror(error_number)}")
+    return clock.value
+
+
 def _set_process_option(option: int, value: int) -> None:
     if _libc.prctl(option, ctypes.c_ulong(value), 0, 0, 0) != 0:
         raise _create_libc_error(f"prctl({option}, {value})")

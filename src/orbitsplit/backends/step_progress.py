@@ -9,6 +9,8 @@ import os
 import time
 from collections.abc import Hashable
 
+from orbitsplit.records.memory_files import create_memory_file
+
 ENTRY_COUNT = 2048  # `ulimit -f` applies to the table's file too.
 STANDING_HOSTS_GROUP = 0
 
@@ -28,8 +30,6 @@ class StepTimes:
 
 
 def create_table_file() -> int:
-    from orbitsplit.records.shared_blobs import create_memory_file
-
     descriptor = create_memory_file("step-times")
     os.ftruncate(descriptor, 8 * ENTRY_COUNT)
     return descriptor

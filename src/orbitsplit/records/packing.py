@@ -104,18 +104,16 @@ def unpack_words(data: bytes | memoryview) -> bytes:
 def _pack_short_words(words: np.ndarray) -> bytes | None:
     """Return None unless nearly all of `words` fit int16."""
     narrow = words.astype("<i2")
-    is_wide = narrow != words
-    if np.count_nonzero(is_wide) >= len(words) // 8:
+    wide_indices = (narrow != words).nonzero()[0]
+    if len(wide_indices) >= len(words) // 8:
         return None
-    wide_indices, mask = np.flatnonzero(is_wide), narrow != 0
-    is_sparse = np.count_nonzero(mask) < len(words) * MAX_SPARSE_DENSITY
-    parts = (
-        np.packbits(mask if is_sparse else mask[:0]),
-        narrow.compress(mask) if is_sparse else narrow,  # faster than narrow[mask]
-        wide_indices.astype("<u4"),
-        words[wide_indices],
-    )
-    return _PACKED + msgspec.msgpack.encode((len(words), *(part.data for part in parts)))
+    mask, values = b"", narrow
+    if np.count_nonzero(narrow) < len(words) * MAX_SPARSE_DENSITY:
+        is_nonzero = narrow != 0
+        mask = np.packbits(is_nonzero).tobytes()
+        values = narrow.compress(is_nonzero)  # faster than narrow[is_nonzero]
+    wide_parts = wide_indices.astype("<u4").data, words[wide_indices].data
+    return _PACKED + msgspec.msgpack.encode((len(words), mask, values.data, *wide_parts))
 
 
 def _narrow_values(values: np.ndarray) -> memoryview | None:

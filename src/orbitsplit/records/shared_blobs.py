@@ -6,7 +6,6 @@ The kernel frees the file with its last descriptor, so a killed process leaks no
 See journal/large-models.md.
 """
 
-import ctypes
 import fcntl
 import functools
 import itertools
@@ -19,15 +18,14 @@ from typing import cast
 
 import numpy as np
 
+from orbitsplit.records.memory_files import create_memory_file
 from orbitsplit.records.partial_versions import Buffer, hash_blob
 
 MIN_SHARED_BYTE_COUNT = 1 << 20
 _DESCRIPTORS_PER_FILE = 2  # `mmap` keeps a duplicate
 _DESCRIPTOR_LIMIT_DIVISOR = 4  # The other descriptors are for sockets, disks and logs.
-# Linux's values, which conda's Pythons lack
-_MFD_CLOEXEC, _MFD_ALLOW_SEALING, _F_ADD_SEALS = 1, 2, 1033
+_F_ADD_SEALS = 1033  # Linux's value, which conda's Pythons lack
 _SEALS = 2 | 4 | 8  # F_SEAL_SHRINK, F_SEAL_GROW and F_SEAL_WRITE
-_libc = ctypes.CDLL(None, use_errno=True)
 
 
 class BlobFile(mmap.mmap):
@@ -42,15 +40,6 @@ class BlobFile(mmap.mmap):
 
 
 _open_files = weakref.WeakValueDictionary[int, BlobFile]()  # by inode
-
-
-def create_memory_file(name: str) -> int:
-    """Return the descriptor of an empty file in memory. conda's Pythons lack `os.memfd_create`."""
-    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
-    if descriptor < 0:
-        error_number = ctypes.get_errno()
-        raise OSError(error_number, f"memfd_create({name!r}): {os.strerror(error_number)}")
-    return descriptor
 
 
 def create_blob(data: Buffer) -> bytes:

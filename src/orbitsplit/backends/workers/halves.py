@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from orbitsplit.backends.forking import fork_child, send_descriptors
+from orbitsplit.backends.processes import get_cpu_clock
 from orbitsplit.backends.step_progress import record_step
 from orbitsplit.backends.transport import Poller
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult, decode_request
@@ -23,10 +24,12 @@ from orbitsplit.learning.training.rounds import (
     iterate_fronts,
     measure_memory,
 )
-from orbitsplit.records.shared_blobs import compute_digest, create_blob, create_memory_file
+from orbitsplit.records.memory_files import create_memory_file
+from orbitsplit.records.shared_blobs import compute_digest, create_blob
 
 LearnerSource = Callable[[int, int], Learner]  # takes the job and the base version
-_TURN = struct.Struct("<dQQ")  # the sender's CPU time, and the lengths of its message and content
+_EMPTY_TURN, _FILLED_TURN = b"\0", b"\1"  # the first byte of a turn
+_LENGTHS = struct.Struct("<QQ")  # of a filled turn's message and content
 _encode_request = msgspec.msgpack.Encoder().encode
 
 
@@ -77,8 +80,8 @@ class SplitHalves(JoinedHalves):
     def __init__(self, get_learner: LearnerSource, poller: Poller) -> None:
         super().__init__(get_learner)
         self._descriptor = create_memory_file("activations")
-        self._child_cpu_time_s = 0.0
-        self._stream = fork_child(self._serve_fronts)[1]
+        child_pid, self._stream = fork_child(self._serve_fronts)
+        self._child_clock = get_cpu_clock(child_pid)
         (child_reader, writer), (reader, child_writer) = os.pipe(), os.pipe()
         send_descriptors(self._stream, b"\0", [child_reader, child_writer])
         os.close(child_reader)
@@ -88,11 +91,11 @@ class SplitHalves(JoinedHalves):
 
     def _compute_update(self, request: RoundRequest, file: bytes) -> Update:
         learner, memory, buffers = self._open_round(request)
-        fronts = _record_steps(self._iterate_remote_fronts(request, memory))
+        fronts = self._iterate_remote_fronts(request, memory)
         return compute_round(learner, file, request.plan, buffers, fronts)
 
     def _read_cpu_time(self) -> float:
-        return time.process_time() + self._child_cpu_time_s
+        return time.process_time() + time.clock_gettime(self._child_clock)
 
     def _open_round(self, request: RoundRequest) -> tuple[Learner, memoryview, SensorBuffers]:
         learner, plan = self._get_learner(request.job, request.plan.base_version), request.plan
@@ -111,8 +114,7 @@ class SplitHalves(JoinedHalves):
         pipes, message = self._pipes, _encode_request(request)
         while True:
             try:
-                pipes.send_turn(0.0, message, copied)
-                self._child_cpu_time_s, failure, content = pipes.receive_turn()
+                failure, content = pipes.exchange_turns(message, copied)
             except OSError:
                 os._exit(1)
             if failure:
@@ -120,14 +122,15 @@ class SplitHalves(JoinedHalves):
             if content:
                 copied[:] = content
             message = b""
+            record_step()
             yield
 
     def _serve_fronts(self, stream: socket.socket) -> None:
         copied, fronts = memoryview(b""), iter([None])
         pipes = _Pipes(*socket.recv_fds(stream, 1, 2)[1])
         with contextlib.suppress(ConnectionError):
+            message, content = pipes.receive_turn()
             while True:
-                _, message, content = pipes.receive_turn()
                 failure = b""
                 try:
                     if message:
@@ -141,24 +144,33 @@ class SplitHalves(JoinedHalves):
                     failure = msgspec.msgpack.encode(
                         (describe_failure(error), is_caused_by_full_disk(error))
                     )
-                pipes.send_turn(time.process_time(), failure, copied)
+                message, content = pipes.exchange_turns(failure, copied)
 
 
 class _Pipes:
     """Passes the turn between the halves. A socket would also wake its writer at every read."""
 
     def __init__(self, read_descriptor: int, write_descriptor: int) -> None:
+        self._read_descriptor, self._write_descriptor = read_descriptor, write_descriptor
         self._reader = os.fdopen(read_descriptor, "rb")
         self._writer = os.fdopen(write_descriptor, "wb")
 
-    def send_turn(self, cpu_time_s: float, message: bytes, content: memoryview) -> None:
-        self._writer.write(_TURN.pack(cpu_time_s, len(message), len(content)) + message)
-        self._writer.write(content)
-        self._writer.flush()
+    def exchange_turns(self, message: bytes, content: memoryview) -> tuple[bytes, bytes]:
+        """Send a turn, and return the next one. Most are empty, and bypass the buffered streams."""
+        if message or content:
+            self._writer.write(_FILLED_TURN + _LENGTHS.pack(len(message), len(content)) + message)
+            self._writer.write(content)
+            self._writer.flush()
+        else:
+            os.write(self._write_descriptor, _EMPTY_TURN)
+        return self.receive_turn()
 
-    def receive_turn(self) -> tuple[float, bytes, bytes]:
-        cpu_time_s, message_length, content_length = _TURN.unpack(self._read_exactly(_TURN.size))
-        return cpu_time_s, self._read_exactly(message_length), self._read_exactly(content_length)
+    def receive_turn(self) -> tuple[bytes, bytes]:
+        """Return its message and content. `_reader` holds no bytes, since the halves alternate."""
+        if os.read(self._read_descriptor, 1) == _EMPTY_TURN:
+            return b"", b""
+        message_length, content_length = _LENGTHS.unpack(self._read_exactly(_LENGTHS.size))
+        return self._read_exactly(message_length), self._read_exactly(content_length)
 
     def _read_exactly(self, byte_count: int) -> bytes:
         if len(data := self._reader.read(byte_count)) < byte_count:

@@ -159,6 +159,9 @@ class FusedFronts:
     ) -> None:
         self._chain, self._images, self._labels = chain, images, labels
         self._batch_size, self._header_byte_count = batch_size, header_byte_count
+        self._settings = (
+            None if isinstance(images, ClipArray) else self._create_settings(images, labels)
+        )
 
     def start_fronts(self, starts: list[FrontStart]) -> list[Any]:
         """Return a front for each of `starts`, whose weights its buffer holds.
@@ -170,17 +173,19 @@ class FusedFronts:
         return [front for front, _ in pairs]
 
     def _create_front(self, start: FrontStart) -> Any:
-        images, labels, rows = self._images, self._labels, start.clip_indices
-        if isinstance(images, ClipArray):  # Only the clips that the sensor draws are converted.
+        images, rows, settings = self._images, start.clip_indices, self._settings
+        if settings is None:  # Only the clips that the sensor draws are converted.
             # The sampler permutes positions, whatever indices they hold.
             positions, rows = np.arange(len(rows)), np.zeros(len(rows), np.int64)
             if 0 < (draw_count := (start.step_count or 0) * self._batch_size) < len(positions):
                 positions = BatchSampler(positions, start.seed).draw_batch(draw_count)
             rows[positions], indices = np.arange(len(positions)), start.clip_indices[positions]
-            images, labels = images[indices], labels[indices]
+            settings = self._create_settings(images[indices], self._labels[indices])
+        return native.create_front(settings, rows.astype("i4", copy=False).tobytes(), start.seed)
+
+    def _create_settings(self, images: FloatArray, labels: Array) -> tuple[Any, ...]:
         data = view_bytes(images), view_bytes(labels.view("u1")), len(labels), labels.itemsize
-        settings = self._chain, *data, self._batch_size, self._header_byte_count
-        return native.create_front(settings, rows.astype("i4").tobytes(), start.seed)
+        return self._chain, *data, self._batch_size, self._header_byte_count
 
     @staticmethod
     def step_fronts(pairs: list[tuple[Any, memoryview]], is_last: bool) -> None:

@@ -151,8 +151,11 @@ class RelayRound:
             if learner.back_plan
             else learner.start_back(version_file, seed, plan)
         )
-        for buffer in buffers.values():
+        self._activations, self._labels = dict[int, memoryview](), dict[int, memoryview]()
+        for sensor, buffer in buffers.items():
             buffer[layout.invitation] = self._session.invitation
+            self._activations[sensor] = buffer[layout.activations]
+            self._labels[sensor] = buffer[layout.labels]
 
     def step_back(self, sensors: list[int], returned: Iterable[int] = ()) -> None:
         """Step on the activations of `sensors`, and replace them by their gradients.
@@ -162,13 +165,13 @@ class RelayRound:
         layout, buffers = self._layout, self._buffers
         if isinstance(self._session, FusedBack):
             self._session.step_in_place(
-                [buffers[sensor][layout.activations] for sensor in sensors],
-                b"".join([buffers[sensor][layout.labels] for sensor in sensors]),
+                list(map(self._activations.__getitem__, sensors)),
+                b"".join(map(self._labels.__getitem__, sensors)),
             )
             return
         self._clip_last_step([*sensors, *returned])
         batches = [
-            (sensor, buffers[sensor][layout.activations], buffers[sensor][layout.labels].tobytes())
+            (sensor, self._activations[sensor], self._labels[sensor].tobytes())
             for sensor in sensors
         ]
         gradients = self._session.step(batches)
