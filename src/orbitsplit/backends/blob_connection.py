@@ -66,6 +66,10 @@ class _DescriptorStream:
             self.unsent_files.popleft()
         return count
 
+    def recv(self, byte_count: int) -> bytes:
+        buffer = memoryview(bytearray(byte_count))
+        return bytes(buffer[: self.recv_into(buffer)])
+
     def recv_into(self, buffer: memoryview) -> int:
         count, messages, result_flags, _ = self._stream.recvmsg_into(
             [buffer], _ANCILLARY_BYTE_COUNT, socket.MSG_CMSG_CLOEXEC

@@ -25,7 +25,7 @@ from orbitsplit.errors import HostsLostError, JobError, describe_failure, is_cau
 from orbitsplit.simulation.storage import DiskLostError
 
 RESERVED_DESCRIPTOR_COUNT = 40
-JOBS_PER_COLLECTION = 4
+JOBS_PER_COLLECTION = 8
 COLLECTION_THRESHOLD = 20_000  # new objects; a running job creates hardly any cycles
 # Reading the CPU time is a system call, so one job is charged for this many turns of all jobs.
 TURNS_PER_CPU_SAMPLE = 7

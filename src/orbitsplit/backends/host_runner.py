@@ -31,7 +31,7 @@ from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 SATELLITES_PER_TRIM_ROUND = 32
-SHARED_TRIM_INTERVAL_S = 3.0  # of wall time. A standing host's other jobs soon reuse the memory.
+SHARED_TRIM_INTERVAL_S = 10.0  # of wall time. A standing host's other jobs soon reuse the memory.
 _NO_SLOT = SlotResult([], [], [])
 
 

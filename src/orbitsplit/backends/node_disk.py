@@ -38,6 +38,7 @@ from orbitsplit.records.packing import PackedValue, pack_value
 from orbitsplit.records.shared_blobs import create_weak_reference
 from orbitsplit.records.sync_queue import Sync, get_sync_queue
 from orbitsplit.simulation.storage import DiskLostError
+from orbitsplit.threads import map_in_threads
 
 MIN_RECLAIMED_BYTES = 64 * 1024  # A smaller gain is not worth the syncs of a compaction.
 MIN_RECLAIMED_FRACTION = 1 / 16  # Nor is a long job's archive rewritten for a few deleted values.
@@ -325,18 +326,26 @@ def read_snapshot(path: Path) -> dict[str, bytes]:
 
 
 def compact_disks(nodes_directory: Path) -> None:
-    """Compact the disks that no process has open. A damaged one stays as it is, for `verify`."""
-    for path in nodes_directory.glob(f"*/{DISK_FILE}"):
-        with contextlib.suppress(DiskLostError, JobError, OSError):  # Only space is at stake.
-            with open_disk_file(path) as reader:
-                if reader.is_damaged:  # `NodeDisk` would empty a file without a valid root.
-                    continue
-            disk = NodeDisk(path.parent)
-            try:
-                if disk.has_reclaimable_space() and all(map(disk.has_value, reader.keys)):
-                    disk.compact()
-            finally:
-                disk.release_descriptors()
+    """Compact the disks that no process has open. A damaged one stays as it is, for `verify`.
+
+    Freeing blocks waits for the device, so threads overlap those waits.
+    """
+    map_in_threads(_compact_file, list(nodes_directory.glob(f"*/{DISK_FILE}")))
+
+
+def _compact_file(path: Path) -> None:
+    with contextlib.suppress(DiskLostError, JobError, OSError):  # Only space is at stake.
+        if path.stat().st_size < MIN_RECLAIMED_BYTES:
+            return
+        with open_disk_file(path) as reader:
+            if reader.is_damaged:  # `NodeDisk` would empty a file without a valid root.
+                return
+        disk = NodeDisk(path.parent)
+        try:
+            if disk.has_reclaimable_space() and all(map(disk.has_value, reader.keys)):
+                disk.compact()
+        finally:
+            disk.release_descriptors()
 
 
 def erase_disk(directory: Path) -> None:

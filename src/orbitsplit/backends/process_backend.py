@@ -97,12 +97,12 @@ class ProcessBackend:
             if isinstance(command, control.InstallRecord)
             for member in command.write.record.members
         }
-        for host, connection in self._connections.items():
+        for host in self._list_recipients(commands):
             self._awaited[host] = None
-            connection.send_frame(
+            self._connections[host].send_frame(
                 frames.CommandBatch(time_us, commands if host in installed_hosts else shared)
             )
-        self._collect_reports()
+        self._collect_reports(self._defers_reading)
 
     def kill_processes(self, time_us: int, nodes: Collection[int]) -> None:
         placement = self._placement
@@ -143,6 +143,13 @@ class ProcessBackend:
         for connection in self._connections.values():
             connection.close()
         self._connections.clear()
+
+    def _list_recipients(self, commands: list[Command]) -> Iterable[int]:
+        match commands:
+            case [control.ConfirmCopies(nodes)]:  # It changes no other host's conditions.
+                hosts = map(self._placement.node_hosts.get, control.unpack_nodes(nodes))
+                return sorted(self._connections.keys() & hosts)
+        return self._connections
 
     def _kill_standing_hosts(self, hosts: list[int]) -> None:
         for start in range(0, len(hosts), MAX_CONCURRENT_KILL_COUNT):

@@ -3,7 +3,6 @@
 import contextlib
 import io
 import itertools
-import mmap
 import select
 import socket
 import struct
@@ -23,6 +22,7 @@ MAX_VECTOR_COUNT = 512
 MAX_FRAME_BYTES = 1 << 32
 _PREFIX = struct.Struct("<QQ")  # the lengths of the header and of the payload
 _PADDING = bytes(ALIGNMENT)
+_PREFIX_BYTE_COUNT, _EPOLLOUT = _PREFIX.size, select.EPOLLOUT
 _NO_PAYLOAD = memoryview(b"")
 _encode_into = msgspec.msgpack.Encoder().encode_into
 
@@ -40,12 +40,12 @@ def align_length(length: int) -> int:
 
 def _encode_frame(frame: bytearray, header: object, buffers: Sequence[Buffer]) -> None:
     """Replace the content of `frame`, whose memory is reused."""
-    _encode_into(header, frame, _PREFIX.size)
+    _encode_into(header, frame, _PREFIX_BYTE_COUNT)
     header_end = len(frame)
     for buffer in buffers:
         frame += _PADDING[: -len(frame) % ALIGNMENT]
         frame += buffer
-    _PREFIX.pack_into(frame, 0, header_end - _PREFIX.size, len(frame) - header_end)
+    _PREFIX.pack_into(frame, 0, header_end - _PREFIX_BYTE_COUNT, len(frame) - header_end)
 
 
 def encode_header_frame(header: object) -> bytearray:
@@ -96,9 +96,7 @@ class Poller:
         self.shares_blobs = shares_blobs
         self.epoll = select.epoll()
         self._handlers: dict[int, Callable[[int], None]] = {}
-        # Its connections share these, so that they stay in the CPU's cache.
-        self.send_buffer = bytearray()
-        self.read_buffers: list[memoryview] = []
+        self.send_buffer = bytearray()  # Its connections share it, so that it stays in the cache.
 
     def add_descriptor(
         self, descriptor: int, handler: Callable[[int], None], flags: int = 0
@@ -116,8 +114,8 @@ class Poller:
 
     def dispatch_events(self, timeout_s: float | None) -> None:
         for descriptor, mask in self.epoll.poll(timeout_s, 64):
-            if handler := self._handlers.get(descriptor):
-                handler(mask)
+            if descriptor in self._handlers:
+                self._handlers[descriptor](mask)
 
 
 class DeferredPoller(Poller):
@@ -125,7 +123,6 @@ class DeferredPoller(Poller):
 
     def __init__(self, parent: Poller) -> None:
         super().__init__(parent.shares_blobs)
-        self.read_buffers = parent.read_buffers
         self._parent = parent
         self._is_requested = True
         parent.add_descriptor(self.epoll.fileno(), self._handle_wakeup, select.EPOLLONESHOT)
@@ -167,7 +164,7 @@ class Connection:
         """A large read-only buffer is sent without a copy, so its memory must not change."""
         if self.is_closed:
             return
-        is_large = len(buffers) == 1 and len(buffers[0]) >= MIN_UNCOPIED_BYTES
+        is_large = buffers and len(buffers) == 1 and len(buffers[0]) >= MIN_UNCOPIED_BYTES
         if is_large and memoryview(buffers[0]).readonly:
             _encode_frame(start := bytearray(), header, [b""])
             header_length, padding_length = _PREFIX.unpack_from(start)
@@ -233,7 +230,7 @@ class Connection:
             self._stream.close()
 
     def _handle_events(self, mask: int) -> None:
-        if mask & select.EPOLLOUT:
+        if mask & _EPOLLOUT:
             self._write_backlog()
             if not self.backlog:
                 self._poller.epoll.modify(self._stream, select.EPOLLIN)
@@ -269,41 +266,34 @@ class Connection:
         """Read what has arrived. Return False at the end of the stream."""
         if self._partial:
             return self._read_partial(self._partial)
-        buffers = self._poller.read_buffers  # a handler may read from another connection
-        buffer = (
-            buffers.pop() if buffers else memoryview(mmap.mmap(-1, READ_BYTES, mmap.MAP_PRIVATE))
-        )
         try:
-            if count := self._receive_bytes(buffer):
-                self._parse_frames(buffer[:count])
-        finally:
-            buffers.append(buffer)
-        if count == READ_BYTES and self._partial and not self.is_closed:
-            return self._read_partial(self._partial)
-        return count != 0
-
-    def _receive_bytes(self, buffer: memoryview) -> int | None:
-        """Return their number: None if none has arrived, and 0 if the stream has ended or failed."""
-        try:
-            return self._stream.recv_into(buffer)
+            data = self._stream.recv(READ_BYTES)
         except BlockingIOError:
-            return None
+            return True
         except OSError:
-            return 0
+            return False
+        self._parse_frames(data)
+        if self._partial and len(data) == READ_BYTES and not self.is_closed:
+            return self._read_partial(self._partial)
+        return data != b""
 
     def _read_partial(self, partial: io.BytesIO) -> bool:
         with partial.getbuffer() as view, view[partial.tell() :] as rest:
-            if (count := self._receive_bytes(rest)) is None:
+            try:
+                count = self._stream.recv_into(rest)
+            except BlockingIOError:
                 return True
+            except OSError:
+                return False
             is_complete = count == len(rest)
         partial.seek(count, io.SEEK_CUR)
         if is_complete:
-            data, header = memoryview(partial.getvalue()), self._partial_header  # not a copy
+            data, header = partial.getvalue(), self._partial_header  # not a copy
             self._partial = self._partial_header = None
             if header is None:
                 self._parse_frames(data)
             else:
-                self._handle_frame(header, data)
+                self._handle_frame(header, memoryview(data))
         return count > 0
 
     def _start_partial(self, start: memoryview, byte_count: int) -> None:
@@ -312,24 +302,26 @@ class Connection:
         self._partial = io.BytesIO(bytes(byte_count))
         self._partial.write(start)
 
-    def _parse_frames(self, data: memoryview) -> None:
-        """A handler may keep a frame's payload, which views a whole `bytes`, but not its header."""
-        while data and not self.is_closed:
-            if len(data) < _PREFIX.size:
-                self._start_partial(data, _PREFIX.size)
+    def _parse_frames(self, data: bytes) -> None:
+        """A handler may keep a frame's payload, which views a whole `bytes`."""
+        view, start, length = memoryview(data), 0, len(data)
+        while start < length and not self.is_closed:
+            if (header_start := start + _PREFIX_BYTE_COUNT) > length:
+                self._start_partial(view[start:], _PREFIX_BYTE_COUNT)
                 return
-            header_length, payload_length = _PREFIX.unpack_from(data)
-            header_end = _PREFIX.size + header_length
+            header_length, payload_length = _PREFIX.unpack_from(data, start)
+            payload_start = header_end = header_start + header_length
             end = header_end + payload_length
-            payload_start = min(align_length(header_end), end) if payload_length else end
-            if payload_start > len(data):
-                self._start_partial(data, payload_start)
+            if payload_length:
+                payload_start = min(start + align_length(header_end - start), end)
+            if payload_start > length:
+                self._start_partial(view[start:], payload_start - start)
                 return
-            header = data[_PREFIX.size : header_end]
-            if end > len(data):
-                self._partial_header = memoryview(bytes(header))
-                self._start_partial(data[payload_start:], end - payload_start)
+            header = view[header_start:header_end]
+            if end > length:
+                self._partial_header = header
+                self._start_partial(view[payload_start:], end - payload_start)
                 return
-            payload = memoryview(bytes(data[payload_start:end])) if payload_length else _NO_PAYLOAD
+            payload = memoryview(data[payload_start:end]) if payload_length else _NO_PAYLOAD
             self._handle_frame(header, payload)
-            data = data[end:]
+            start = end

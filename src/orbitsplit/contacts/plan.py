@@ -188,15 +188,17 @@ class ContactPlan:
     ) -> Contact | None:
         """Return the ground contact that is open at `time_us`, as `extend_to_pass` extends it."""
         row = self.get_contact(source, destination, time_us)
-        return row and self.extend_to_pass(row, time_us, byte_count)
+        if row is None or self._table is None:  # Only a plan file divides a pass into rows.
+            return row
+        return self.extend_to_pass(row, time_us, byte_count)
 
     def extend_to_pass(self, row: Contact, time_us: int, byte_count: int) -> Contact:
         """Return the ground contact `row`, which is open at `time_us`, joined with adjacent rows.
 
         `kbit_s` is the mean from `time_us` until `byte_count` bytes have crossed or the pass ends.
         """
-        joined = self.find_joined_pass(row.source, row.destination, time_us)
-        if joined is None:
+        joined = self._table and self.find_joined_pass(row.source, row.destination, time_us)
+        if not joined:
             return row
         kbit_s = self._compute_mean_kbit_s(row, time_us, byte_count)
         return Contact(

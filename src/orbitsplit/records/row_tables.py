@@ -1,5 +1,6 @@
 """Holds a job's rows in memory: the frequent types as columns, which are a tenth of their objects."""
 
+import functools
 import itertools
 import struct
 from collections import defaultdict
@@ -154,6 +155,11 @@ class _ListColumn(_Column):
         return [items[start:end].tolist() for start, end in bounds]
 
 
+@functools.cache
+def _list_fields(row_type: type[Row]) -> tuple[msgspec.structs.FieldInfo, ...]:
+    return msgspec.structs.fields(row_type)
+
+
 def _create_column(field: msgspec.structs.FieldInfo) -> _Column:
     if field.type is int:
         return _Column(is_narrowed=not field.name.endswith("_us"))
@@ -167,8 +173,7 @@ class RowTable(Generic[RowType]):
 
     def __init__(self, row_type: type[RowType], rows: Sequence[RowType] = ()) -> None:
         self._row_type, self._row_count = row_type, 0
-        fields = msgspec.structs.fields(row_type)
-        self._columns = {field.name: _create_column(field) for field in fields}
+        self._columns = {field.name: _create_column(field) for field in _list_fields(row_type)}
         self.append_rows(rows)
 
     def __len__(self) -> int:

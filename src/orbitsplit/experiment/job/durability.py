@@ -164,7 +164,9 @@ class LogSyncer:
         )
         _write_watermark(self._directory, self._watermark)
         now_s = time.monotonic()
-        self._due_s = now_s + max(MIN_SYNC_INTERVAL_S, SYNC_INTERVAL_FACTOR * (now_s - started_s))
+        # A sweep's jobs start together, and would leave the cores idle if all synced at once.
+        interval_s = MIN_SYNC_INTERVAL_S * (1 - os.getpid() % 16 / 50)
+        self._due_s = now_s + max(interval_s, SYNC_INTERVAL_FACTOR * (now_s - started_s))
 
 
 def mark_logs_synced(
