@@ -126,5 +126,5 @@ def test_new_group_is_connected_to_the_old_one(tmp_path):
         old, new = (set(schedule.list_members(time_us - age_us)) for age_us in (1, 0))
         change_count += old != new
         connected = set(plan.find_components(time_us + WINDOW_S * SECOND_US // 4)[0])
-        assert len(new & connected) >= 4 and new - old <= connected and len(old & connected) >= 3
+        assert new | old <= connected
     assert change_count >= 4

@@ -26,6 +26,7 @@ from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.records.files import write_atomically
 from orbitsplit.units import NEVER_US, SECOND_US
 
+CACHE_FORMAT_VERSION = 1  # Increase it when the choice of a group changes.
 GROUP_SIZE, QUORUM_SIZE = 5, 3
 STEPS_PER_PASS_WINDOW = 8
 MAX_STEP_US = 75 * SECOND_US
@@ -37,6 +38,8 @@ REVIEW_STEP_COUNT = 4
 PART_VALUES = np.array([0, 0, 0, 0.8, 0.9, 1])
 STEP_WEIGHTS = np.exp(-4 * np.arange(LOOKAHEAD_STEP_COUNT) / LOOKAHEAD_STEP_COUNT)
 STEP_WEIGHTS /= STEP_WEIGHTS.sum()
+# A group that is whole for the first count, and has a quorum for the second, precedes any other.
+WHOLE_STEP_COUNT, QUORUM_STEP_COUNT = 12, 48
 MOVE_COST = 0.01  # of each new member, which must copy the archive
 MAX_ANCHOR_COUNT, MAX_NEWCOMER_COUNT = 24, 8  # bound the candidates of a review
 # Rounding differs between machines in the last bit, and must not decide between two groups.
@@ -111,7 +114,7 @@ class CoreSchedule:
 
     def _get_path(self, index: int) -> Path | None:
         directory = self._blocks.directory
-        return directory and directory / f"core-{self.step_us}-{index}.bin"
+        return directory and directory / f"core-{CACHE_FORMAT_VERSION}-{self.step_us}-{index}.bin"
 
     def _load_period(self, index: int) -> bool:
         if index not in self._packed_periods and (path := self._get_path(index)):
@@ -174,7 +177,7 @@ def choose_group(labels: IntArray, group: IntArray | None) -> IntArray:
     if group is None:
         pool, group = np.arange(labels.shape[1]), np.empty(0, np.int64)
     else:
-        if _score_groups(labels, group[None])[0] >= 1 - MOVE_COST:
+        if _score_groups(labels, group[None])[0] >= 2 - MOVE_COST:
             return group
         pool = np.flatnonzero(_mark_quorum_side(labels[:REVIEW_STEP_COUNT], group).all(axis=0))
     candidates = np.array(
@@ -190,33 +193,39 @@ def choose_group(labels: IntArray, group: IntArray | None) -> IntArray:
 
 
 def _iterate_candidates(labels: IntArray, group: IntArray, pool: IntArray) -> Iterator[IntArray]:
-    """Yield `group`, some satellites with their closest partners, and `group` with one replacement."""
+    """Yield `group`, `group` with one replacement, and some satellites with their closest partners."""
     usable, newcomers = np.union1d(pool, group), np.setdiff1d(pool, group)
 
-    def rank_satellites(is_together: Mask, satellites: IntArray) -> IntArray:
-        shares = (STEP_WEIGHTS @ is_together[:, satellites]).round(SCORE_DIGIT_COUNT)
+    def rank_satellites(is_together: Mask, satellites: IntArray, prefers_near: bool) -> IntArray:
+        is_together = is_together[:, satellites]
+        shares = (STEP_WEIGHTS @ is_together).round(SCORE_DIGIT_COUNT)
+        shares += prefers_near * is_together[:WHOLE_STEP_COUNT].all(axis=0)
         ranked: IntArray = satellites[np.lexsort((~np.isin(satellites, group), -shares))]
         return ranked
 
     if len(group):
         yield group
-        best = rank_satellites(_mark_quorum_side(labels, group), newcomers)[:MAX_NEWCOMER_COUNT]
-        for newcomer in best:
+        ranked = rank_satellites(_mark_quorum_side(labels, group), newcomers, prefers_near=True)
+        for newcomer in ranked[:MAX_NEWCOMER_COUNT]:
             for index in range(GROUP_SIZE):
                 yield np.append(np.delete(group, index), newcomer)
     # The first group has no pool to be confined to, so each satellite is an anchor.
     for anchor in pool[:: len(pool) // MAX_ANCHOR_COUNT + 1 if len(group) else 1]:
-        yield rank_satellites(labels == labels[:, anchor, None], usable)[:GROUP_SIZE]
+        is_together = labels == labels[:, anchor, None]
+        for prefers_near in (True, False):
+            yield rank_satellites(is_together, usable, prefers_near)[:GROUP_SIZE]
 
 
 def _score_groups(labels: IntArray, groups: IntArray) -> FloatArray:
+    """Return the weighted value of the steps, plus 1 for a group that would survive two losses now."""
     ordered = np.sort(labels[:, groups], axis=2)
     sizes = np.zeros(ordered.shape[:2], np.int64)
     for size in range(QUORUM_SIZE, GROUP_SIZE + 1):
-        sizes[(ordered[..., size - 1 :] == ordered[..., : GROUP_SIZE + 1 - size]).any(axis=2)] = (
-            size
-        )
-    scores: FloatArray = (STEP_WEIGHTS @ PART_VALUES[sizes]).round(SCORE_DIGIT_COUNT)
+        has_part = ordered[..., size - 1 :] == ordered[..., : GROUP_SIZE + 1 - size]
+        sizes[has_part.any(axis=2)] = size
+    is_whole = (sizes[:WHOLE_STEP_COUNT] == GROUP_SIZE).all(axis=0)
+    is_whole &= sizes[:QUORUM_STEP_COUNT].all(axis=0)
+    scores: FloatArray = (STEP_WEIGHTS @ PART_VALUES[sizes]).round(SCORE_DIGIT_COUNT) + is_whole
     return scores
 
 
