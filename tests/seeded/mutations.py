@@ -157,8 +157,8 @@ MUTATIONS = {
 GROUND_MUTATIONS = {
     "pending_upload_is_never_repeated": (
         "protocol/custody/handover.py",
-        "if confirmed_us >= self.get_overdue_us():",
-        "if False:",
+        "while confirmed_us >= self.get_overdue_us():",
+        "while False:",
     ),
     "receipt_needs_no_sync": (
         "protocol/custody/buffer.py",

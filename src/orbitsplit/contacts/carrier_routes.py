@@ -13,7 +13,7 @@ import contextlib
 import mmap
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,6 +48,18 @@ Direction = Literal["up", "down"]
 Costs = NDArray[np.int32]
 
 
+class Load(NamedTuple):
+    """The other relays' payloads on each upward link. They count for at most half of a contact and of W."""
+
+    byte_count: int
+    # A route takes a link only while the load still fits, because a grant books only the first link.
+    is_reserved: bool = False
+    is_queued: bool = False  # Each hop waits for the load.
+
+
+NO_LOAD = Load(0)
+
+
 class CarrierRoutes:
     """Every answer is a pure function of the plan. Each hop takes at least one step."""
 
@@ -57,20 +69,16 @@ class CarrierRoutes:
         step_us: int,
         hop_us: int,
         byte_counts: dict[Direction, int],
-        load_byte_count: int = 0,
+        load: Load = NO_LOAD,
         excluded_stations: tuple[int, ...] = (),
     ) -> None:
-        """A hop takes `hop_us`, the light time, and the transmission of its direction's bytes.
-
-        Other carriers may fill a link that a grant cannot book. So an upward route takes a link only
-        while `load_byte_count` still fits its contact, or else in the contact's first half.
-        """
+        """A hop takes `hop_us`, the light time, and the transmission of its direction's bytes."""
         self._plan = plan
         self.step_us = step_us
         self.span_us = SPAN_STEP_COUNT * step_us
         self._hop_us = hop_us
         self.byte_counts = byte_counts
-        self._load_byte_count = load_byte_count
+        self._load = load
         self._max_span_count = -(-MIN_HORIZON_US // self.span_us) + 1
         self.horizon_us = self._max_span_count * self.span_us
         self._excluded_stations = excluded_stations
@@ -80,19 +88,20 @@ class CarrierRoutes:
             step_us,
             hop_us,
             byte_counts,
-            load_byte_count,
+            load,
             excluded_stations,
         )
         self._key = compute_cache_key(*settings)[:16]
         self._tables: dict[Direction, dict[int, memoryview]] = {"up": {}, "down": {}}
         self._links: dict[int, Rows] = {}  # by block
         self._prepared_indices = range(0)
+        self._loaded: CarrierRoutes | None = None
 
     def __reduce__(self) -> tuple[type["CarrierRoutes"], tuple[object, ...]]:
         return CarrierRoutes, self._get_arguments()
 
-    def _get_arguments(self) -> tuple[ContactPlan, int, int, dict[Direction, int], int]:
-        return self._plan, self.step_us, self._hop_us, self.byte_counts, self._load_byte_count
+    def _get_arguments(self) -> tuple[ContactPlan, int, int, dict[Direction, int], Load]:
+        return self._plan, self.step_us, self._hop_us, self.byte_counts, self._load
 
     def exclude_stations(self, stations: tuple[int, ...]) -> "CarrierRoutes":
         """Return the routes that avoid `stations`. The first process that needs a table computes it."""
@@ -103,6 +112,14 @@ class CarrierRoutes:
             routes._links = self._links
             retain_entry(self._variants, stations, routes, VARIANT_COUNT)
         return self._variants[stations]
+
+    def get_loaded(self) -> "CarrierRoutes":
+        """Return the routes of a bundle that queues behind the load on every link."""
+        if self._loaded is None:
+            load = Load(self._load.byte_count, is_queued=True)
+            self._loaded = CarrierRoutes(*self._get_arguments()[:-1], load, self._excluded_stations)
+            self._loaded._links = self._links
+        return self._loaded
 
     def get_cost(self, carrier: int, step: int) -> int:
         """Return the cost of the best route to a sink from the start of `step`, or NEVER_US."""
@@ -181,10 +198,12 @@ class CarrierRoutes:
         A relay compares the passes up to the arrival of its first one's route. The tables well
         before `now_us` are skipped, or leave the cache.
         """
+        tables: list[tuple[CarrierRoutes, Direction]]
+        tables = [(self, "up"), (self, "down"), (self.get_loaded(), "up")]
         first_index, prepared = max(now_us // self.span_us - 1, 0), self._prepared_indices
         for index in range(prepared.start, min(first_index, prepared.stop)):
-            for direction in self._tables if index >= PERMANENT_TABLE_COUNT else ():
-                if path := self._get_path(direction, index):
+            for routes, direction in tables if index >= PERMANENT_TABLE_COUNT else ():
+                if path := routes._get_path(direction, index):
                     with contextlib.suppress(OSError):
                         path.unlink()
         index = until_us // self.span_us
@@ -192,8 +211,8 @@ class CarrierRoutes:
         last_step = int(costs[costs != UNREACHABLE].max(initial=0)) // COST_PER_STEP
         stop_index = max(index + last_step // SPAN_STEP_COUNT + 1, prepared.stop)
         for index in range(max(prepared.stop, first_index), stop_index):
-            self._get_table("up", index)
-            self._get_table("down", index)
+            for routes, direction in tables:
+                routes._get_table(direction, index)
         self._prepared_indices = range(first_index, stop_index)
 
     def _get_path(self, direction: Direction, index: int) -> Path | None:
@@ -237,10 +256,6 @@ class CarrierRoutes:
             links = self._list_rows(origin_us, origin_us + step_count * step_us)
             nodes = links["source"], links["destination"]
             start_us, end_us = links["start_us"] - origin_us, links["end_us"] - origin_us
-            load_us = (self._load_byte_count * 8000 / links["kbit_s"]).astype(np.int64)
-            end_us -= np.minimum(
-                load_us, np.minimum(end_us - start_us, self._plan.pass_window_us) // 2
-            )
         else:
             origin_us = (index + 1) * self.span_us - step_us
             links = self._list_rows(max(origin_us - step_count * step_us, 0), origin_us + 1)
@@ -248,6 +263,11 @@ class CarrierRoutes:
             start_us, end_us = origin_us - links["end_us"], origin_us - links["start_us"]
         transmissions_us = self.byte_counts[direction] * 8000 / links["kbit_s"]
         durations_us = self._hop_us + links["delay_us"] + transmissions_us
+        if direction == "up":
+            limits_us = np.minimum(end_us - start_us, self._plan.pass_window_us) // 2
+            load_us = np.minimum(self._load.byte_count * 8000 / links["kbit_s"], limits_us)
+            end_us = end_us - load_us * self._load.is_reserved
+            durations_us += load_us * self._load.is_queued
         hop_steps = (-(-durations_us // step_us)).astype(np.int64)
         first_steps = np.maximum(-(-start_us // step_us), 0)
         end_steps = ((end_us - durations_us) // step_us).astype(np.int64) + 1

@@ -33,7 +33,7 @@ class Option(NamedTuple):
     uplink: Contact
     start_us: int
     arrival_us: int  # on an idle uplink
-    loaded_arrival_us: int  # behind the uploads of the whole region
+    loaded_arrival_us: int  # behind the uploads of the whole region, and the fleet's bundles
 
 
 class Choice(NamedTuple):
@@ -43,9 +43,16 @@ class Choice(NamedTuple):
 
 
 def choose_carrier(
-    context: NodeContext, byte_count: int, deadline_us: int, limits: Mapping[int, Limit]
+    context: NodeContext,
+    byte_count: int,
+    deadline_us: int,
+    limits: Mapping[int, Limit],
+    is_optional: bool = False,
 ) -> Choice:
-    """Keep `deadline_us` if any pass can still meet it. `limits` is by satellite."""
+    """Keep `deadline_us` if any pass can still meet it. `limits` is by satellite.
+
+    An upload that `is_optional` is not made if no pass can.
+    """
     now_us, window_us = context.now_us, context.timing.pass_window_us
     options = _list_options(context, context.get_upward_routes(), byte_count, limits)
     if not options and context.silent_stations:  # They may be back by the arrival.
@@ -55,6 +62,8 @@ def choose_carrier(
         step_us = context.environment.get_routes().step_us
         return Choice(None, 0, round_up(now_us + window_us, step_us))
     earliest_us = min(item.arrival_us for item in options)
+    if deadline_us < earliest_us and is_optional:
+        return Choice(None, deadline_us, NEVER_US)
     if deadline_us < earliest_us:
         loaded_us = min(item.loaded_arrival_us for item in options)
         # The bound allows W/16 for each of the last two hops, and a late round takes a tick of it.
@@ -117,10 +126,11 @@ def _list_options(
             continue
         loaded_us = start_us + max(upload_us, shared_us)
         if loaded_us <= last_us:
-            loaded_us = routes.get_arrival_us(satellite, loaded_us + delay_us)
+            loaded_us = routes.get_loaded().get_arrival_us(satellite, loaded_us + delay_us)
         elif max(upload_us, shared_us) + receipt_us > timing.pass_window_us // 2:
             # Few passes have room for all, so the next ones are needed too.
-            loaded_us = routes.get_arrival_us(satellite, last_us) + max(upload_us, shared_us)
+            loaded_us = routes.get_loaded().get_arrival_us(satellite, last_us)
+            loaded_us += max(upload_us, shared_us)
         else:
             loaded_us = NEVER_US
         loaded_us = min(max(loaded_us, arrival_us), NEVER_US)

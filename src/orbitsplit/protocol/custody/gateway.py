@@ -18,6 +18,7 @@ from orbitsplit.protocol.custody.buffer import Buffer
 from orbitsplit.protocol.custody.distributor import Distributor
 from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.protocol.custody.partial_sums import split_payload
+from orbitsplit.protocol.custody.reservations import count_reserved_bytes, has_small_buffers
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US, round_up
 
@@ -183,9 +184,13 @@ class CarrierGateway:
         queued_count += max(booking.byte_count - 1, 0) // size * size  # ahead of its last bundle
         stored_us = booking.end_us + timing.poll_us
         arrival_us = self._forwarder.estimate_arrival_us(stored_us, queued_count)
-        if not buffer.make_space(header.relay, booking.byte_count):
-            context.count_branch("grant_waits_for_space")
+        space_us, reserved_count = 0, 0
+        if has_small_buffers(context.environment):
             space_us = self._forwarder.find_space_us()
+            reserved_count = count_reserved_bytes(context, reader, request, space_us)
+        if not buffer.make_space(header.relay, booking.byte_count + reserved_count):
+            context.count_branch("grant_waits_for_space")
+            space_us = space_us or self._forwarder.find_space_us()
             if space_us < min(relay.pass_end_us, context.now_us + timing.pass_window_us // 4):
                 context.advance_timer(self._serve_relays, space_us)
                 return False

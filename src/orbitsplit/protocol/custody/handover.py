@@ -2,7 +2,13 @@
 
 A receipt is no acknowledgement. If a status from W/2 after the planned arrival lacks the outcome,
 the whole upload begins again.
+
+The carriers of that copy are then *suspects*, as are those that do not answer. No status says which
+satellite is down, or when it returns. So a relay with a suspect no longer waits for a better pass.
+It uploads to the next carrier, and again to each that arrives before its unsuspected copies.
 """
+
+from typing import NamedTuple
 
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
@@ -10,8 +16,18 @@ from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.custody.carrier_choice import Limit, choose_carrier
+from orbitsplit.protocol.custody.reservations import has_small_buffers
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US
+
+SUSPECT_TIMEOUT_COUNT = 3  # Fewer are common on a lossy link.
+
+
+class Copy(NamedTuple):
+    """A whole payload in the carriers' custody."""
+
+    arrival_us: int  # of its last part, as planned
+    carriers: frozenset[int]
 
 
 class Handover:
@@ -24,11 +40,14 @@ class Handover:
         self._is_first = is_first  # until any byte is sent, if its payload may be summed
         self.is_query = False  # a later base has an outcome, so the core needs only the header
         self.first_arrival_us = NEVER_US  # the earliest planned one of any attempt
+        self._copies: list[Copy] = []  # that are not overdue
+        self._suspects: set[int] = set()
         self._restart_upload()
 
     def _restart_upload(self) -> None:
         self._stored_count = 0  # the first bytes, for which carriers have sent receipts
         self._arrival_us = 0  # the latest that those receipts name
+        self._carriers: set[int] = set()  # that sent them
         self._deadline_us = 0  # for the arrival
         self._uplink: Contact | None = None  # whose carrier has the request or the bytes
         self._is_sending = False
@@ -37,19 +56,21 @@ class Handover:
 
     def get_overdue_us(self) -> int:
         """Return the time from which a status without the outcome shows that a copy is lost."""
-        if self._stored_count < self.upload.header.byte_count:
-            return NEVER_US
-        return self._arrival_us + self._context.timing.pass_window_us // 2
+        window_us = self._context.timing.pass_window_us
+        return min((item.arrival_us + window_us // 2 for item in self._copies), default=NEVER_US)
 
     def handle_status(self, confirmed_us: int) -> None:
         """Take a status that lacks the outcome."""
-        if confirmed_us >= self.get_overdue_us():
+        while confirmed_us >= self.get_overdue_us():
             self._context.count_branch("upload_retransmitted")
-            self._restart_upload()
+            self._copies.remove(lost := min(self._copies, key=lambda item: item.arrival_us))
+            self._suspects |= lost.carriers
+            self._timeout_us = self._timeout_us if self._is_sending else 0
 
     def handle_receipt(self, satellite: int, receipt: m.PendingReceipt) -> None:
         context = self._context
-        if not receipt.start <= self._stored_count < receipt.end:
+        is_repeat = any(satellite in item.carriers for item in self._copies)
+        if is_repeat or not receipt.start <= self._stored_count < receipt.end:
             return
         is_late = receipt.arrival_us > self._deadline_us + context.timing.pass_window_us
         if is_late and self._uplink and self._uplink.destination == satellite:
@@ -62,7 +83,11 @@ class Handover:
         self._stored_count = receipt.end
         self._arrival_us = max(self._arrival_us, min(receipt.arrival_us, horizon_us))
         self.first_arrival_us = min(self.first_arrival_us, self._arrival_us)
-        if receipt.end >= self.upload.start:
+        self._carriers.add(satellite)
+        if receipt.end == self.upload.header.byte_count:
+            self._copies.append(Copy(self._arrival_us, frozenset(self._carriers)))
+            self._restart_upload()
+        elif receipt.end >= self.upload.start:
             self._uplink, self._is_sending, self._timeout_us, self._deadline_us = None, False, 0, 0
         elif self._is_sending:  # A slowed link is still carrying the rest.
             self._timeout_us = max(self._timeout_us, context.now_us + 2 * context.timing.tick_us)
@@ -76,6 +101,8 @@ class Handover:
     def handle_undelivered(self, satellite: int) -> None:
         if self._uplink and self._uplink.destination == satellite:
             self._timeout_us = 0
+            if self._backoff.count_timeouts(satellite) >= SUSPECT_TIMEOUT_COUNT:
+                self._suspects.add(satellite)
 
     def handle_grant(self, satellite: int, grant: m.UploadGrant) -> None:
         """A grant is used even if the request has moved on, unless another is in use."""
@@ -84,8 +111,10 @@ class Handover:
         uplink = context.environment.plan.get_pass(
             context.node, satellite, context.now_us, byte_count
         )
-        if uplink is None or self._is_sending or self._stored_count == byte_count:
+        if uplink is None or self._is_sending or (self._copies and not self._uplink):
             return
+        if self._copies:
+            context.count_branch("further_copy_uploaded")
         self._select_uplink(uplink)
         self._is_first = False
         upload.rewind_to(self._stored_count)
@@ -95,7 +124,10 @@ class Handover:
     def advance_upload(self, last_served_us: int) -> int:
         """Send the request that is due, if any. Return when to be called again."""
         context, upload, header = self._context, self.upload, self.upload.header
-        if self._stored_count == header.byte_count or (upload.is_stale and not self.is_query):
+        is_cautious = bool(self._suspects) and not has_small_buffers(context.environment)
+        if self._copies and not is_cautious:
+            return NEVER_US
+        if upload.is_stale and not self.is_query:
             return NEVER_US  # Any status with the version that made it stale has its outcome.
         if context.now_us < self._timeout_us:
             return self._timeout_us
@@ -108,8 +140,12 @@ class Handover:
             for satellite in self._backoff.list_delayed()
         }
         byte_count = header.byte_count - self._stored_count if needs_payload else 1
+        if is_cautious:
+            self._deadline_us = self._find_copy_deadline_us()
+            for copy in self._copies:
+                limits |= dict.fromkeys(copy.carriers, Limit(NEVER_US, 0, NEVER_US))
         uplink, self._deadline_us, self._timeout_us = choose_carrier(
-            context, byte_count, self._deadline_us, limits
+            context, byte_count, self._deadline_us, limits, is_optional=is_cautious
         )
         self._select_uplink(uplink)
         if uplink is None:
@@ -133,6 +169,13 @@ class Handover:
             context.send(uplink.destination, m.Submission(header))
             self._await_receipt(context.now_us)
         return self._timeout_us
+
+    def _find_copy_deadline_us(self) -> int:
+        """Return the latest arrival for which another copy is worth its bytes."""
+        arrivals_us = (
+            item.arrival_us for item in self._copies if not item.carriers & self._suspects
+        )
+        return min(arrivals_us, default=NEVER_US) - self._context.timing.pass_window_us // 2
 
     def _select_uplink(self, uplink: Contact | None) -> None:
         context, previous, self._uplink = self._context, self._uplink, uplink

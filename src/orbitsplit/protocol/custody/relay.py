@@ -7,6 +7,7 @@ shows that an upload was lost. It then downloads from one of the carriers that o
 
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.access.gateway_selection import PROMPT_RELAY_COUNT, rank_by_hash
 from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
@@ -168,20 +169,34 @@ class CarriedRelay(Relay):
 
     def _has_room(self, satellite: int) -> bool:
         """Return whether the pass of an offer had room for a download by each relay of the region."""
-        context, (_, downlink) = self._context, self._offers.get(satellite, (0, None))
-        if downlink is None:
-            return False
+        return satellite in self._offers and self._fits_region(self._offers[satellite][1])
+
+    def _fits_region(self, downlink: Contact) -> bool:
+        context = self._context
         byte_count = context.environment.learner.version_byte_count
         kbit_s = context.environment.scenario.links.satellite_downlink_kbit_s
         duration_us = compute_transmission_us(self._region_relay_count * byte_count, kbit_s)
         duration_us += compute_transmission_us(byte_count, downlink.kbit_s)
         return context.now_us + duration_us + context.timing.tick_us // 2 < downlink.end_us
 
+    def _find_minimum_version(self, satellite: int, version: int) -> int:
+        """Return a lower one than the partial download's `version` if this pass can carry it whole."""
+        context, usable = self._context, max(self._minimum_version, self._adoptable_version)
+        if version <= usable or version != self._download.version:
+            return version
+        byte_count = context.environment.learner.version_byte_count
+        downlink = self._plan.get_pass(satellite, context.node, context.now_us, byte_count)
+        return usable if downlink and self._fits_region(downlink) else version
+
     def _request_download(self, request: m.DownloadRequest) -> int:
         """Return when to ask again, or NEVER_US if no carrier in view has offered the version."""
         context, now_us, backoff = self._context, self._context.now_us, self._backoff
         self._offers = {key: item for key, item in self._offers.items() if now_us < item[1].end_us}
-        offers = [key for key, item in self._offers.items() if item[0] >= request.minimum_version]
+        offers = [
+            key
+            for key, (version, _) in self._offers.items()
+            if version >= self._find_minimum_version(key, request.minimum_version)
+        ]
         if self._source in offers and now_us < self._download_timeout_us:
             return min(self._download_timeout_us, self._offers[self._source][1].end_us)
         if not offers:
@@ -191,6 +206,7 @@ class CarriedRelay(Relay):
             offers,
             key=lambda satellite: (
                 not backoff.is_delayed(satellite),
+                self._offers[satellite][0] >= request.minimum_version,
                 self._has_room(satellite),
                 self._offers[satellite][0],
                 rank_by_hash(context.node, satellite),
@@ -201,6 +217,10 @@ class CarriedRelay(Relay):
             return backoff.get_retry_us(source)
         if self._source in offers and self._source != source:
             context.send(self._source, m.CancelRequest())
+        if self._offers[source][0] < request.minimum_version:
+            context.count_branch("partial_download_abandoned")
+            self._download = Download()
+            request = self._create_download_request()
         context.send(source, request)
         self._source, self._download_timeout_us = source, now_us + context.timing.request_timeout_us
         return min(self._download_timeout_us, self._offers[source][1].end_us)
@@ -236,8 +256,9 @@ class CarriedRelay(Relay):
             if routes.get_status_us(satellite, end_us) < max(news_us - window_us // 8, 0):
                 wake_us = min(wake_us, end_us if end_us < uplink.end_us else NEVER_US)
                 continue
-            is_offered = self._offers.get(satellite, (-1, None))[0] >= minimum_version
-            query = m.StatusQuery(header, confirmed_us, NEVER_US if is_offered else minimum_version)
+            version = self._find_minimum_version(satellite, minimum_version)
+            is_offered = self._offers.get(satellite, (-1, None))[0] >= version
+            query = m.StatusQuery(header, confirmed_us, NEVER_US if is_offered else version)
             wake_us = min(wake_us, self._send_query(uplink, query))
         return min(wake_us, round_up(now_us + routes.span_us, routes.step_us))
 

@@ -1,6 +1,6 @@
 """The grid and the bundle size of a job's carrier routes."""
 
-from orbitsplit.contacts.carrier_routes import CarrierRoutes
+from orbitsplit.contacts.carrier_routes import CarrierRoutes, Load
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.errors import InfeasibleError
 from orbitsplit.learning.learner import Learner
@@ -36,7 +36,8 @@ def build_carrier_routes(
             "up": min(payload_byte_count, bundle_byte_count),
             "down": min(learner.version_byte_count, bundle_byte_count),
         },
-        (plan.node_table.relay_count - 1)
-        * payload_byte_count
-        * plan.has_crosslinks(scenario.links),
+        Load(
+            (plan.node_table.relay_count - 1) * payload_byte_count,
+            plan.has_crosslinks(scenario.links),
+        ),
     )
