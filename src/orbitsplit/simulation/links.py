@@ -373,9 +373,11 @@ class SatelliteLinks(Links):
             others = channel.list_transfers(transfer.source, transfer.destination)
             for other in _list_replaced_transfers(part, others):
                 channel.cancel_transfer(time_us, other)
-            size = max(
-                int(transfer.planned_kbit_s * self._segment_us / 8000), MIN_SEGMENT_BYTE_COUNT
-            )
+            kbit_s = transfer.planned_kbit_s
+            if self._node_table.has_carriers and channel is self._uplink:
+                # Each segment has a receipt, and the last one of a pass can be too late.
+                kbit_s = min(kbit_s, self._world.scenario.links.satellite_uplink_kbit_s)
+            size = max(int(kbit_s * self._segment_us / 8000), MIN_SEGMENT_BYTE_COUNT)
             if len(part.data) > size:
                 segments = []
                 for start in range(0, len(part.data), size):

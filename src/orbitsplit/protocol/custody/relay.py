@@ -80,6 +80,10 @@ class CarriedRelay(Relay):
     def finish_training(self, result: TrainingResult | None, lacks_sensors: bool = False) -> None:
         context = self._context
         self._retraining_us = context.now_us + RETRAINING_TICK_COUNT * context.timing.tick_us
+        if (
+            result
+        ):  # The reply to an earlier attempt's nonce would only discard a prefetched version.
+            self._oldest_nonce_us = NEVER_US
         super().finish_training(result, lacks_sensors)
 
     def _request_reservation(self) -> None:
@@ -94,6 +98,7 @@ class CarriedRelay(Relay):
 
     def _start_training(self, base: AdoptedVersion) -> None:
         if base.info.number < self._offered_version and self._context.now_us < self._retraining_us:
+            self._lacks_sensors = False  # `_send_request` tries again at that time.
             self._schedule_request(0)
         else:
             self._offered_version, self._base_end_us = -1, self._next_version_us
