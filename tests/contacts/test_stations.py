@@ -191,5 +191,5 @@ def test_past_tables_leave_the_cache(tmp_path, monkeypatch):
     routes = CarrierRoutes(plan, STEP_US, HOP_US, {"up": 0, "down": 0})
     for index in range(5):
         routes.prepare_until(index * routes.span_us, index * routes.span_us)
-    indices = sorted(int(path.stem.split("-")[-1]) for path in tmp_path.glob("*/routes-*-up-*"))
+    indices = sorted({int(path.stem.split("-")[-1]) for path in tmp_path.glob("*/routes-*-up-*")})
     assert indices[:3] == [0, 3, 4]

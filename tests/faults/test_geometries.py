@@ -7,8 +7,6 @@ import pytest
 from benchmarks.campaigns.harness import PROGRAM, TINY_SCENARIO_PATH
 from tests.faults.geometries import draw_overrides, draw_slow_crosslink_overrides, run_geometry
 
-from orbitsplit.verify import exemptions, verify_run
-
 KEPT = {"refusal": None, "problems": []}
 
 
@@ -80,7 +78,7 @@ def test_p4_holds_on_a_random_geometry(seed, tmp_path):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(10790, id="quorum_stays_in_a_group_without_a_pass"),
+        pytest.param(10435, id="carriers_second_round_trip_at_a_quarter_kilobit"),
         pytest.param(190436, id="download_at_half_a_kilobit_misses_a_short_pass"),
     ],
 )
@@ -137,28 +135,10 @@ def test_p5_drain_does_not_count_contacts_in_a_planned_partition(tmp_path):
         pytest.param(1096, id="handoff_precedes_the_partition"),
         pytest.param(20519, id="handoff_precedes_the_partition_by_over_half_a_window"),
         pytest.param(10155, id="best_successor_is_separated"),
+        pytest.param(10790, id="quorum_stays_in_a_group_without_a_pass"),
+        pytest.param(3462, id="gateway_that_rejoins_after_a_planned_partition"),
+        pytest.param(10557, id="first_replicas_in_one_component"),
     ],
 )
 def test_promises_hold_with_planned_partitions(seed, tmp_path):
     assert run_geometry(draw_overrides(seed), tmp_path) == KEPT
-
-
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(3462, id="gateway_that_rejoins_after_a_planned_partition"),
-        pytest.param(10557, id="first_replicas_in_one_component"),
-        pytest.param(10435, id="new_replicas_in_one_component"),
-    ],
-)
-def test_only_a_planned_partition_fails_the_verdict(seed, tmp_path, monkeypatch):
-    problems = run_geometry(draw_overrides(seed), tmp_path)["problems"]
-    assert problems[0].startswith("P4")
-    assert {problem[:2] for problem in problems} <= {"P4", "F1", "F2"}
-
-    def exempt_every_partition(records, _, components, time_us):
-        return exemptions.find_quorum_side(records, components, time_us)
-
-    monkeypatch.setattr(exemptions, "_find_unexempted_side", exempt_every_partition)
-    verdict = verify_run(tmp_path / "run")
-    assert verdict.passed, verdict.format_text()

@@ -64,6 +64,7 @@ class CoreSchedule:
         self.step_us = min(max(pass_window_us // STEPS_PER_PASS_WINDOW, 1), MAX_STEP_US)
         self._packed_periods: dict[int, bytes] = {}
         self._last_period: tuple[int, Period] | None = None
+        self._lasting_hosts: tuple[tuple[int, int], list[int]] = ((-1, -1), [])  # by range of steps
         self._labels: dict[int, IntArray] = {}  # by period
 
     def __reduce__(self) -> tuple[type["CoreSchedule"], tuple[BlockStore, int]]:
@@ -76,6 +77,16 @@ class CoreSchedule:
     def list_hosts(self, time_us: int) -> list[int]:
         period, row = self._find_row(time_us)
         return np.flatnonzero(period.is_host[row]).tolist()
+
+    def list_lasting_hosts(self, start_us: int, end_us: int) -> list[int]:
+        """Return the hosts at `start_us` that are with the quorum whenever it exists in the range."""
+        key = (start_us // self.step_us, end_us // self.step_us)
+        if self._lasting_hosts[0] != key:
+            is_connected = self.mark_connected(np.arange(key[0], key[1] + 1) * self.step_us)
+            lasting = np.flatnonzero(is_connected[is_connected.any(axis=1)].all(axis=0))
+            hosts = np.intersect1d(self.list_hosts(start_us), lasting).tolist()
+            self._lasting_hosts = (key, hosts)
+        return self._lasting_hosts[1]
 
     def has_quorum(self, time_us: int) -> bool:
         period, row = self._find_row(time_us)

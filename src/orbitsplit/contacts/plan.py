@@ -53,7 +53,7 @@ from orbitsplit.fleet.stations import load_stations
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.network import Links
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import SECOND_US, round_up
 
 __all__ = ["Contact", "ContactPlan", "RegionPass", "build_contact_plan"]
 
@@ -112,6 +112,11 @@ class ContactPlan:
         # Fillers extend a table's passes and have no end, so those passes are indexed by block.
         self._has_filled_table = self._table is not None and blocks.source is not self._table
         self._filled_passes: dict[int, PassesByLink] = {}
+        self._components: tuple[int, int, list[list[int]]] = (
+            0,
+            0,
+            [],
+        )  # with the range they hold in
         self._chains = self._find_chains()
         self.initial_hop_diameter = graph.compute_hop_diameter(
             self._select_crosslinks(0), self._router_count
@@ -305,7 +310,17 @@ class ContactPlan:
 
     def find_components(self, time_us: int) -> list[list[int]]:
         """Return the sets of satellites that crosslinks connect at `time_us`, largest first."""
-        return graph.find_components(self._select_crosslinks(time_us), self._router_count)
+        start_us, end_us, components = self._components
+        if not start_us <= time_us < end_us:
+            components = graph.find_components(self._select_crosslinks(time_us), self._router_count)
+            if self.core_schedule:  # Its aggregator asks at each message.
+                rows = self.blocks.get_block(time_us // BLOCK_US).crosslinks
+                changes_us = np.append(rows["start_us"], rows["end_us"])
+                end_us = changes_us[changes_us > time_us].min(
+                    initial=round_up(time_us + 1, BLOCK_US)
+                )
+                self._components = (time_us, int(end_us), components)
+        return components
 
     def find_component(self, satellite: int, time_us: int) -> set[int]:
         return next(set(nodes) for nodes in self.find_components(time_us) if satellite in nodes)

@@ -1,5 +1,6 @@
 """Fails a job that no longer commits versions, and names the cause."""
 
+from orbitsplit.contacts.carrier_routes import MIN_HORIZON_US
 from orbitsplit.errors import JobError
 from orbitsplit.records.events import SensorAvailability
 from orbitsplit.scenario.sections.control import Stop
@@ -12,6 +13,17 @@ _DEFAULT_LIMIT_S = Stop().max_commit_gap_s
 # Of the longest duty period. Later sleep counts, or sensors that never complete a step would
 # keep a job running for ever.
 MAX_AWAITED_PERIOD_COUNT = 3
+
+
+def compute_gap_limit_us(world: World) -> int:
+    limit_s = world.scenario.stop.max_commit_gap_s
+    limit_us = to_microseconds(limit_s)
+    # The default must not end a job because its rounds are long, so nor must a higher limit.
+    if limit_s >= _DEFAULT_LIMIT_S:
+        limit_us = max(limit_us, 2 * world.timing.round_us)
+        if world.plan.core_schedule:  # A ring of replicas meets a region twice a day.
+            limit_us = max(limit_us, MIN_HORIZON_US)
+    return limit_us
 
 
 class LivenessMonitor:
@@ -60,11 +72,7 @@ class LivenessMonitor:
         """
         timing, start_us = self._world.timing, self._get_gap_start_us(since_us)
         start_us += sum(self._idle_us.get(start_us, ()))
-        limit_s = self._world.scenario.stop.max_commit_gap_s
-        limit_us = to_microseconds(limit_s)
-        # The default must not end a job because its rounds are long, so nor must a higher limit.
-        if limit_s >= _DEFAULT_LIMIT_S:
-            limit_us = max(limit_us, 2 * timing.round_us)
+        limit_us = compute_gap_limit_us(self._world)
         return round_up(start_us + limit_us + timing.round_us * is_stopped + 1, timing.slot_us)
 
     def check_commit_gap(self, now_us: int, since_us: int, is_stopped: bool) -> None:

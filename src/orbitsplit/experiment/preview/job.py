@@ -38,6 +38,7 @@ from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.link_budget import explain_insufficient_rate
+from orbitsplit.simulation.liveness import compute_gap_limit_us
 from orbitsplit.simulation.world import World, build_world
 from orbitsplit.units import to_seconds
 from orbitsplit.verify.inclusion_bound import (
@@ -263,7 +264,8 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         (item["longest_cycle_s"] or 0 for item in preview.get("ground", {}).get("regions", ())),
         default=0,
     )
-    if longest_s > (limit_s := world.scenario.stop.max_commit_gap_s):
+    limit_s = world.scenario.stop.max_commit_gap_s
+    if longest_s > to_seconds(compute_gap_limit_us(world)):
         warnings.append(
             f"a cycle can take {longest_s:,.0f} s, so the job may exceed stop.max_commit_gap_s = "
             f"{limit_s:g}"

@@ -96,7 +96,10 @@ class Succession:
         self.successor: RegionPass | None = None
         self._candidates: list[int] = []  # the successor is first
         self._handoff_us = NEVER_US
-        self._hosts: set[int] = set()  # of a split core, that were usable when it chose them
+        self._hosts: set[int] = (
+            set()
+        )  # of a split core, that could hold the round at the last check
+        self._search_us = 0  # A split core can find no successor for hours, and waits until then.
         self._offered_us: int | None = None
         self.resend_us = 0  # of an offer that may have been lost
         self.has_flushed = False  # the last write for this successor has begun
@@ -126,7 +129,7 @@ class Succession:
         if (hosts := self._list_usable_hosts()) != self._hosts:
             if self.successor and not (hosts and {context.node, self.successor.satellite} <= hosts):
                 self.successor = None
-            self._hosts = hosts
+            self._hosts, self._search_us = hosts, 0
         if self.successor:
             self._probe_candidates()
         if self.successor and not (
@@ -139,7 +142,7 @@ class Succession:
         if hosts and context.node not in hosts:  # It is about to be separated from the replicas.
             context.count_branch("aggregator_leaves_group")
             end_us = min(end_us, now_us + timing.handoff_lead_us)
-        if end_us - now_us > 3 * timing.pass_window_us:
+        if end_us - now_us > 3 * timing.pass_window_us or now_us < self._search_us:
             return
         self._handoff_us = find_handoff_us(context.environment, now_us, end_us)
         if candidates := self._list_candidates(max(end_us, now_us)):
@@ -151,11 +154,15 @@ class Succession:
             self._probe_candidates()
             if self._monitor.is_suspected(self.successor.satellite):
                 self.update_successor()
+        elif context.node in hosts and self.anchor_region == NO_REGION:
+            self._search_us = now_us + timing.pass_window_us // 4
 
     def _list_usable_hosts(self) -> set[int]:
         context, plan = self._context, self._context.environment.plan
-        if not (hosts := plan.list_core_hosts(context.now_us)):
+        if plan.core_schedule is None:
             return set()
+        end_us = context.now_us + 2 * context.timing.handoff_lead_us + context.timing.tick_us
+        hosts = plan.core_schedule.list_lasting_hosts(context.now_us, end_us)
         connected = plan.find_component(context.node, context.now_us).intersection(hosts)
         return set(filterfalse(self._monitor.is_suspected, connected))
 

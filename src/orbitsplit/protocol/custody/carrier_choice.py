@@ -40,6 +40,9 @@ class Choice(NamedTuple):
     uplink: Contact | None  # None: no pass that is open now meets the deadline
     deadline_us: int
     retry_us: int  # when to choose again
+    alternative_us: int = (
+        0  # No other pass arrives earlier, so a carrier need not defer until then.
+    )
 
 
 def choose_carrier(
@@ -69,7 +72,7 @@ def choose_carrier(
         # The bound allows W/16 for each of the last two hops, and a late round takes a tick of it.
         slack_us = max(window_us // 8 - context.timing.tick_us, 0)
         deadline_us = (earliest_us if loaded_us == NEVER_US else loaded_us) + slack_us
-    options = [item for item in options if item.arrival_us <= deadline_us]
+    all_options, options = options, [item for item in options if item.arrival_us <= deadline_us]
     open_options = [item for item in options if item.start_us == now_us]
     later = [item for item in options if item.start_us > now_us]
     if not open_options:
@@ -87,7 +90,8 @@ def choose_carrier(
     if best.loaded_arrival_us > deadline_us:  # A full queue must not cost the pass that has room.
         starts_us = (item.start_us for item in later if item.loaded_arrival_us <= deadline_us)
         retry_us = min([retry_us, *starts_us])
-    return Choice(best.uplink, deadline_us, retry_us)
+    arrivals_us = (item.arrival_us for item in all_options if item is not best)
+    return Choice(best.uplink, deadline_us, retry_us, min(arrivals_us, default=NEVER_US))
 
 
 def _list_options(
@@ -96,7 +100,7 @@ def _list_options(
     byte_count: int,
     limits: Mapping[int, Limit],
 ) -> list[Option]:
-    """Return the usable passes that start before the best loaded arrival."""
+    """Return the usable passes that start before the best loaded or the second best arrival."""
     environment, now_us, timing = context.environment, context.now_us, context.timing
     links, regions = environment.scenario.links, environment.relays.region_index
     region = regions[environment.node_table.get_relay_index(context.node)]
@@ -104,9 +108,10 @@ def _list_options(
     shared_us = compute_transmission_us(region_byte_count, links.satellite_uplink_kbit_s)
     receipt_us = compute_receipt_us(environment.scenario, timing) + timing.link_timeout_us
     delay_us = timing.link_timeout_us + timing.poll_us  # for the grant, and the poll of the upload
-    options, end_us = [], NEVER_US
+    options: list[Option] = []
+    end_us = first_us = second_us = NEVER_US
     for uplink in routes.iterate_passes(context.node, now_us, byte_count):
-        if uplink.start_us >= end_us:
+        if uplink.start_us >= max(end_us, second_us):
             break
         satellite, last_us = uplink.destination, uplink.end_us - receipt_us
         limit = limits.get(satellite, NO_LIMIT)
@@ -136,4 +141,5 @@ def _list_options(
         loaded_us = min(max(loaded_us, arrival_us), NEVER_US)
         options.append(Option(uplink, start_us, arrival_us, loaded_us))
         end_us = min(end_us, loaded_us)
+        first_us, second_us = sorted((first_us, second_us, arrival_us))[:2]
     return options

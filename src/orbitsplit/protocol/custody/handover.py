@@ -144,7 +144,7 @@ class Handover:
             self._deadline_us = self._find_copy_deadline_us()
             for copy in self._copies:
                 limits |= dict.fromkeys(copy.carriers, Limit(NEVER_US, 0, NEVER_US))
-        uplink, self._deadline_us, self._timeout_us = choose_carrier(
+        uplink, self._deadline_us, self._timeout_us, alternative_us = choose_carrier(
             context, byte_count, self._deadline_us, limits, is_optional=is_cautious
         )
         self._select_uplink(uplink)
@@ -157,7 +157,7 @@ class Handover:
                 header,
                 self._stored_count,
                 0,
-                self._deadline_us,
+                max(self._deadline_us, alternative_us),
                 context.status_us,
                 context.silent_stations,
                 self._is_first,

@@ -90,7 +90,7 @@ class Stop(Section):
         float,
         Meta(
             gt=0,
-            description="The job fails if no version commits for this long after the last fault has ended. With duty cycles, time in which no relay has a usable sensor does not count, up to three of the longest period. The default, or any higher value, is raised to two rounds if those are longer, and the drain gets one round more.",
+            description="The job fails if no version commits for this long after the last fault has ended. With duty cycles, time in which no relay has a usable sensor does not count, up to three of the longest period. The default, or any higher value, is raised to two rounds if those are longer, and to a day in a [split constellation](ground.md#split-constellations). The drain gets one round more.",
         ),
     ] = 21600.0
 
