@@ -185,8 +185,6 @@ An independent reading of 14f4e42 found no unsafe schedule: the superseding reco
 - `has_restarted` is checked on `record.members`, but during a readmission the restarted incarnation is in `old_members`. So a commit superseded a
   readmission in 5 of 10 seeded cases, which delays it by a bulk transfer. `record.list_voters()` may be the fix, and was not tried.
 
-## Two seeds that no longer show their misses
-
 ## Seeds that moved
 
 A seed with kills draws them by slot, so any change of the protocol moves them. Three misses are now pinned by scheduled faults on their seeds' fleets, without losses.
