@@ -119,7 +119,13 @@ class Routes:
         self.payload_byte_count = max(sizes, default=run.info["update_byte_count"])
         buffer_bytes = run.scenario["constellation"]["buffer_bytes"]
         self.buffer_count = math.ceil(len(run.relays) * self.payload_byte_count / buffer_bytes)
-        for name in ("time_transfer", "list_splits", "flood_status", "describe_link"):
+        for name in (
+            "time_transfer",
+            "list_splits",
+            "flood_status",
+            "describe_link",
+            "list_separate_portions",
+        ):
             setattr(self, name, lru_cache(2**16)(getattr(self, name)))
 
     def describe_link(self, link):
@@ -257,9 +263,32 @@ class Routes:
     def compute_idle_arrival_s(self, node, time_s):
         return self.find_core([(time_s, 0, node)], None, None)[0]
 
+    def list_separate_portions(self, relay, split):
+        """Return the start and the arrival of one portion in each pass, if there are no crosslinks."""
+        tiers = {get_tier((source, peer)) for source in self.links for peer in self.links[source]}
+        if "crosslink" in tiers or not self.run.satellites[0].startswith("server"):
+            return []
+        transfers = []
+        for peer, spans in self.links[relay].items():
+            for span, following in zip(spans, [*spans[1:], (math.inf,)], strict=False):
+                end_s = self.finish_hop((relay, peer), span, span[0], "upload", split)
+                arrival_s, _ = self.find_core([(end_s, 0, peer)], "upload", split)
+                if end_s <= span[1] and arrival_s <= following[0]:
+                    transfers.append((span[0], end_s, arrival_s))
+        portions, free_s = [], 0
+        for start_s, end_s, arrival_s in sorted(transfers):
+            if start_s >= free_s:
+                portions.append((start_s, arrival_s))
+                free_s = end_s
+        return portions
+
     def compute_upload_s(self, relay, ready_s):
         arrivals_s = []
         for split in self.list_splits(relay, "upload"):
+            if split[0] > 1 == split[1]:
+                portions = self.list_separate_portions(relay, split)
+                later_s = sorted(end_s for start_s, end_s in portions if start_s >= ready_s)
+                arrivals_s += later_s[split[0] - 1 : split[0]]
             arrival_s = ready_s
             for _ in range(split[0]):
                 sent_s = arrival_s

@@ -38,4 +38,10 @@ its own checkpoint positions, so the link model logs those that a node tries.
 | A relay that can train at one instant must have a result W later. | A moving sensor left during that W in 2 of 150 seeds. W now runs only while a sensor is usable. |
 | An attempt of F2 should count only if its bound spans no more versions than the staleness limit. | The bound is about three times a usual cycle, so by `"auto"` hardly any attempt would count. Not built. |
 
+## Small buffers
+
+Portions that each wait for the previous one's arrival gave 200 relays with buffers of 1 MB a bound of 44 round trips. The median wait used 4% of it.
+Without crosslinks, portions on different satellites share nothing, so they now go in successive passes. With crosslinks they can meet
+in one buffer, and the sequential bound remains; it is loose if the crosslinks are intermittent.
+
 The rule that each portion takes the relay's whole transfer now holds only for a buffer's portions, which consist of whole payloads.

@@ -2,7 +2,8 @@
 
 Each hop is charged one transfer for every relay that can share it, plus W/16, and the greater of
 its mean and its real losses. If a buffer cannot hold a payload of each relay, the bytes go in equal
-*portions*, each of which starts when the previous one has arrived. Where a transfer takes over W/2,
+*portions*, each of which starts when the previous one has arrived. Without crosslinks they can also take
+the passes of different satellites. Where a transfer takes over W/2,
 the bound is the earliest of several ways: whole, in portions, or in *parts* over the relay's passes.
 Times are floats, and infinite beyond the contacts.
 """
@@ -17,7 +18,7 @@ from orbitsplit.contacts.rows import Rows, select_crosslinks, select_rows
 from orbitsplit.scenario.sections.network import ROUTER_TIERS
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.carriers.core import Core
-from orbitsplit.verify.carriers.relay_hop import RelayHop, find_minimum_from
+from orbitsplit.verify.carriers.relay_hop import RelayHop, find_minimum_from, spread_portions
 from orbitsplit.verify.carriers.remaining_links import LinkLosses, index_router_tiers
 from orbitsplit.verify.carriers.route_table import RouteTable, create_grid, expand_counts
 from orbitsplit.verify.cycle import ROUND_TRIP_BYTE_COUNT, compute_loss_factor
@@ -184,21 +185,36 @@ class DeliveryBounds:
                 whole_count = portion_count / self._buffer_count
                 portion_us = np.maximum(portion_us, own_us / whole_count)
             for part_count in self._list_split_counts(rows, portion_us * loss_factor):
-                columns = self._sample_passes(
-                    relay, is_upload, portion_us / part_count, loss_factor
+                parts_us = portion_us / part_count
+                passes, starts_us, ends_us = self._sample_passes(
+                    relay, is_upload, parts_us, loss_factor
                 )
-                satellites, starts_us, ends_us = columns
                 if is_upload:
-                    costs_us = table.look_up(satellites, ends_us)
+                    costs_us = table.look_up(rows["destination"][passes], ends_us)
                 else:
-                    costs_us = -table.look_up(satellites, starts_us)
+                    costs_us = -table.look_up(rows["source"][passes], starts_us)
                 hops.append((portion_count, RelayHop(starts_us, ends_us, costs_us, part_count)))
+                if is_upload and part_count == 1 < portion_count and self._has_separate_carriers:
+                    is_used = (starts_us == rows["start_us"][passes]) & (
+                        costs_us <= _find_next_passes_us(rows)[passes]
+                    )
+                    columns = starts_us[is_used], ends_us[is_used], costs_us[is_used]
+                    hops.append((1, spread_portions(*columns, portion_count)))
         return hops
+
+    @cached_property
+    def _has_separate_carriers(self) -> bool:
+        """Whether portions on different satellites can share no buffer and no link of one."""
+        node_table, rows = self._node_table, self._rows
+        is_crosslink = node_table.is_satellite(rows["source"]) & node_table.is_satellite(
+            rows["destination"]
+        )
+        return node_table.has_ground_core and not is_crosslink.any()
 
     def _sample_passes(
         self, relay: int, is_upload: bool, transfers_us: FloatArray, loss_factor: float
     ) -> tuple[IntArray, FloatArray, FloatArray]:
-        """Return the satellite, start and end of a transfer from each step of a pass that it fits."""
+        """Return the pass, start and end of a transfer from each step of a pass that it fits."""
         rows, (step_us, step_count) = self._select_passes(relay, is_upload), self._grid
         mean_us = transfers_us * loss_factor + self._margin_us
         last_us = np.minimum(rows["end_us"] - mean_us, step_count * step_us)
@@ -209,8 +225,16 @@ class DeliveryBounds:
         real_us = self._losses.add_losses(node, is_upload, starts_us, plain_us[passes], 1)
         ends_us = starts_us + np.maximum(real_us, mean_us[passes])
         fits = ends_us <= rows["end_us"][passes]
-        satellites = rows["destination" if is_upload else "source"][passes]
-        return satellites[fits], starts_us[fits], ends_us[fits]
+        return passes[fits], starts_us[fits], ends_us[fits]
+
+
+def _find_next_passes_us(uplinks: Rows) -> FloatArray:
+    """Return for each of one relay's `uplinks` the start of the next one to its satellite."""
+    order = np.lexsort((uplinks["start_us"], uplinks["destination"]))
+    has_next = np.diff(uplinks["destination"][order]) == 0
+    starts_us = np.full(len(uplinks), np.inf)
+    starts_us[order[:-1][has_next]] = uplinks["start_us"][order[1:][has_next]]
+    return starts_us
 
 
 def _compute_margin_us(records: RunRecords, tier: str) -> float:

@@ -68,6 +68,7 @@ class Disturbances:
             )
         )
         self._margin_us = records.pass_window_us // 16  # for a hop's messages around its bytes
+        self._step_us = create_grid(records).step_us
         self._read_window = functools.cache(self._read_transfers)
         rows = links.disturbed
         self._rows = select_rows(rows, np.argsort(rows["source"], kind="stable"))
@@ -148,7 +149,7 @@ class Disturbances:
         """A status takes every route. So those of its time count, if they delay D beyond the plan's."""
         relay, *_, issued_us, deadline_us = attempt
         (planned_us,) = self._planned_bounds.compute_download_us(relay, np.array([issued_us]))
-        if planned_us >= deadline_us:
+        if planned_us + self._step_us >= deadline_us:  # A fault also shifts the sampled starts.
             return []
         rows = self._rows
         rows = select_rows(rows, (rows["start_us"] <= planned_us) & (issued_us < rows["end_us"]))

@@ -1,5 +1,6 @@
 """A relay's own hop: the transfers that its passes can carry, and what each leads to."""
 
+import heapq
 from functools import cached_property
 
 import numpy as np
@@ -62,6 +63,22 @@ class RelayHop:
             later_us = np.append(levels[-1][length:], np.full(length, np.inf))
             levels.append(np.minimum(levels[-1], later_us))
         return levels
+
+
+def spread_portions(
+    starts_us: FloatArray, ends_us: FloatArray, arrivals_us: FloatArray, portion_count: int
+) -> RelayHop:
+    """Return the hop in which each transfer takes one portion, unless it overlaps an earlier one."""
+    indices, free_us = [], -np.inf
+    for index in np.argsort(starts_us + 1j * ends_us).tolist():
+        if starts_us[index] >= free_us:
+            indices.append(index)
+            free_us = ends_us[index]
+    costs_us, earliest_us = np.full(len(starts_us), np.inf), [-np.inf] * portion_count
+    for index in reversed(indices):  # The heap has the negated earliest arrivals from `index` on.
+        heapq.heappushpop(earliest_us, -arrivals_us[index])
+        costs_us[index] = -earliest_us[0]
+    return RelayHop(starts_us, ends_us, costs_us, 1)
 
 
 def find_minimum_from(keys: np.ndarray, values: FloatArray, lowest_keys: FloatArray) -> FloatArray:
