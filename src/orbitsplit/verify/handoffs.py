@@ -68,7 +68,10 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         gap_us = records.interruptions.find_event_gap_us(term.time_us, end_us)
         certain_until_us = held_until_us if gap_us is None else min(held_until_us, gap_us)
         _check_pass_end(records, check, term, certain_until_us)
-        if term.anchor_region < 0 and not is_overdue(records, term, held_until_us):
+        # With carriers, relays reach an aggregator that is over no region, and P4 bounds that.
+        if term.anchor_region < 0 and (
+            records.node_table.has_carriers or not is_overdue(records, term, held_until_us)
+        ):
             term = replace(term, pass_end_us=_find_setting_us(records, term))
             if end_us <= term.pass_end_us:
                 unanchored_count += 1
