@@ -37,6 +37,7 @@ _SHAPE_READERS = (
     *(aten.empty_like, aten.zeros_like, aten.ones_like, aten.full_like, aten.new_empty_strided),
     *(aten.new_empty, aten.new_zeros, aten.new_ones, aten.new_full),
 )
+_ROW_ARGUMENT_INDICES = {aten.convolution.default: 0, aten.mm.default: 0, aten.addmm.default: 1}
 _STORAGE_READER_PREFIXES = ("as_strided", "set_", "resize")
 _DYNAMIC_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
 
@@ -183,11 +184,15 @@ def _get_storage_key(tensor: Tensor) -> int:
 
 
 def _call_operator(operator: Any, positional: Any, keywords: dict[str, Any]) -> Any:
-    """The values of a variable do not matter, so a convolution needs only a few of its clips."""
-    if operator is not aten.convolution.default or len(positional[0]) <= PROBE_CLIP_COUNT:
+    """The values of a variable do not matter, so a product needs only a few of its rows."""
+    index = _ROW_ARGUMENT_INDICES.get(operator)
+    if index is None or len(rows := positional[index]) <= PROBE_CLIP_COUNT:
         return operator(*positional, **keywords)
-    part = operator(positional[0][:PROBE_CLIP_COUNT], *positional[1:], **keywords)
-    return part.new_empty_strided((len(positional[0]), *part.shape[1:]), part.stride()).fill_(1)
+    if index and positional[0].ndim > 1:  # The addend has rows too.
+        return operator(*positional, **keywords)
+    arguments = *positional[:index], rows[:PROBE_CLIP_COUNT], *positional[index + 1 :]
+    part = operator(*arguments, **keywords)
+    return part.new_empty_strided((len(rows), *part.shape[1:]), part.stride()).fill_(1)
 
 
 class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
@@ -208,6 +213,8 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         self._writes: defaultdict[int, list[Tensor]] = defaultdict(list)  # by storage
         self._new_storages: dict[int, Tensor] = {}
         self._stand_ins: dict[int, Tensor] = {}
+        value_count = max(map(Tensor.numel, state.values()), default=0)
+        self._weight_values = np.full(value_count, _STAND_IN_VALUE, np.float32)  # shared by all
         self._is_backward = False
         for name, tensor in reversed(list(state.items())):  # A tied tensor gets its first name.
             self._track_tensor(tensor, _describe_tensor(tensor, name=name))
@@ -413,7 +420,12 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
 
     def _get_stand_in(self, tensor: Tensor) -> Tensor:
         if self._get_name(tensor) and id(tensor) not in self._stand_ins:
-            self._stand_ins[id(tensor)] = torch.full_like(tensor, _STAND_IN_VALUE)
+            is_weight = type(tensor) is nn.Parameter and tensor.dtype == torch.float32
+            if is_weight and tensor.is_contiguous() and tensor.numel():
+                stand_in = torch.from_numpy(self._weight_values[: tensor.numel()])
+                self._stand_ins[id(tensor)] = stand_in.as_strided(tensor.shape, tensor.stride())
+            else:
+                self._stand_ins[id(tensor)] = torch.full_like(tensor, _STAND_IN_VALUE)
         return self._stand_ins.get(id(tensor), tensor)
 
 

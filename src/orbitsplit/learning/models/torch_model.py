@@ -158,7 +158,9 @@ class TracedModel:
         model.train()
         state = _get_state(model)
         self._tensors: Tensors = {
-            name: initial_values.get(name, value).detach().numpy().copy()
+            name: (initial_values[name] if name in initial_values else value.detach().clone())
+            .contiguous()
+            .numpy()
             for name, value in state.items()
         }
         self._buffer_names = [

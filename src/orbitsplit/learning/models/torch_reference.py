@@ -394,7 +394,9 @@ class Reference:
             is_unchanged = value.dtype == np.float32 and np.array_equal(value, initial)
             outputs[f"the value of {name}"] = initial if is_unchanged else value.astype(np.float32)
             if name not in self._buffer_names and step.logit_gradient is not None:
-                outputs[f"the gradient of {name}"] = get_gradient(tensor).numpy().copy()
+                outputs[f"the gradient of {name}"] = get_gradient(tensor).contiguous().numpy()
+        for tensor in module.parameters():  # No later step can then modify those results.
+            tensor.grad = None
         return outputs
 
     @torch.no_grad()
@@ -485,8 +487,13 @@ def _train_interleaved(model: SplitModel, steps: list[Step]) -> list[_Outputs]:
         if gradient is not None:
             gradients[sensor] = concatenate_batch(gradient, [batches[0].size])[0]
         results[sensor] |= _name_arrays("gradient", back.parameter_layout.view_tensors(vector))
-    tensors = copy_tensors(steps[0])
-    activations = front.evaluate(order_images(steps[0].evaluation_images), tensors)
+    images = steps[0].evaluation_images
+    names = {*front.list_mutable_names([len(images)]), *back.list_mutable_names([len(images)])}
+    tensors = {
+        name: value.astype(np.float32, copy=name in names)
+        for name, value in steps[0].tensors.items()
+    }
+    activations = front.evaluate(order_images(images), tensors)
     results[0][_EVALUATION_OUTPUT] = back.evaluate(activations, tensors)
     for sensor in sensors:
         vector, _ = front.backward(passes[sensor][1], gradients[sensor], False)
