@@ -39,6 +39,9 @@ For a gradient that limit is now 0.4%, and each tensor's error may vanish at ano
 Those seven gradients are at most 6e-4 of the whole one, so their errors are about the allowance for rounding, 1e-5 of it. A factor of 1.005 mostly passes.
 None of 192 valid cases (24 seeds of eight models) was rejected, and they needed at most four perturbed steps.
 
+At 64x128 an untrained MobileNetV2 has ties of about 1% in every step, and 1 of 3 seeds was rejected. The mean error of the steps so far may now vanish instead, since ties are independent and a defect is not, and there are up to ten steps.
+With the mean, 9 of 517 planted factors of 1.02 were missed. With six steps 1 of 10 seeds was still rejected.
+
 ## Test
 
 `test_check_accepts_a_large_tie_only_if_it_vanishes_at_a_neighbor` in `tests/learning/test_model_conditions.py`.

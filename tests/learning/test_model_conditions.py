@@ -265,6 +265,24 @@ def test_check_accepts_a_large_tie_only_if_it_vanishes_at_a_neighbor(
     assert create_layer_learner("Tanh()").setup.model.division.uses_kernels == is_accepted
 
 
+@pytest.mark.parametrize(("error", "is_accepted"), [(0, True), (1e-3, False)])
+def test_check_measures_the_noise_of_a_bias_before_batch_norm(
+    create_layer_learner, monkeypatch, error, is_accepted
+):
+    train_interleaved = torch_reference._train_interleaved
+
+    def train_with_error(model, steps):
+        results = train_interleaved(model, steps)
+        for outputs in results if model.division.uses_kernels else ():
+            outputs["the gradient of 1.0.bias"] += error
+        return results
+
+    monkeypatch.setattr(torch_reference, "GRADIENT_TOLERANCE", 0)  # as if the clips were large
+    monkeypatch.setattr(torch_reference, "_train_interleaved", train_with_error)
+    learner = create_layer_learner("Conv2d(2, 2, 1), BatchNorm2d(2)")
+    assert learner.setup.model.division.uses_kernels == is_accepted
+
+
 @pytest.mark.parametrize("layer", ["Dropping(), False", "Dropout(0.001), True"])
 def test_layer_with_a_fixed_mode(create_model_learner, train_version, layer):
     learner = create_model_learner(f"create_fixed_mode({layer})")

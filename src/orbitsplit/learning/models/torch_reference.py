@@ -44,11 +44,13 @@ TOLERANCE = 1e-3  # of a tensor's norm
 # Such ties are found by a relative change of this size, in both directions, of clips and weights.
 TIE_DISTANCE = 2e-5
 TIE_SAMPLE_COUNT = 3
+MAX_NEIGHBOR_SAMPLE_COUNT = 5  # in which an error may vanish
 MAX_GRADIENT_TIE_TOLERANCE = 0.2  # Those of an untrained MobileNetV2 change by 7%.
 MAX_TIE_TOLERANCE = 3e-2  # of a tensor's norm
 MAX_PERSISTENT_TIE_TOLERANCE = 4e-3  # A larger error of a gradient must vanish at a neighbor.
 # Of the whole gradient's norm. The gradient of a bias before BatchNorm is rounding noise alone.
 GRADIENT_TOLERANCE = 1e-5
+MAX_GRADIENT_NOISE = 1e-3  # With large clips that noise exceeds the tolerance, so it is measured.
 CONSECUTIVE_STEP_COUNT = 8  # of the search for state
 COUNTED_STEP_COUNT = 8  # of the FLOPs of a model that branches at random
 _EVALUATION_OUTPUT = "the output in evaluation mode"
@@ -199,13 +201,15 @@ class Reference:
             return str(error)
         return None
 
+    @np.errstate(all="ignore")
     def _find_output_beyond_ties(
         self, model: SplitModel, index: int, outputs: _Outputs
     ) -> str | None:
         """Return the first of the `outputs` of step `index` whose error ties do not explain.
 
         The first sample can miss a tie that a kernel has crossed, and a tie can exceed
-        `MAX_PERSISTENT_TIE_TOLERANCE`. Such an error vanishes at a neighbor, while a defect's persists.
+        `MAX_PERSISTENT_TIE_TOLERANCE`. Such an error vanishes at a neighbor, or in the mean of
+        several, while a defect's persists.
         """
         expected, samples = self._expected[index], range(TIE_SAMPLE_COUNT)
         tie_errors = self._measure_tie_errors(index, 0, MAX_PERSISTENT_TIE_TOLERANCE)
@@ -218,11 +222,17 @@ class Reference:
             _find_differing_output(outputs, expected, errors) for errors in loose_errors
         ):
             return next(iter(names), None)
-        for sample in samples:
+        error_sums, count = {name: outputs[name] - expected[name] for name in names}, 1
+        for sample in range(MAX_NEIGHBOR_SAMPLE_COUNT):
             for distance, results in self._get_neighbors(sample).items():
                 steps = [self._perturb_step(step, distance, sample) for step in self._steps]
-                actual = _train_interleaved(model, steps)[index]
+                actual, count = _train_interleaved(model, steps)[index], count + 1
+                means = {}
+                for name in names:
+                    error_sums[name] += actual[name] - results[index][name]
+                    means[name] = expected[name] + error_sums[name] / count
                 differing = set(_iterate_differing_outputs(actual, results[index], tie_errors))
+                differing &= set(_iterate_differing_outputs(expected | means, expected, tie_errors))
                 if not (names := [name for name in names if name in differing]):
                     return None
         return names[0]
@@ -242,20 +252,21 @@ class Reference:
         self, index: int, sample: int, max_gradient_tolerance: float
     ) -> dict[str, float]:
         """For each result of a step, the norm of the change that ties cause in PyTorch itself."""
-        return {
-            name: min(
-                max(
-                    sum(
-                        _compute_norm(results[index][name], value)
-                        for results in self._get_neighbors(each).values()
-                    )
-                    for each in range(sample + 1)
-                ),
-                _compute_norm(value)
-                * (max_gradient_tolerance if "gradient of" in name else MAX_TIE_TOLERANCE),
+        expected, errors = self._expected[index], {}
+        max_noise = MAX_GRADIENT_NOISE * _compute_gradient_norm(expected)
+        neighbors = [self._get_neighbors(each).values() for each in range(sample + 1)]
+        for name, value in expected.items():
+            change = max(
+                sum(_compute_norm(results[index][name], value) for results in pair)
+                for pair in neighbors
             )
-            for name, value in self._expected[index].items()
-        }
+            norm, is_gradient = _compute_norm(value), "gradient of" in name
+            if is_gradient and change > norm / 2 and norm < max_noise:  # It is noise alone.
+                errors[name] = min(2 * change, 2 * max_noise)
+            else:
+                tolerance = max_gradient_tolerance if is_gradient else MAX_TIE_TOLERANCE
+                errors[name] = min(change, norm * tolerance)
+        return errors
 
     def _perturb_step(self, step: Step, distance: float, seed: int) -> Step:
         def perturb_array(value: FloatArray) -> FloatArray:
