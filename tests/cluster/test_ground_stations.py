@@ -12,8 +12,10 @@ def scenario_path(repository_directory):
     return repository_directory / "tests/scenarios/ground.toml"
 
 
+@pytest.mark.parametrize("name", ["ground.toml", "split.toml"])
 @pytest.mark.parametrize("placement", ["spread", "compact"])
-def test_job_has_the_digest_of_one_machine(cluster, scenario_path, tmp_path, placement):
+def test_job_has_the_digest_of_one_machine(cluster, scenario_path, tmp_path, placement, name):
+    scenario_path = scenario_path.with_name(name)
     launcher = cluster.start_command(
         "run", scenario_path, "--output", tmp_path / "run", placement=placement
     )

@@ -13,6 +13,8 @@ def compute_timeout_us(limit_s):
         scenario=SimpleNamespace(stop=Stop(max_commit_gap_s=limit_s)),
         timing=SimpleNamespace(round_us=8 * 3600 * 10**6, slot_us=1),
         sensors=SimpleNamespace(duty_period_us=np.ones(1), awake_us=np.ones(1)),
+        partition=SimpleNamespace(first_times_us=np.zeros(1)),
+        plan=SimpleNamespace(core_schedule=None),
     )
     return LivenessMonitor(world, SimpleNamespace(version=0), None).compute_timeout_us(0, False)
 
