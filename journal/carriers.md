@@ -60,6 +60,6 @@ The first cycle weighs on a short job: over 8 h, "Spire, 2" reached only 77% / 6
 | "Spire, 2" alone, 5,000 contributions | 24,100 | 9,100 |
 
 A single job is slower because its relays act at different times. "Spire, 2" needs five slots for each contribution, of which the
-core's heartbeats take over a quarter, and the workers idle meanwhile. A longer tick for the servers was not tried.
+core's heartbeats take over a quarter, and the workers idle meanwhile. [Later measurements](ground-job-rate.md) follow that up.
 
 About 3,000 seeds ran across the fixes above, and none violated P1, P2, P5, F2 or F3. Of the last 778, seed 3000003220 missed P4's rule 4, without a fault. That is not fixed.
