@@ -28,6 +28,7 @@ from timeliness import (
 )
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
+LOCAL_KBIT_S = 1e8  # between a satellite and its relay on board
 DEADLINE_CHECKS = (
     check_commit_gaps,
     check_open_rounds,
@@ -92,6 +93,13 @@ class RunRecords:
             self.sensor_events["sensors_available"] = []
         self.info = json.loads((directory / "run.json").read_text())
         self.scenario["links"].setdefault("slot_ms", min(self.info.get("slot_ms", 500), 500))
+        self.is_onboard = self.scenario["fleet"].get("relay_site") == "satellite"
+        if self.is_onboard:  # docs/satellite-clients.md
+            links = self.scenario["links"]
+            links["satellite_uplink_kbit_s"] = links["satellite_downlink_kbit_s"] = LOCAL_KBIT_S
+            links["impairments"] += [
+                {"tier": tier, "loss_fraction": 0, "latency_s": 0} for tier in ("sensor", "relay")
+            ]
         if self.scenario["round"]["max_staleness_versions"] == "auto":
             self.scenario["round"]["max_staleness_versions"] = self.info["max_staleness_versions"]
         self.window_s = self.summary["pass_window_s"]
@@ -150,9 +158,9 @@ class RunRecords:
                     link: [span for span in spans if 0 < span[0] < 3600 * hour_count]
                     for link, spans in contacts.items()
                 }
-                if passes_s := list_passes_s(early):
+                if passes_s := list_passes_s(early, self.is_onboard):
                     return passes_s
-        return list_passes_s(contacts)
+        return list_passes_s(contacts, self.is_onboard)
 
     def recover_versions(self, satellite_groups):
         """Return, for each group, the versions that `recover` rebuilds from its disks alone."""

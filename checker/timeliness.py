@@ -349,12 +349,19 @@ def list_exemptions(run, partitions=None):
     return exemptions
 
 
-def list_passes_s(contacts):
-    """Return the length of each relay's passes. W is their median, and at most a day."""
+def list_passes_s(contacts, is_onboard=False):
+    """Return the length of each relay's passes. W is their median, and at most a day.
+
+    If the relays are on board, the passes are those over the stations.
+    """
     return [
         min(span[1] - span[0], 86_400)
-        for (source, _), spans in contacts.items()
-        if source.startswith("relay")
+        for (source, destination), spans in contacts.items()
+        if (
+            source.startswith("satellite") and destination.startswith("station")
+            if is_onboard
+            else source.startswith("relay")
+        )
         for span in spans
     ]
 
@@ -366,7 +373,7 @@ def get_stop_s(run):
 
 def check_window(run):
     window_s = run.window_s
-    median_s = np.median(list_passes_s(run.contacts))
+    median_s = np.median(list_passes_s(run.contacts, run.is_onboard))
     if abs(median_s - window_s) > WINDOW_TOLERANCE * window_s:
         planned_s = np.median(
             run.read_planned_passes_s()

@@ -139,3 +139,14 @@ def test_round_that_can_never_complete_is_refused(repository_directory, tmp_path
     overrides = SYNCHRONOUS | {"data.partition_path": str(tmp_path / "clips.csv")}
     with pytest.raises(InputError, match="waits for 10 contributions, but only 2 relays"):
         plan_job(repository_directory / "tests/scenarios/onboard.toml", overrides=overrides)
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [{"links.loss_fraction": 0.1, "stop.max_versions": 25}, SYNCHRONOUS],
+    ids=["timer", "all"],
+)
+def test_independent_checker_passes_the_job(run_scenario, repository_directory, overrides):
+    run = run_scenario("onboard", overrides | {"record.payloads": True})
+    script = repository_directory / "checker/check_promises.py"
+    subprocess.run([sys.executable, script, "--run", run.path], check=True)
