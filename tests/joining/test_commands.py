@@ -1,6 +1,7 @@
 """`sweep --join` through real commands."""
 
 import csv
+import os
 import shutil
 import signal
 
@@ -206,6 +207,37 @@ def test_failed_job_is_retried_once_and_replaces_no_result(study):
     assert "ZeroDivisionError" in (study.output / "results.csv").read_text()
     assert read_digests(study.output) == digests
     assert load_run(study.output / "jobs/seed-1").summary["status"] == "finished"
+
+
+def test_broken_machines_fail_no_job_while_a_working_one_is_busy(study, version_gate):
+    source = format_strategy("import os", "(1 / int(os.environ['DIVISOR']))")
+    write_files(study.directory, {"strategy.py": source})
+    study.write_sweep([1, 2], 2, STRATEGY_SETTINGS)
+    core = min(os.sched_getaffinity(0))  # On it, the working command has room for one job.
+    commands = [
+        study.start_command(
+            environment=version_gate.environment | {"DIVISOR": "1"},
+            shell_prefix=f"exec taskset -c {core}",
+        )
+    ]
+    commands[0].wait_until(lambda: study.read_entries("claimed"))
+    commands += [study.start_command(environment={"DIVISOR": "0"}) for _ in "ab"]
+    commands[0].wait_until(lambda: len(study.read_entries("released")) >= 2)
+    version_gate.allow_versions()
+    for command in commands:
+        command.expect_exit(0)
+
+
+def test_finished_sweep_stays_finished_if_a_late_command_is_killed(study):
+    study.write_sweep([1], 1)
+    study.run_sweep()
+
+    def interrupt_command(_):
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        study.run_sweep(progress_callback=interrupt_command)
+    assert read_status(study.output)["state"] == "finished"
 
 
 @pytest.mark.parametrize("is_typed", [True, False])

@@ -1,5 +1,6 @@
 """The journal gives each lease to one command, and refuses every entry of a former holder."""
 
+import errno
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -62,6 +63,15 @@ def test_link_whose_reply_is_lost_counts_once(tmp_path, monkeypatch):
     journal, link = join_sweep(tmp_path, "a"), os.link
     monkeypatch.setattr(os, "link", lambda *paths: (link(*paths), link(*paths)))
     assert (claim_job(journal, "a"), journal.entry_count) == (1, 2)
+
+
+def test_file_system_without_hard_links_is_refused(tmp_path, monkeypatch):
+    def refuse_link(*_):
+        raise OSError(errno.EOPNOTSUPP, "Operation not supported")
+
+    monkeypatch.setattr(os, "link", refuse_link)
+    with pytest.raises(InputError, match="needs a file system with hard links"):
+        join_sweep(tmp_path, "a")
 
 
 def test_claim_must_know_the_last_result(tmp_path):

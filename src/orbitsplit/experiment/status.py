@@ -131,8 +131,14 @@ def _read_joined_sweep_status(directory: Path) -> dict[str, Any] | None:
             status = _read_run_status(path)
             status = status if status["state"] in COMPLETE_STATUSES else None
         jobs[name] = EMPTY_STATUS | (status or joined.describe_wait(name))
-    state = "running" if joined.is_live() else "finished" if joined.is_reported() else "interrupted"
+    state = "running" if joined.is_live() else "interrupted"
+    if not joined.is_live() and joined.is_reported() and not _has_open_job(jobs):
+        state = "finished"
     return {"state": state, "jobs": jobs, "commands": joined.describe_commands()}
+
+
+def _has_open_job(jobs: Mapping[str, dict[str, Any]]) -> bool:
+    return any(job["state"] in ("pending", "interrupted") for job in jobs.values())
 
 
 def _read_sweep_status(directory: Path) -> dict[str, Any]:
@@ -145,7 +151,7 @@ def _read_sweep_status(directory: Path) -> dict[str, Any]:
     }
     if is_live:
         state = "running"
-    elif any(job["state"] in ("pending", "interrupted") for job in jobs.values()):
+    elif _has_open_job(jobs):
         state = "interrupted"
     else:
         state = "finished"

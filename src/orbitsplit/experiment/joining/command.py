@@ -84,7 +84,8 @@ class JoinedCommand:
             except StorageUnavailableError:
                 raise
             except (OSError, InputError, JobError) as error:
-                if not (isinstance(error, OSError) or is_caused_by_storage(error)):
+                is_transient = isinstance(error, OSError) and not isinstance(error, PermissionError)
+                if not (is_transient or is_caused_by_storage(error)):
                     raise
                 if self._restart_count == MAX_RESTART_COUNT:
                     raise StorageUnavailableError(

@@ -6,6 +6,7 @@ they give accepts the new one. However long it pauses before that call, it canno
 """
 
 import contextlib
+import errno
 import os
 import uuid
 from dataclasses import dataclass, field
@@ -181,9 +182,7 @@ class Journal:
             self.read_entries()
             while self.state.accepts_entry(entry) and expected_count in (None, self.entry_count):
                 index = self.entry_count
-                # NFS can report that for a repeated request that has succeeded, so the file decides.
-                with contextlib.suppress(FileExistsError):
-                    os.link(path, self._get_path(index))
+                _link_entry(path, self._get_path(index))
                 self.read_entries()
                 if self._read_entry(index) == entry:
                     sync_directory(self._directory)
@@ -207,3 +206,14 @@ class Journal:
                 f"{self._directory.parent}; only the checkpoints of incomplete jobs are lost."
             ) from error
         return entry
+
+
+def _link_entry(source: Path, target: Path) -> None:
+    try:
+        os.link(source, target)
+    except FileExistsError:
+        pass  # NFS also reports it for a repeated request that has succeeded, so the file decides.
+    except OSError as error:
+        if error.errno in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS):
+            raise InputError(f"--join needs a file system with hard links: {error}") from error
+        raise

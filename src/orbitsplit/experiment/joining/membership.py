@@ -122,6 +122,30 @@ class Membership:
         ]
         return Load(self._core_count, len(state.list_jobs(self.command_id))), others
 
+    def has_failed(self, job_name: str) -> bool:
+        failures = self.journal.state.failures.get(job_name, ())
+        return any(failure.command_id == self.command_id for failure in failures)
+
+    def has_untried_command(self, job_name: str) -> bool:
+        """Return whether another command, which is not silent, has yet to fail at the job."""
+        state = self.journal.state
+        tried_ids = {failure.command_id for failure in state.failures.get(job_name, ())}
+        return any(
+            command_id not in {*tried_ids, self.command_id} and not self.monitor.is_silent(command)
+            for command_id, command in state.commands.items()
+        )
+
+    def is_failure_final(self, job_name: str) -> bool:
+        """The first never is. Nor may a machine that fails at everything fail the others' jobs."""
+        state = self.journal.state
+        has_succeeded = any(
+            result.command_id == self.command_id and not result.failure
+            for result in state.results.values()
+        )
+        return job_name in state.failures and (
+            has_succeeded or not self.has_untried_command(job_name)
+        )
+
     def publish_file(self, name: str, content: bytes) -> bool:
         """Replace a file of the sweep, unless the journal has grown since `content` was derived.
 

@@ -167,13 +167,10 @@ class JoinedScheduler(Scheduler):
             return not held.is_stopping
         if self._claimable_count <= 0 or job.name in self._journal.state.leases:
             return False
-        if original := self.originals.get(job.name):
-            return original.state == "ended" and original.name not in self._held
-        failures = self._journal.state.failures.get(job.name, ())
-        return not (
-            any(failure.command_id == self.membership.command_id for failure in failures)
-            and any(activity.has_room for activity in self.membership.activities.values())
-        )
+        if self.membership.has_failed(job.name) and self.membership.has_untried_command(job.name):
+            return False
+        original = self.originals.get(job.name)
+        return original is None or (original.state == "ended" and original.name not in self._held)
 
     def _acquire_job(self, job: ScheduledJob, task: Task) -> Task | None:
         state = job.state
@@ -303,9 +300,9 @@ class JoinedScheduler(Scheduler):
         self._append_result(held, has_verdict=job.verdict is not None)
 
     def _publish_failure(self, held: HeldJob, reason: str, has_records: bool = True) -> None:
-        """The first may be the machine's fault. No failure replaces a job's directory."""
+        """No failure replaces a job's directory."""
         job = held.job
-        if not self._journal.state.failures.get(job.name):
+        if not self.membership.is_failure_final(job.name):
             job.restart_reasons.append(f"it failed: {reason}")
             self._release_job(held, reason)
         elif has_records and not held.is_staged and not has_entry(self._get_shared_directory(job)):

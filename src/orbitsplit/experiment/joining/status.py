@@ -46,7 +46,10 @@ class JoinedStatus:
         return bool(self._activities)
 
     def is_reported(self) -> bool:
-        return REPORT_LEASE in self._journal.state.ended_names
+        """Return whether results.csv has every result. A later command may have done nothing."""
+        results = self._journal.state.results.values()
+        last = max(results, key=lambda result: result.epoch, default=None)
+        return last is None or last.job_name == REPORT_LEASE
 
     def describe_commands(self) -> list[dict[str, Any]]:
         """A command that has joined again after it was lost is listed once."""
