@@ -17,6 +17,7 @@ from tests.joining.conftest import read_digests
 from orbitsplit import InputError, load_run, read_status, verify_run
 from orbitsplit.cli.formatting import format_status
 from orbitsplit.experiment.joining import generation
+from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records.machine import Platform
 
 FREQUENT_CHECKPOINTS = "runtime.checkpoint_interval_s = 0.1\n"
@@ -91,7 +92,11 @@ def test_sigterm_publishes_a_checkpoint_from_which_any_command_continues(study, 
     assert int(checkpoint_path.stem) > 0
     version_count = job["version"] + 20
     study.write_sweep([1], version_count, STRATEGY_SETTINGS + NO_CHECKPOINTS + external)
-    assert study.run_sweep(join=join).verdict.passed
+    (study.directory / "strategy.py").write_text(
+        LOGGING_STRATEGY.replace("return fl", "return -fl")
+    )
+    assert study.run_sweep(join=join, use_snapshot=True).verdict.passed
+    (study.directory / "strategy.py").write_text(LOGGING_STRATEGY)
     assert not study.list_checkpoints()
     first_words, second_words = (
         (path / "versions.log").read_text().split()
@@ -191,6 +196,20 @@ def test_sweep_is_extended_relabelled_and_verified_and_copies_equal_jobs(study):
     shutil.rmtree(directory)
     study.run_sweep()
     study.assert_undisturbed_result()
+
+
+def test_job_that_is_replaced_during_its_inspection_causes_no_refusal(study, monkeypatch):
+    study.write_sweep([1], 2)
+    study.run_sweep()
+    study.write_sweep([1], 3, "runtime.lease_timeout_s = 600\n")
+
+    def inspect_during_replacement(_):
+        monkeypatch.undo()
+        study.start_command().expect_exit(0)
+        raise InputError("job seed-1 has no checkpoint of this build")
+
+    monkeypatch.setattr(Scheduler, "inspect_jobs", inspect_during_replacement)
+    assert study.run_sweep().rows[0]["version_count"] == 3
 
 
 def test_failed_job_is_retried_once_and_replaces_no_result(study):

@@ -33,7 +33,7 @@ from orbitsplit.experiment.sweep_record import (
     read_sweep_record,
     require_recorded_jobs,
 )
-from orbitsplit.records.layout import JOB_DIRECTORY, LEASE_DIRECTORY, RESULTS_FILE, SWEEP_FILE
+from orbitsplit.records.layout import LEASE_DIRECTORY, RESULTS_FILE, SWEEP_FILE
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
@@ -100,8 +100,7 @@ def run_sweep(
             from orbitsplit.experiment.joining import exclusive_use
 
             exclusive_use.end_generation(directory)
-        stored_directories = [directory / JOB_DIRECTORY / name for name in record.jobs]
-        store = SnapshotStore(stored_directories if use_snapshot else None)
+        store = SnapshotStore(record.list_stored_directories(directory) if use_snapshot else None)
         stack.callback(store.close)
         for job in jobs:
             job.attach_snapshot(store.create_job_snapshot(job.scenario))

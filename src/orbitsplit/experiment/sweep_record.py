@@ -16,7 +16,12 @@ from orbitsplit.experiment.result_table import format_rows
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.records.files import FORMAT_VERSION
-from orbitsplit.records.layout import JOB_DIRECTORY, SWEEP_FILE
+from orbitsplit.records.layout import (
+    EPOCH_CHECKPOINT_NAME,
+    EPOCH_DIRECTORY,
+    JOB_DIRECTORY,
+    SWEEP_FILE,
+)
 from orbitsplit.records.machine import Platform
 from orbitsplit.records.run import check_format_version
 from orbitsplit.scenario import Overrides, Sweep
@@ -40,6 +45,15 @@ class SweepRecord(msgspec.Struct):
     jobs: dict[str, JobRecord]
     format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
     platform: Platform | None = None  # A job that is computed on another one says so.
+
+    def list_stored_directories(self, directory: Path) -> list[Path]:
+        """Return those that may have a job's snapshot. That of a job's own directory prevails."""
+        checkpoints = directory.glob(f"{EPOCH_DIRECTORY}/*/*/{EPOCH_CHECKPOINT_NAME}")
+        paths = (path for path in checkpoints if path.parents[1].name in self.jobs)
+        return [
+            *sorted(paths, key=lambda path: path.parent.name),
+            *(directory / JOB_DIRECTORY / name for name in self.jobs),
+        ]
 
     def list_former_inputs(self) -> set[tuple[str, str]]:
         """Return the settings of a sweep from before format 4, which refuses some of them."""

@@ -25,7 +25,6 @@ from orbitsplit.user_code.artifacts import install_file
 from orbitsplit.user_code.comparison import read_stored_files
 from orbitsplit.user_code.snapshot import restrict_mode
 
-CHECKPOINT_NAME = "checkpoint"  # in an epoch's directory
 _SIDE_NAMES = (layout.CODE_SNAPSHOT_DIRECTORY, layout.ARTIFACT_DIRECTORY, layout.MACHINE_FILE)
 _DESCRIPTION_NAMES = (layout.INPUTS_FILE, layout.STATUS_FILE)  # A successor has its own.
 _MAX_COPY_ATTEMPT_COUNT = 3
@@ -38,7 +37,7 @@ def list_checkpoints(journal: Journal, job_name: str) -> list[Path]:
     result = journal.state.results.get(job_name)
     first_epoch = result.epoch + (not result.failure) if result else 0
     paths = [
-        path / CHECKPOINT_NAME
+        path / layout.EPOCH_CHECKPOINT_NAME
         for epoch, path in list_epoch_directories(journal.sweep_directory, job_name).items()
         if epoch >= first_epoch and _has_checkpoint(path)
     ]
@@ -48,7 +47,7 @@ def list_checkpoints(journal: Journal, job_name: str) -> list[Path]:
 
 def _has_checkpoint(epoch_directory: Path) -> bool:
     with contextlib.suppress(FileNotFoundError):  # A successor has just deleted it.
-        return has_entry(epoch_directory / CHECKPOINT_NAME)
+        return has_entry(epoch_directory / layout.EPOCH_CHECKPOINT_NAME)
     return False
 
 
@@ -79,7 +78,7 @@ class CheckpointPublisher:
     """Writes the checkpoint of one epoch. Use it from one thread at a time."""
 
     def __init__(self, job_directory: Path, epoch_directory: Path) -> None:
-        self.directory = epoch_directory / CHECKPOINT_NAME
+        self.directory = epoch_directory / layout.EPOCH_CHECKPOINT_NAME
         self._job_directory = job_directory
         self._copy = CheckpointCopy(self.directory)
         self._stamps: dict[str, Stamp] = {}  # of the local side files, when they were copied
@@ -96,7 +95,7 @@ class CheckpointPublisher:
                 for names in (_SIDE_NAMES, _DESCRIPTION_NAMES):
                     _copy_changed_files(source, self.directory, names, {})
                 return True
-        remove_entries(self.directory.parent, [CHECKPOINT_NAME])
+        remove_entries(self.directory.parent, [layout.EPOCH_CHECKPOINT_NAME])
         self._copy = CheckpointCopy(self.directory)
         return False
 

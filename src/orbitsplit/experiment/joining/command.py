@@ -22,7 +22,7 @@ from orbitsplit.experiment.joining.checkpoints import list_checkpoints
 from orbitsplit.experiment.joining.commands import describe_command
 from orbitsplit.experiment.joining.generation import Generation
 from orbitsplit.experiment.joining.journal import Departure
-from orbitsplit.experiment.joining.membership import GenerationEndedError, Membership
+from orbitsplit.experiment.joining.membership import Membership, RejoinError
 from orbitsplit.experiment.joining.pool_exchange import PoolExchange
 from orbitsplit.experiment.joining.scheduler import JoinedScheduler
 from orbitsplit.experiment.launcher import PathLike
@@ -79,7 +79,7 @@ class JoinedCommand:
             try:
                 with contextlib.ExitStack() as stack:
                     return self._take_part(stack)
-            except GenerationEndedError:
+            except RejoinError:
                 continue
             except StorageUnavailableError:
                 raise
@@ -115,8 +115,9 @@ class JoinedCommand:
         shutil.rmtree(
             self.directory / layout.CACHE_DIRECTORY, ignore_errors=True
         )  # of a killed one
-        stored = [self.directory / layout.JOB_DIRECTORY / name for name in record.jobs]
-        store = SnapshotStore(stored if self.use_snapshot else None)
+        store = SnapshotStore(
+            record.list_stored_directories(self.directory) if self.use_snapshot else None
+        )
         stack.callback(store.close)
         for job in jobs:
             job.attach_snapshot(store.create_job_snapshot(job.scenario))
@@ -158,20 +159,14 @@ class JoinedCommand:
         while True:
             live = self._find_live_generation(membership, jobs)
             previous_id, results = journal.state.generation_id, dict(journal.state.results)
-            membership.install_results()
             for job, name in zip(jobs, live.jobs if live else requested_names, strict=True):
                 job.name, job.directory = name, job.directory.with_name(name)
             record = live or read_sweep_record(self.directory)
-            try:
+            with membership.read_without_leases():
                 if not live:
                     locate_stored_jobs(jobs, self.directory)
                     require_recorded_jobs(self.directory, jobs)
                 scheduler = self._create_scheduler(membership, executor, local_directory, jobs)
-            except InputError:
-                journal.read_entries()
-                if journal.state.results == results:
-                    raise
-                continue  # It may have read a job's directory while that was replaced.
             generation = self._pin_platform(scheduler, record, live)
             if live:
                 is_joined = membership.join_generation(live.generation_id)
@@ -254,9 +249,10 @@ class JoinedCommand:
         checks = SweepChecks(
             scheduler.executor, scheduler.create_scenario_task, open_jobs, True, self.directory
         )
-        checks.check_first_jobs()
-        require_feasible_job(jobs)
-        scheduler.inspect_jobs()
+        with scheduler.membership.read_without_leases():
+            checks.check_first_jobs()
+            require_feasible_job(jobs)
+            scheduler.inspect_jobs()
         self._publish_generation(scheduler, bool(open_jobs))
         table = ResultTable(table_path, jobs, self.progress_callback)
 

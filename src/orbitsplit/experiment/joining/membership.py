@@ -4,8 +4,10 @@ import contextlib
 import logging
 import os
 import socket
+from collections.abc import Iterator
 from pathlib import Path
 
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.joining.commands import (
     COMMAND_DIRECTORY,
     Activity,
@@ -26,12 +28,13 @@ from orbitsplit.experiment.joining.journal import (
 from orbitsplit.experiment.joining.results import install_result, remove_superseded_files
 from orbitsplit.experiment.joining.shares import Load
 from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.layout import JOB_DIRECTORY
 
 _logger = logging.getLogger(__name__)
 
 
-class GenerationEndedError(Exception):
-    """The command was taken for lost, and the sweep has been started again without it."""
+class RejoinError(Exception):
+    """Other commands have outdated what this one read at its start, so it starts again."""
 
 
 class Membership:
@@ -92,6 +95,20 @@ class Membership:
             if self._installed_results.get(name) != result:
                 install_result(self._directory, result)
                 self._installed_results[name] = result
+
+    @contextlib.contextmanager
+    def read_without_leases(self) -> Iterator[None]:
+        """Turn a refusal into RejoinError if the body may have read a job while it was replaced."""
+        self.install_results()
+        results, job_directory = dict(self.journal.state.results), self._directory / JOB_DIRECTORY
+        names = os.listdir(job_directory) if job_directory.is_dir() else []
+        try:
+            yield
+        except (InputError, JobError) as error:
+            self.journal.read_entries()
+            if any(self.journal.state.results.get(name) != results.get(name) for name in names):
+                raise RejoinError from error
+            raise
 
     def remove_superseded_files(self) -> None:
         """A command may have been killed between a publication and that deletion."""
@@ -175,7 +192,7 @@ class Membership:
         former.close()
         self.journal.forget_entries()
         if not self.join_generation(self._generation_id):
-            raise GenerationEndedError
+            raise RejoinError
         _logger.warning(
             "This command was silent for runtime.lease_timeout_s = %g, and lost its leases. "
             "It continues the jobs that no other has taken.",

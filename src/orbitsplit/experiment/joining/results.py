@@ -15,7 +15,6 @@ from orbitsplit.records import layout
 from orbitsplit.records.files import link_or_copy_file, sync_directory, sync_tree
 from orbitsplit.records.ownership import get_temporary_target, list_entries, remove_entries
 
-EPOCH_DIRECTORY = f"{layout.LEASE_DIRECTORY}/jobs"
 RESULT_NAME = "result"
 # The job's former directory. It is never empty again, so that no later one can be renamed to it.
 PREVIOUS_NAME = "previous"
@@ -30,7 +29,7 @@ _NUMBERED_NAMES = (layout.ARTIFACT_DIRECTORY, layout.SUPERSEDED_DIRECTORY)  # An
 
 
 def get_job_epochs_directory(sweep_directory: Path, job_name: str) -> Path:
-    return sweep_directory / EPOCH_DIRECTORY / job_name
+    return sweep_directory / layout.EPOCH_DIRECTORY / job_name
 
 
 def get_epoch_directory(sweep_directory: Path, lease: Lease | Published) -> Path:
