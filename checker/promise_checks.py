@@ -14,6 +14,7 @@ from merge_formulas import (
     encode_entry,
     list_payload_formats,
 )
+from robust_merges import aggregate_payloads
 from safetensors.numpy import load_file
 from sensors import check_depletions
 from server_steps import ServerOptimizer
@@ -91,12 +92,14 @@ def check_merge_arithmetic(run):
     versions = {0: load_file(run.directory / "versions/000000.safetensors")}
     for manifest in run.manifests[1:]:
         number, entries, sums = manifest["version"], manifest["contributions"], {}
-        facts = get_merge_facts(run, number)
+        facts, strategy = get_merge_facts(run, number), run.get_strategy(number)
+        is_robust = strategy.get("aggregation", "mean") != "mean"
         formats = list_payload_formats(run, versions[0], number)
-        payload_format = formats[0]
+        payload_format, payloads = formats[0], []
         for entry in entries:
             payload = load_file(run.directory / f"payloads/{entry['id']}.safetensors")
             words = payload_format.compute_words(payload)
+            payloads += [words] if is_robust else []
             if (
                 hashlib.sha256(encode_entry(formats, entry, payload)).hexdigest()
                 != entry["payload_digest"]
@@ -106,6 +109,8 @@ def check_merge_arithmetic(run):
         total_weight = sum(entry["weight"] for entry in entries)
         staleness = sum(entry["weight"] * (number - 1 - entry["base_version"]) for entry in entries)
         changes = payload_format.compute_changes(sums, total_weight)
+        if is_robust:
+            changes = aggregate_payloads(payload_format, payloads, strategy, facts)
         buffer_changes = {name: changes.pop(name) for name in buffer_names}
         flags = {name: changes.pop(FLAG_PREFIX + name, None) for name in buffer_names}
         extras = {
@@ -181,7 +186,7 @@ def has_crashed(run, node, start_s, end_s):
     """Return whether `node` was down in the interval. A fault without victims is a resume."""
     return any(
         (node in fault["victims"] if fault.get("victims") else True)
-        and fault["kind"] not in ("link_outage", "move", "partition", "pause")
+        and fault["kind"] in ("crash", "resume")
         and fault["time_s"] <= end_s
         and (fault.get("end_s") or fault["time_s"]) >= start_s
         for fault in run.summary["faults"] + run.summary["unplanned_faults"]

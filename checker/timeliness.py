@@ -132,7 +132,7 @@ class Coverage:
         for row in run.events["contribution_refused"]:  # A relay trains once on each version.
             if (
                 run.summary.get("status") == "failed"
-                and row["reason"] in ("non_finite", "out_of_range")
+                and row["reason"] in ("non_finite", "out_of_range", "norm_limit")
                 and row["base_version"] == len(run.manifests) - 1
             ):
                 self.diverged_s[row["client"]] = run.get_commit_times()[row["base_version"]]

@@ -3,7 +3,6 @@
 import json
 
 import numpy as np
-import safetensors.numpy
 
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import install_frozen_part, write_version
@@ -15,6 +14,7 @@ from orbitsplit.records.availability_digest import (
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AVAILABILITY_LOG
 from orbitsplit.records.log import encode_frame
+from orbitsplit.records.round_sums import encode_round_sum
 from orbitsplit.scenario import format_scenario
 from orbitsplit.units import to_seconds
 
@@ -41,8 +41,8 @@ def write_run_directory(directory, world, files, logs, versions, end_us, status)
         if published.merged_sum:
             stem = format_version_stem(published.version.info.number)
             merged_sum = np.frombuffer(published.merged_sum, np.int64)
-            safetensors.numpy.save_file(
-                {"sum": merged_sum}, directory / f"audit/{stem}.safetensors"
+            (directory / f"audit/{stem}.safetensors").write_bytes(
+                encode_round_sum(merged_sum, payloads=published.list_payloads())
             )
     for satellite in world.node_table.core_nodes:
         if disk := files.disks[satellite]:

@@ -5,6 +5,7 @@ import math
 from dataclasses import dataclass
 
 from tests.seeded import contact_plans, fault_schedules, ground_scenarios, split_scenarios
+from tests.seeded.robust_scenarios import draw_robust_settings
 from tests.seeded.season_scenarios import draw_season_settings
 
 from orbitsplit.scenario import Scenario, load_scenario
@@ -46,6 +47,8 @@ FIRST_SUM_OFFSET = 250_000_000
 FIRST_FIELD_SEED = 4_000_000_000
 # These field trials also have seasons, idle drain and solar charging.
 SEASON_SEEDS = range(4_500_000_000, 5_000_000_000)
+# From this offset into each FIRST_SUM_OFFSET seeds on, trials without partial sums have corrupt relays.
+FIRST_ROBUST_OFFSET = 240_000_000
 GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more
@@ -348,6 +351,8 @@ def draw_specification(generator, seed, directory):
         settings |= draw_contention_settings(generator, settings, window_s)
     elif seed >= FIRST_COMMIT_RULE_SEED:
         settings |= draw_commit_rule(generator, sum(relay_counts))
+    if seed % FIRST_SUM_OFFSET >= FIRST_ROBUST_OFFSET and not has_partial_sums:
+        settings |= draw_robust_settings(generator, settings, window_s)
     return TrialSpecification(
         profile=profile,
         scenario=load_scenario(None, COMMON_SETTINGS | settings),

@@ -19,7 +19,11 @@ from orbitsplit.experiment.preview.costs import count_certain_versions, measure_
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes, estimate_node_disk_bytes
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.protocol.custody.forecast import explain_excluded_regions, forecast_regions
-from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
+from orbitsplit.protocol.timing import (
+    compute_step_durations,
+    compute_step_timeout_us,
+    count_kept_payload_bytes,
+)
 from orbitsplit.records.layout import (
     CLUSTER_AGENTS_FILE,
     REPLAYED_ENTRIES,
@@ -27,7 +31,11 @@ from orbitsplit.records.layout import (
     find_record_root,
 )
 from orbitsplit.records.run import Run
-from orbitsplit.scenario.link_budget import check_crosslink_rate, refuse_exclusion
+from orbitsplit.scenario.link_budget import (
+    explain_insufficient_rate,
+    refuse_exclusion,
+    refuse_insufficient_rate,
+)
 from orbitsplit.scenario.sections.network import Impairment
 from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.world import World
@@ -109,11 +117,16 @@ def check_replica_set(world: World) -> None:
 def check_crosslinks(world: World) -> None:
     """Raise InfeasibleError if the crosslinks cannot carry a new job's replication."""
     check_replica_set(world)
-    check_crosslink_rate(
+    refuse_insufficient_rate(world.scenario, explain_slow_crosslinks(world))
+
+
+def explain_slow_crosslinks(world: World) -> str | None:
+    return explain_insufficient_rate(
         world.scenario,
         world.learner.version_byte_count,
         world.timing.pass_window_us,
         world.timing.max_crosslink_kbit_s,
+        count_kept_payload_bytes(world.learner, world.relays.count),
     )
 
 

@@ -34,7 +34,7 @@ from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.repeatability import RepeatedTrial
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
-from orbitsplit.learning.training.losses import encode_labels
+from orbitsplit.learning.training.losses import decode_labels, encode_labels
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.learning.training.plugin_sessions import (
     PluginBackSession,
@@ -364,9 +364,22 @@ class Learner:
     ) -> BackSession:
         """Start a relay's round from a version. Without a `plan`, it is relay 0's first round."""
         setup = self.setup.replace_learning_rate(self.get_learning_rate(plan))
-        if self._plugins:
-            return PluginBackSession(setup, self._plugins, version_file, seed, plan)
-        return BackSession(setup, version_file, seed, plan.relay_state if plan else b"")
+        session = (
+            PluginBackSession(setup, self._plugins, version_file, seed, plan)
+            if self._plugins
+            else BackSession(setup, version_file, seed, plan.relay_state if plan else b"")
+        )
+        session.change_scale = plan.change_scale if plan else 1.0
+        return session
+
+    def flip_labels(self, message: Buffer) -> bytes:
+        """Return a batch's labels, as a sensor sends them, with the classes in reverse order."""
+        class_count = self.dataset.class_count
+        if self._plugins and self._plugins.sends_targets:
+            return np.frombuffer(message, np.float32).reshape(-1, class_count)[:, ::-1].tobytes()
+        labels = decode_labels(np.frombuffer(message, self.setup.labels.dtype), class_count)
+        flipped = class_count - 1 - labels if labels.ndim == 1 else labels[:, ::-1]
+        return encode_labels(flipped, class_count).tobytes()
 
     def get_learning_rate(self, plan: RoundPlan | None) -> float:
         return compute_learning_rate(self._scenario.training, plan.base_version if plan else 0)

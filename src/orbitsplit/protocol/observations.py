@@ -1,6 +1,12 @@
 """What nodes show to the observer: progress, fault triggers and the committed versions."""
 
-from orbitsplit.protocol.consensus.record import Member, Position, Shard
+from orbitsplit.protocol.consensus.record import (
+    Member,
+    Position,
+    Shard,
+    collect_payloads,
+    decode_manifest,
+)
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.events import (
     HandoffArrived,
@@ -50,6 +56,13 @@ class VersionPublished(Row, tag=103):
     state: bytes
     training_loss: float | None = None  # which the observer adds
     local_states: dict[int, bytes] | None = None  # likewise, by relay
+    payload_blobs: tuple[bytes, ...] = ()  # with a robust aggregation, unless published before
+
+    def list_payloads(self) -> list[bytes]:
+        """Return those of `payload_blobs`, in the manifest's order."""
+        payloads = collect_payloads(self.payload_blobs)
+        entries = decode_manifest(self.version.manifest) if payloads else []
+        return [payloads[entry.payload_digest] for entry in entries]
 
 
 class OutcomesReleased(Row, tag=104):

@@ -177,10 +177,16 @@ def _count_hop_retries(scenario: Scenario) -> int:
     return min(max(math.ceil(attempt_count) - 1, 1), MAX_HOP_RETRY_COUNT)
 
 
-def _measure_round_state(learner: Learner) -> int:
-    """Return the bytes of a version, its strategy state and one sum."""
-    merger = learner.merger
-    return learner.version_byte_count + len(merger.initial_state) + merger.sum_byte_count
+def count_kept_payload_bytes(learner: Learner, relay_count: int) -> int:
+    """Return the bytes that a robust aggregation keeps of a round in which every relay contributes."""
+    return relay_count * learner.update_byte_count if learner.merger.keeps_payloads else 0
+
+
+def _measure_round_state(learner: Learner, relay_count: int) -> int:
+    """Return the bytes of a version, its strategy state, one sum and any kept payloads."""
+    merger, payload_bytes = learner.merger, count_kept_payload_bytes(learner, relay_count)
+    state_bytes = len(merger.initial_state) + merger.sum_byte_count
+    return learner.version_byte_count + state_bytes + payload_bytes
 
 
 def _list_crosslink_rates(scenario: Scenario, plan: ContactPlan) -> FloatArray:
@@ -217,7 +223,8 @@ def derive_timing(
         + _estimate_light_time_us(plan),
         slot_us,
     )
-    record_bytes, blob_bytes = relay_count * RECORD_BYTES_PER_RELAY, _measure_round_state(learner)
+    record_bytes = relay_count * RECORD_BYTES_PER_RELAY
+    blob_bytes = _measure_round_state(learner, relay_count)
 
     def compute_round_trip_us(byte_count: int) -> int:
         transmission_us = compute_transmission_us(record_bytes + byte_count, kbit_s)

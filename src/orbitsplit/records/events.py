@@ -10,7 +10,9 @@ from collections.abc import Iterator
 import msgspec
 
 BATTERIES_DEPLETED = "batteries_depleted"  # the reason to stop once no sensor can train
-DEFECTS = ("non_finite", "out_of_range")  # the refusal reasons that mean divergence
+NORM_LIMIT = "norm_limit"
+DEFECTS = ("non_finite", "out_of_range", NORM_LIMIT)  # the refusal reasons that mean divergence
+TRAINING_FAULT_KINDS = ("corrupt_update", "label_flip")
 
 
 class Row(msgspec.Struct, array_like=True, gc=False):
@@ -42,6 +44,12 @@ class ContributionSent(ContributionRow, tag=2):
     byte_count: int = 0  # of the payload; 0 before format 3
 
 
+class NormMeasured(ContributionRow, tag=73):
+    """With `strategy.max_update_norm`, it accompanies each `ContributionSent`."""
+
+    norm: float
+
+
 class UploadSent(ContributionRow, tag=3):
     satellite: int
     offset: int
@@ -54,7 +62,7 @@ class ContributionAcknowledged(ContributionRow, tag=4):
 
 
 class ContributionRefused(ContributionRow, tag=5):
-    """`reason` is stale, duplicate, non_finite, out_of_range, wrong_shape or zero_weight."""
+    """`reason` is stale, duplicate, wrong_shape, zero_weight or one of DEFECTS."""
 
     reason: str
 
@@ -365,6 +373,12 @@ class FaultFired(Row, tag=60):
     disk: str
     end_us: int  # NEVER_US: the fault does not end
     rate_factor: float
+
+
+class TrainingFaultFired(FaultFired, tag=72):
+    """One of TRAINING_FAULT_KINDS. Its nodes keep running, so it excuses no missed promise."""
+
+    scale: float  # of a relay's change
 
 
 class ColdStarted(Row, tag=61):

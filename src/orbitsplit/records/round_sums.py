@@ -4,16 +4,18 @@ The sum is `divisor` times a vector whose sign is moved to the lowest bit (zigza
 `plane.N` is the zlib stream of byte N of each value. Formats 1 to 4 have only the tensor `sum`.
 Every `STATE_INTERVAL`-th version also has the strategy's state after it, as the bytes of `state`.
 With `model.local`, `local/NAME` has that tensor of each relay of `local_relays`, after its contribution.
+With a robust aggregation, `payload.N` has the packed payload of the manifest's entry N.
 """
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from orbitsplit.records.packing import pack_words, unpack_words
 from orbitsplit.threads import map_in_threads
 
 STATE_INTERVAL = 32
@@ -25,6 +27,7 @@ def encode_round_sum(
     merged_sum: NDArray[np.int64],
     state: bytes | None = None,
     local_tensors: Mapping[str, NDArray[Any]] = {},
+    payloads: Sequence[bytes] = (),
 ) -> bytes:
     """Weights are mostly multiples of the batch size, so the values have a common divisor."""
     divisor = int(np.gcd.reduce(merged_sum[:: len(merged_sum) // DIVISOR_SAMPLE_COUNT + 1])) or 1
@@ -39,6 +42,8 @@ def encode_round_sum(
     tensors = {f"plane.{index}": stream for index, stream in enumerate(streams)}
     if state is not None:
         tensors["state"] = np.frombuffer(state, np.uint8)
+    for index, payload in enumerate(payloads):
+        tensors[f"payload.{index}"] = np.frombuffer(pack_words(payload), np.uint8)
     return safetensors.numpy.save(
         {**tensors, **local_tensors, "divisor": np.array(divisor, np.int64)}
     )
@@ -65,6 +70,16 @@ def decode_strategy_state(file: bytes) -> bytes | None:
     return None if state is None else state.tobytes()
 
 
+def decode_payloads(file: bytes) -> list[bytes]:
+    """Raise ValueError if `file` is damaged."""
+    try:
+        tensors = safetensors.numpy.load(file)
+        count = sum(name.startswith("payload.") for name in tensors)
+        return [unpack_words(tensors[f"payload.{index}"].data) for index in range(count)]
+    except (safetensors.SafetensorError, LookupError) as error:
+        raise ValueError(str(error)) from error
+
+
 def _compress_plane(plane: NDArray[np.uint8]) -> NDArray[np.uint8]:
     """The bytes are independent, so a search for repeated strings would only cost time."""
     compressor = zlib.compressobj(strategy=zlib.Z_RLE)
@@ -72,7 +87,9 @@ def _compress_plane(plane: NDArray[np.uint8]) -> NDArray[np.uint8]:
 
 
 def _join_planes(tensors: dict[str, np.ndarray]) -> NDArray[np.int64]:
-    plane_count = sum(not name.startswith(("divisor", "state", "local")) for name in tensors)
+    plane_count = sum(
+        not name.startswith(("divisor", "state", "local", "payload")) for name in tensors
+    )
     planes = [zlib.decompress(tensors[f"plane.{index}"].data) for index in range(plane_count)]
     value_bytes = np.zeros((len(planes[0]), 8), np.uint8)
     for index, plane in enumerate(planes):

@@ -229,6 +229,12 @@ def _list_learning_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("strategy", "momentum", "optimizer")
     if not strategy.get_logit_adjustment():
         yield Exclusion("strategy", "logit_smoothing", "logit_adjustment optimizer factory", True)
+    if strategy.aggregation not in ("trimmed_mean", "krum"):
+        yield Exclusion("strategy", "outlier_fraction", "aggregation", True)
+    if strategy.aggregation != "krum":
+        yield Exclusion("strategy", "krum_count", "aggregation", True)
+    if strategy.keeps_payloads():
+        yield Exclusion("strategy", "weighting", "aggregation", True)
     if not strategy.staleness_exponent:
         yield Exclusion("strategy", "staleness_scales_step", "staleness_exponent", True)
     if scenario.round.max_staleness_versions == 0:
@@ -442,7 +448,8 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "selector_factory selector_arguments "
         "activation_codec_factory activation_codec_arguments "
         "update_codec_factory update_codec_arguments",
-        "strategy": "weighting staleness_exponent staleness_scales_step factory arguments",
+        "strategy": "weighting staleness_exponent staleness_scales_step factory arguments "
+        "aggregation outlier_fraction krum_count max_update_norm",
         "round": "commit_rule commit_deadline partial_sums buffer_size commit_factory commit_arguments "
         "commit_horizon_s step_timeout_s handoff successor_factory successor_arguments",
         "admission": _list_names(scenario.admission),

@@ -13,17 +13,22 @@ RECOMMENDED_CROSSING_COUNT = 20
 
 
 def explain_insufficient_rate(
-    scenario: Scenario, version_byte_count: int, pass_window_us: int, plan_kbit_s: float
+    scenario: Scenario,
+    version_byte_count: int,
+    pass_window_us: int,
+    plan_kbit_s: float,
+    kept_byte_count: int,
 ) -> str | None:
     """Return why the crosslinks are too slow for the promises, or None if they may suffice.
 
     The bound is empirical, and ignores the routes' lengths and the strategy's state.
-    `plan_kbit_s` is the fastest crosslink's rate in a contact plan from a file.
+    `plan_kbit_s` is the fastest crosslink's rate in a contact plan from a file. `kept_byte_count`
+    is that of the payloads which a robust aggregation keeps.
     """
     is_from_file = scenario.constellation.kind == "contact_plan"
     is_on_ground = scenario.round.aggregator_site == "ground"
     kbit_s = plan_kbit_s if is_from_file or is_on_ground else scenario.links.crosslink_kbit_s
-    byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count
+    byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count + kept_byte_count
     window_s = to_seconds(pass_window_us)
     single_kbit_s = byte_count / 125 / window_s
     min_kbit_s = MIN_CROSSING_COUNT * single_kbit_s
@@ -32,8 +37,11 @@ def explain_insufficient_rate(
     setting = f"links.{'terrestrial' if is_on_ground else 'crosslink'}_kbit_s = {kbit_s:g} is"
     if is_from_file and not is_on_ground:
         setting = f"the crosslinks of constellation.path, of at most {kbit_s:g} kbit/s, are"
+    kept = f", with every relay's payload for {scenario.strategy.aggregation}" * bool(
+        kept_byte_count
+    )
     return (
-        f"{setting} too slow for the promises: a version and its open round ({byte_count:,} bytes) "
+        f"{setting} too slow for the promises: a version and its open round ({byte_count:,} bytes{kept}) "
         f"take {byte_count / 125 / kbit_s:,.0f} s to cross one link, and a pass lasts "
         f"{window_s:,.0f} s. Commits and handoffs are late below {math.ceil(min_kbit_s)} kbit/s; "
         f"{math.ceil(RECOMMENDED_CROSSING_COUNT * single_kbit_s)} kbit/s also leaves time for "
@@ -42,11 +50,8 @@ def explain_insufficient_rate(
     )
 
 
-def check_crosslink_rate(
-    scenario: Scenario, version_byte_count: int, pass_window_us: int, plan_kbit_s: float
-) -> None:
-    """Raise InfeasibleError for an insufficient rate, unless `links.allow_insufficient_rate`."""
-    reason = explain_insufficient_rate(scenario, version_byte_count, pass_window_us, plan_kbit_s)
+def refuse_insufficient_rate(scenario: Scenario, reason: str | None) -> None:
+    """Raise InfeasibleError if there is a `reason`, unless `links.allow_insufficient_rate`."""
     if reason and not scenario.links.allow_insufficient_rate:
         raise InfeasibleError(reason)
 

@@ -21,7 +21,12 @@ _GROUP_TIERS = {
     "sensors": "sensor",
 }
 _REGION_TIERS = {"region": "relay", "sensors": "sensor"}
-_REQUIRED_TIERS = {"partition": ("satellite", "station", "server"), "move": ("sensor",)}
+_REQUIRED_TIERS = {
+    "partition": ("satellite", "station", "server"),
+    "move": ("sensor",),
+    "corrupt_update": ("relay",),
+    "label_flip": ("relay", "sensor"),
+}
 _INDEXED_TARGET = re.compile(
     r"(satellite-|station-|server-|relay-|sensor-|plane:)(0|[1-9][0-9]{0,17})"
 )
@@ -44,6 +49,7 @@ def validate_scenario(scenario: Scenario) -> None:
             raise create_value_error(key, impairment.region, cause)
         _check_region(scenario, key, impairment.region, impairment.region)
     _check_ground(scenario)
+    _check_aggregation(scenario)
     for index, fault in enumerate(scenario.faults):
         _check_fault(scenario, ("faults", index), fault)
     for index in range(len(scenario.before_fork)):
@@ -78,6 +84,26 @@ def _check_ground(scenario: Scenario) -> None:
             ("round", "partial_sums"),
             True,
             'a sum is merged whole, so round.commit_rule = "buffer" could not count its entries out',
+        )
+
+
+def _check_aggregation(scenario: Scenario) -> None:
+    strategy = scenario.strategy
+    for name, is_set in (
+        ("aggregation", strategy.keeps_payloads()),
+        ("max_update_norm", strategy.max_update_norm is not None),
+    ):
+        if is_set and scenario.round.partial_sums:
+            cause = "needs each payload, but with round.partial_sums = true only their sums arrive"
+            raise create_value_error(("strategy", name), getattr(strategy, name), cause)
+    if any(
+        entry.strategy.keeps_payloads() != strategy.keeps_payloads()
+        for entry in scenario.before_fork
+    ):
+        raise create_value_error(
+            ("strategy", "aggregation"),
+            strategy.aggregation,
+            'a fork cannot change from or to "mean", whose rounds keep no payloads',
         )
 
 
@@ -125,6 +151,12 @@ def _check_fault(scenario: Scenario, key: Key, fault: Fault) -> None:
             fault.rate_factor > 0 and fault.kind != "link_outage",
             'requires kind = "link_outage"',
         ),
+        (
+            "scale",
+            fault.scale is not None and fault.kind != "corrupt_update",
+            'requires kind = "corrupt_update"',
+        ),
+        ("kind", fault.scale is None and fault.kind == "corrupt_update", "requires scale"),
         ("occurrence", fault.occurrence > 1 and fault.trigger is None, "requires a trigger"),
         ("fraction", None not in (fault.count, fault.fraction), "cannot be combined with count"),
         (

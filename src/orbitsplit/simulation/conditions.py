@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.records.events import TRAINING_FAULT_KINDS
 from orbitsplit.simulation.control import (
     Command,
     MoveSensors,
@@ -29,6 +30,7 @@ class Conditions:
         self.boot_times_us: dict[int, int] = {}  # of satellites and relays; -1 while down
         self.is_training_stopped = False
         self._link_faults: dict[int, tuple[str, frozenset[int], float]] = {}
+        self._training_faults: dict[int, tuple[str, frozenset[int], float]] = {}
 
     def apply_command(self, time_us: int, command: Command) -> None:
         match command:
@@ -45,9 +47,12 @@ class Conditions:
                         self.states[node] = PAUSED if command.is_paused else RUNNING
             case SetLinkFault() if command.nodes:
                 victims = frozenset(unpack_nodes(command.nodes))
-                self._link_faults[command.key] = (command.kind, victims, command.rate_factor)
+                is_training = command.kind in TRAINING_FAULT_KINDS
+                faults = self._training_faults if is_training else self._link_faults
+                faults[command.key] = (command.kind, victims, command.rate_factor)
             case SetLinkFault():
                 self._link_faults.pop(command.key, None)
+                self._training_faults.pop(command.key, None)
             case MoveSensors() if self._applies_moves:
                 sensors = self._node_table.get_sensor_index(
                     np.array([*unpack_nodes(command.nodes)])
@@ -58,6 +63,10 @@ class Conditions:
             case RestoreState():
                 for entry in command.commands:
                     self.apply_command(*entry)
+
+    def list_training_faults(self) -> list[tuple[str, frozenset[int], float]]:
+        """Return the kind, the nodes and the scale of each."""
+        return list(self._training_faults.values())
 
     def compute_sensor_rate_factors(self) -> NDArray[np.float64]:
         """Return by sensor the result of `get_rate_factor` for its link to a running relay."""

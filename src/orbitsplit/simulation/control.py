@@ -77,12 +77,12 @@ class SetPaused(Frame):
 
 
 class SetLinkFault(Frame):
-    """Starts a partition or link outage or, with no nodes, ends the one with this `key`."""
+    """Starts a fault of links or of training or, with no nodes, ends the one with this `key`."""
 
     key: int
     kind: str
     nodes: NodeRanges
-    rate_factor: float
+    rate_factor: float  # or the scale of a `corrupt_update`
 
 
 class MoveSensors(Frame):

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from orbitsplit.protocol.training.battery_reports import Reports
 from orbitsplit.records.events import (
+    TRAINING_FAULT_KINDS,
     BatteriesReported,
     FaultFired,
     Row,
@@ -74,7 +75,7 @@ class DepletionMonitor:
         if row.kind == "move":
             for node in row.nodes:
                 self._move_times_us.setdefault(node, []).append(row.time_us)
-        elif row.end_us == NEVER_US and not row.rate_factor:
+        elif row.end_us == NEVER_US and not (row.rate_factor or row.kind in TRAINING_FAULT_KINDS):
             self._lost_nodes.update(row.nodes)
 
     def is_exhausted(self, now_us: int, faults: FaultSchedule) -> bool:

@@ -3,6 +3,8 @@
 import heapq
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from orbitsplit.learning.learner import Update
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.access.contribution import create_contribution, encode_contribution
@@ -259,6 +261,8 @@ class RelayDriver(Driver):
         self.machine = relay_type(self.context, is_provisioned=boot_us == 0)
         self._result: TrainingResult | None = None
         self._training_base: AdoptedVersion | None = None
+        self._conditions = conditions
+        self._training_faults = conditions.list_training_faults()  # at the round's start
         self._association_us = NEVER_US  # when silent sensors are back
         self._restarted_sensors: list[int] = []  # among them
         self._records_payloads = world.scenario.record.payloads
@@ -309,6 +313,7 @@ class RelayDriver(Driver):
         effects = super().run_slot(now_us, horizon)
         if effects.training_base:
             self._training_base = effects.training_base
+            self._training_faults = self._conditions.list_training_faults()
             horizon_us = self._limit_horizon_us(horizon, now_us)
             self.cell.start_round(now_us, horizon_us, effects.training_base)
         elif effects.ends_training:
@@ -352,7 +357,23 @@ class RelayDriver(Driver):
     def get_open_round(self) -> tuple[RoundPlan, AdoptedVersion] | None:
         """Return the round whose timeline has ended, and whose result has not been accepted."""
         plan = self.cell.trainer.plan
-        return (plan, self._training_base) if plan and self._training_base else None
+        return (
+            (self._add_faults(plan), self._training_base) if plan and self._training_base else None
+        )
+
+    def _add_faults(self, plan: RoundPlan) -> RoundPlan:
+        get_node = self.context.environment.node_table.get_sensor_node
+        for kind, nodes, scale in self._training_faults:
+            if kind == "label_flip":
+                flipped = [
+                    sensor
+                    for sensor in plan.front_seeds
+                    if sensor in plan.flipped_sensors or {self.node, get_node(sensor)} & nodes
+                ]
+                plan = replace(plan, flipped_sensors=tuple(flipped))
+            elif self.node in nodes:
+                plan = replace(plan, change_scale=plan.change_scale * scale)
+        return plan
 
     def is_result_due(self, now_us: int) -> bool:
         return self.cell.trainer.plan is not None and self.cell.result_us <= now_us

@@ -6,11 +6,17 @@ import random
 from dataclasses import dataclass
 from fractions import Fraction
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.policies import create_generator, draw_sample
-from orbitsplit.records.events import FaultFired, HandoffArrived, HandoffStarted
+from orbitsplit.records.events import (
+    TRAINING_FAULT_KINDS,
+    FaultFired,
+    HandoffArrived,
+    HandoffStarted,
+    TrainingFaultFired,
+)
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.control import Fault
 from orbitsplit.simulation.control import NodeRanges, pack_nodes
@@ -228,6 +234,10 @@ class FaultSchedule:
                 now_us if fault.kind == "move" else end_us,
                 fault.rate_factor,
             )
+            if fault.kind in TRAINING_FAULT_KINDS:
+                row = TrainingFaultFired(
+                    **asdict(row), scale=1.0 if fault.scale is None else fault.scale
+                )
             fired += self._replace_servers(row) if fault.kind == "crash" else [row]
         return fired
 

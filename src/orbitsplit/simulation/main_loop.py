@@ -279,7 +279,7 @@ class Simulation:
                 )
 
     def _await_fault_end(self, row: FaultFired) -> None:
-        if row.end_us != NEVER_US:
+        if row.end_us != NEVER_US and not isinstance(row, events.TrainingFaultFired):
             self._fault_end_us = max(self._fault_end_us, row.end_us)
 
     def _apply_fault(self, row: FaultFired) -> None:
@@ -294,9 +294,8 @@ class Simulation:
                 row.time_us, [control.MoveSensors(control.pack_nodes(row.nodes))]
             )
         else:
-            self.supervisor.start_link_fault(
-                row.time_us, row.kind, row.nodes, row.rate_factor, row.end_us
-            )
+            factor = row.scale if isinstance(row, events.TrainingFaultFired) else row.rate_factor
+            self.supervisor.start_link_fault(row.time_us, row.kind, row.nodes, factor, row.end_us)
 
     def _handle_observation(self, observation: o.Observation) -> None:
         previous_version = self.progress.version

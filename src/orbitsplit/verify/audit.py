@@ -1,4 +1,4 @@
-"""P2: recomputes each version from its parent and its stored sum.
+"""P2: recomputes each version from its parent and its stored sum, or its stored payloads.
 
 That needs the strategy's state, which follows from all earlier versions. `audit/` has it after every
 segment of versions, so the segments can be recomputed in parallel. A stored state is only a guess:
@@ -18,14 +18,19 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.learning.layout import parse_tensors
+from orbitsplit.learning.layout import Array, parse_tensors
 from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.merger import Merger, Origin
 from orbitsplit.learning.process_settings import isolate_caller
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AUDIT_DIRECTORY, MIGRATED_SUM_FILE
-from orbitsplit.records.round_sums import STATE_INTERVAL, decode_round_sum, decode_strategy_state
+from orbitsplit.records.round_sums import (
+    STATE_INTERVAL,
+    decode_payloads,
+    decode_round_sum,
+    decode_strategy_state,
+)
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.user_code.stored_code import open_stored_code
 from orbitsplit.verify.contributions import Checksums, sum_checksums
@@ -350,6 +355,16 @@ def _check_weights(records: RunIndex, check: Check, merger: Merger, manifest: Ma
             )
 
 
+def _aggregate_payloads(merger: Merger, manifest: Manifest, payloads: list[bytes]) -> Array:
+    """Raise ValueError unless `payloads` are exactly the manifest's."""
+    digests = [entry.payload_digest for entry in manifest.contributions]
+    if list(map(compute_hex_digest, payloads)) != digests:
+        raise ValueError(
+            f"{format_sum_name(manifest.version)} has other payloads than its manifest"
+        )
+    return merger.aggregate_payloads(payloads)
+
+
 def _recompute_version(
     records: RunIndex,
     check: Check,
@@ -364,7 +379,17 @@ def _recompute_version(
     if parent_file is None or records.manifests[version - 1].digest != manifest.parent_digest:
         return None  # P1 reports this.
     try:
-        version_file, next_state = merger.commit(parent_file, state, merged_sum, entries, version)
+        aggregate = None
+        if merger.keeps_payloads:
+            payloads = decode_payloads((records.run.path / format_sum_name(version)).read_bytes())
+            if not payloads and records.faults.cold_starts_us:
+                # The replicas had dropped them before the interrupted job could save the version.
+                check.omissions.append(f"the payloads of version {version}, lost in a cold start")
+                return None
+            aggregate = _aggregate_payloads(merger, manifest, payloads)
+        version_file, next_state = merger.commit(
+            parent_file, state, merged_sum, entries, version, aggregate
+        )
     except (JobError, ValueError) as error:
         check.add_violation(f"version {version} cannot be recomputed: {error}")
         return None

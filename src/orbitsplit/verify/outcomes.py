@@ -7,6 +7,7 @@ outcome, or learn the real outcome of work logged as lost, but never learn a dif
 import bisect
 import itertools
 from collections import Counter, defaultdict
+from functools import cached_property
 
 from msgspec.structs import astuple
 
@@ -52,6 +53,7 @@ class OutcomeTotals:
                     self._superseded += [] if reasons.has_sent_later_base(row) else [row]
                 elif objection := reasons.find_objection(key, row):
                     _report_objection(records, check, row, objection)
+        reasons.check_merged_norms(check)
         self._first_sends_us: dict[int, int] = {}  # by relay
         for key, sent in window.sent_contributions.items():
             time_us = self._first_sends_us.get(sent.relay, NEVER_US)
@@ -141,6 +143,15 @@ def _describe_outcome(row: events.ContributionRow) -> str:
     return f"{name} at {format_time(row.time_us)}"
 
 
+def _is_norm_forgotten(first: events.ContributionRow, second: events.ContributionRow) -> bool:
+    """Only a payload shows its norm. Once a later base replaces that refusal, it is superseded."""
+    return (
+        isinstance(first, events.ContributionRefused)
+        and first.reason == events.NORM_LIMIT
+        and isinstance(second, events.ContributionSuperseded)
+    )
+
+
 def _check_sequence(
     window: Window, check: Check, key: PayloadKey, rows: list[events.ContributionRow]
 ) -> None:
@@ -171,8 +182,10 @@ def _check_sequence(
                 f"{key[0]} has two outcomes without a crash of its relay between them: "
                 f"{_describe_outcome(first)} and {_describe_outcome(second)}"
             )
-        elif not isinstance(first, undecided_types) and (
-            astuple(first)[1:] != astuple(second)[1:] or type(first) is not type(second)
+        elif (
+            not isinstance(first, undecided_types)
+            and not _is_norm_forgotten(first, second)
+            and (astuple(first)[1:] != astuple(second)[1:] or type(first) is not type(second))
         ):
             check.add_violation(
                 f"{key[0]} has two different outcomes: "
@@ -201,6 +214,33 @@ class _ReasonChecker:
             bases = self._rising_bases[sent.relay]
             if not bases or sent.base_version > bases[-1][1]:
                 bases.append((sent.time_us, sent.base_version))
+
+    @cached_property
+    def _norms(self) -> dict[PayloadKey, float]:
+        return {
+            get_payload_key(row): row.norm for row in self._window.get_rows(events.NormMeasured)
+        }
+
+    def check_merged_norms(self, check: Check) -> None:
+        scenario = self._records.scenario
+        phases = scenario.list_phases() if self._norms else []
+        for key, norm in self._norms.items():
+            if (version := self._window.merged_versions.get(key)) is not None:
+                limit = phases[scenario.find_phase_index(version - 1)].strategy.max_update_norm
+                if limit and norm > limit:
+                    check.add_violation(
+                        f"{key[0]} is merged in version {version}, but its norm {norm:g} exceeds "
+                        f"strategy.max_update_norm = {limit:g}"
+                    )
+
+    def _find_norm_objection(self, key: PayloadKey) -> str | None:
+        limits = [phase.strategy.max_update_norm for phase in self._records.scenario.list_phases()]
+        if not any(limits):
+            return "strategy.max_update_norm is absent"
+        if key not in self._norms:  # It may have been sent before the fork that added the limit.
+            return "its relay had measured no norm" if all(limits) else None
+        norm, limit = self._norms[key], min(filter(None, limits))
+        return None if norm > limit else f"its norm {norm:g} is within the limit {limit:g}"
 
     def has_sent_later_base(self, row: events.ContributionRow) -> bool:
         bases = self._rising_bases[row.relay]
@@ -270,6 +310,8 @@ class _ReasonChecker:
                 }
                 if not sizes - {self._window.count_payload_bytes(key)}:
                     return "its relay had uploaded no payload of a wrong size"
+            case events.NORM_LIMIT:
+                return self._find_norm_objection(key)
             case "zero_weight":
                 if sent.clip_count > 0:
                     return f"its clip_count is {sent.clip_count}"

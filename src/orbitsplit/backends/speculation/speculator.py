@@ -48,6 +48,7 @@ def can_speculate(world: World) -> bool:
         and byte_count <= MAX_MEMORY_FRACTION * read_memory_allowance().amount
         and list_factories(world.scenario).keys() <= {"model.factory"}
         and not world.learner.local_byte_count  # A dry run's plans lack the relays' own tensors.
+        and not world.learner.merger.keeps_payloads  # A prediction is computed from the sum.
     )
 
 

@@ -246,7 +246,7 @@ class Results:
                 local_tensors = name_local_tensors(list(local_states), stacked)
             write_atomically(
                 self._get_path(AUDIT_DIRECTORY, number),
-                encode_round_sum(merged_sum, state, local_tensors),
+                encode_round_sum(merged_sum, state, local_tensors, published.list_payloads()),
                 sync=True,
             )
         if self._world.scenario.record.payloads:

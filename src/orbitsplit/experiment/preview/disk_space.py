@@ -12,10 +12,12 @@ from orbitsplit.experiment.job.checkpoint_retention import (
 from orbitsplit.experiment.preview.workload import Workload, forecast_workload
 from orbitsplit.protocol.consensus.leader import MIN_ANNOUNCED_VERSION
 from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, REPLICA_COUNT
+from orbitsplit.protocol.timing import count_kept_payload_bytes
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.world import World
 
 SUM_COPIES_PER_VERSION = 0.6  # in audit/
+PACKED_COPIES_PER_PAYLOAD = 0.5  # in audit/, with a robust aggregation
 LOG_BYTES_PER_STEP = 8
 LOG_BYTES_PER_CONTRIBUTION = 500
 LOG_BYTES_PER_SATELLITE_TICK = 12  # of the control messages
@@ -63,7 +65,8 @@ def estimate_workload_bytes(
         + size.disk_node_count * EMPTY_DISK_BYTES
         + _estimate_replica_copies(size, version_count) * model_bytes
     )
-    checkpoint_bytes = _estimate_checkpoint_bytes(size, workload)
+    kept_bytes = REPLICA_COUNT * count_kept_payload_bytes(world.learner, world.relays.count)
+    checkpoint_bytes = _estimate_checkpoint_bytes(size, workload) + kept_bytes
     span_count = version_count // compute_span_length(version_count)
     final_bytes += span_count * checkpoint_bytes
     checkpoint_bytes += PENDING_COPIES_PER_CONTRIBUTION * workload.contribution_count * model_bytes
@@ -73,6 +76,7 @@ def estimate_workload_bytes(
         final_bytes += version_count * model_bytes
     running_bytes = (
         _estimate_working_bytes(size, version_count)
+        + 2 * kept_bytes
         + (RECENT_CHECKPOINT_COUNT + 1) * checkpoint_bytes
         + _estimate_cache_bytes(world, workload.duration_us)
     )
@@ -88,7 +92,10 @@ def estimate_node_disk_bytes(size: JobSize, version_count: int) -> int:
 def _estimate_record_bytes(world: World, size: JobSize, workload: Workload) -> float:
     """Return the bytes of the manifests, the sums, the logs, the payloads and the contacts."""
     model_bytes = size.version_byte_count
-    payload_bytes = 4 * model_bytes if world.scenario.record.payloads else 0  # float64, twice
+    payload_bytes: float = (
+        4 * model_bytes if world.scenario.record.payloads else 0
+    )  # float64, twice
+    payload_bytes += count_kept_payload_bytes(world.learner, 1) * PACKED_COPIES_PER_PAYLOAD
     contribution_bytes = (
         MANIFEST_BYTES_PER_CONTRIBUTION + LOG_BYTES_PER_CONTRIBUTION + payload_bytes
     )

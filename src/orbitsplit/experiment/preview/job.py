@@ -9,7 +9,11 @@ import numpy as np
 from orbitsplit.contacts.rows import Rows
 from orbitsplit.data.skew import summarize_skew
 from orbitsplit.experiment.capacity import Resources, measure_machine
-from orbitsplit.experiment.job_limits import check_training_duration, explain_short_step_timeout
+from orbitsplit.experiment.job_limits import (
+    check_training_duration,
+    explain_short_step_timeout,
+    explain_slow_crosslinks,
+)
 from orbitsplit.experiment.preview.carriers import summarize_carriers
 from orbitsplit.experiment.preview.contacts import (
     RelayCycles,
@@ -37,7 +41,6 @@ from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.link_budget import explain_insufficient_rate
 from orbitsplit.simulation.liveness import compute_gap_limit_us
 from orbitsplit.simulation.world import World, build_world
 from orbitsplit.units import to_seconds
@@ -162,12 +165,7 @@ def _assess_promise(
     reasons = []
     if reason := (
         None if world.node_table.has_ground_core else _explain_crosslinks(world, crosslinks)
-    ) or explain_insufficient_rate(
-        world.scenario,
-        world.learner.version_byte_count,
-        timing.pass_window_us,
-        timing.max_crosslink_kbit_s,
-    ):
+    ) or explain_slow_crosslinks(world):
         reasons.append(reason)
     elif (
         world.scenario.round.commit_deadline

@@ -91,6 +91,8 @@ def _format_fault(
     details = [fault.kind.replace("_", " ")]
     details += [f"{fault.disk} disk"] * (fault.kind == "crash")
     details += [f"rate x {fault.rate_factor:g}"] * (fault.rate_factor > 0)
+    if isinstance(fault, events.TrainingFaultFired) and fault.scale != 1:
+        details.append(f"change x {fault.scale:g}")
     details += ["unplanned"] * (fault.fault_index < 0)
     names = [run.node_table.format_name(node) for node in fault.nodes[:max_victim_count]]
     rest = join_names(

@@ -28,7 +28,7 @@ class FixedPointFormat:
         long_names = list(dict.fromkeys(wide_names + fine_names))
         self._long_layout = layout.select_tensors(long_names)
         self._long_scales = self._list_scales(self._long_layout)
-        self._long_indices = _list_indices(layout, long_names)
+        self.long_indices = _list_indices(layout, long_names)
         self._long_wide_indices = _list_indices(self._long_layout, wide_names)
         self._long_fine_indices = _list_indices(self._long_layout, fine_names)
         # The segments are each tensor's first words, then its high words, and its fraction words.
@@ -69,7 +69,7 @@ class FixedPointFormat:
         np.rint(values, out=values)
         high_words[:] = high_values = np.trunc(values[self._long_wide_indices] / HIGH_WORD_UNIT)
         values[self._long_wide_indices] -= high_values * HIGH_WORD_UNIT
-        low_words[self._long_indices] = values
+        low_words[self.long_indices] = values
         return words if _is_in_range(high_values) and _is_in_range(values) else None
 
     def restore_change(self, words: Array) -> Array:

@@ -39,6 +39,7 @@ from orbitsplit.learning.layout import (
 from orbitsplit.learning.merge.buffers import BufferHistory, list_channel_buffers, update_buffer
 from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.fixed_point import FixedPointFormat
+from orbitsplit.learning.merge.robust import aggregate_words
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer, has_large_value
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.plugins.algorithm import (
@@ -52,6 +53,7 @@ from orbitsplit.learning.plugins.strategies import PluginStrategy, list_strategy
 from orbitsplit.learning.process_settings import keep_denormals
 from orbitsplit.learning.strategies import MergeStrategy, RoundSummary, build_strategy
 from orbitsplit.learning.version_format import VersionFormat
+from orbitsplit.records.events import NORM_LIMIT
 from orbitsplit.records.layout import omit_broadcast
 from orbitsplit.scenario import Scenario
 from orbitsplit.threads import map_in_threads
@@ -141,6 +143,13 @@ class Merger:
         self.parameter_names = [name for name in tensors if name not in buffer_names]
         self.distinct_names = [name for name in self.parameter_names if name not in self.aliases]
         self._buffer_names = [name for name in tensors if name in buffer_names]
+        # The tensors whose change is a real number, without sentinels
+        self.float_names = [
+            name
+            for name, value in tensors.items()
+            if value.dtype.kind == "f" and name not in self.large_buffers
+        ]
+        self.keeps_payloads = scenario.strategy.keeps_payloads()
         # A mask in a parameter has no gradient. A strategy gets 0 for it, and cannot change it.
         self.non_finite_masks = {
             name: ~np.isfinite(tensors[name])
@@ -194,6 +203,11 @@ class Merger:
         if self._has_custom_weights and scenario.round.partial_sums:
             raise InputError(
                 f"round.partial_sums = true needs equal weights for equal clip counts and staleness, "
+                f"but {self._describe_strategy()} has a method get_weight"
+            )
+        if self._has_custom_weights and self.keeps_payloads:
+            raise InputError(
+                f"strategy.aggregation = {self._settings.aggregation!r} ignores the weights, "
                 f"but {self._describe_strategy()} has a method get_weight"
             )
         self.initial_state = self._create_initial_state(tensors)
@@ -317,7 +331,29 @@ class Merger:
             return "wrong_shape"
         values = self.codec.decode_values(payload)
         parts = [values[part] for part in list_slices(len(values), THREAD_VALUE_COUNT)]
-        return "out_of_range" if any(map_in_threads(_is_out_of_range, parts)) else None
+        if any(map_in_threads(_is_out_of_range, parts)):
+            return "out_of_range"
+        limit = self._settings.max_update_norm
+        return NORM_LIMIT if limit and self._compute_norm(values) > limit else None
+
+    def measure_norm(self, payload: Buffer) -> float:
+        """Return the L2 norm of the parameters' change."""
+        return self._compute_norm(self.codec.decode_values(payload))
+
+    def _compute_norm(self, words: Array) -> float:
+        """A matrix product would round differently on another CPU."""
+        squares = [
+            np.square(words[self.layout.slices[name]], dtype=np.float64).sum()
+            for name in self.distinct_names
+        ]
+        return math.sqrt(math.fsum(squares)) / 2.0 ** self._scenario.training.get_fixed_point_bits()
+
+    @keep_denormals()
+    def aggregate_payloads(self, payloads: Sequence[Buffer]) -> Array:
+        """Return the change for `commit` if `keeps_payloads`. They are in the manifest's order."""
+        vectors = [self.codec.decode_values(payload) for payload in payloads]
+        slices = [self.layout.slices[name] for name in self.distinct_names]
+        return aggregate_words(self._settings, self._format, vectors, slices)
 
     def create_sum(self) -> NDArray[np.int64]:
         """Return the sum of an empty round."""
@@ -359,15 +395,19 @@ class Merger:
         merged_sum: NDArray[np.int64],
         entries: Sequence[MergedEntry],
         version: int,
+        aggregate: Array | None = None,
     ) -> tuple[bytes, bytes]:
-        """Return the file and the strategy state of `version`: a pure function of the arguments."""
+        """Return the file and the strategy state of `version`: a pure function of the arguments.
+
+        An `aggregate` replaces the weighted mean.
+        """
         total_weight = sum(entry.weight for entry in entries)
         if total_weight <= 0:
             raise ValueError(f"total_weight = {total_weight} must be positive")
         tensors = self.version_format.parse_version(parent_file)
-        change = self.layout.view_tensors(
-            self._format.restore_change(merged_sum / float(total_weight))
-        )
+        if aggregate is None:
+            aggregate = self._format.restore_change(merged_sum / float(total_weight))
+        change = self.layout.view_tensors(aggregate)
         state_tensors = parse_tensors(state)
         history = BufferHistory(state_tensors)
         parameters = self.copy_parameters(tensors, self._strategy_names)

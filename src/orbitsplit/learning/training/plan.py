@@ -15,6 +15,8 @@ class RoundPlan(msgspec.Struct, array_like=True, frozen=True):
     clip_counts: dict[int, int]  # by sensor: the weight of its front layers
     has_fronts: bool  # if not, no sensor returned its layers, and the front is unchanged
     relay_state: bytes = b""  # of the user's algorithm; empty for the initial one
+    change_scale: float = 1.0  # of `corrupt_update` faults
+    flipped_sensors: tuple[int, ...] = ()  # of `label_flip` faults
 
     def list_returning_sensors(self, step_index: int) -> list[int]:
         """Return the sensors whose last step that is, and whose layers then reach the relay."""

@@ -145,10 +145,11 @@ class RelayRound:
     ) -> None:
         """Write the invitation into each of `buffers`."""
         self._layout = layout = BufferLayout(learner)
-        self._buffers = buffers
+        self._buffers, self._flip_labels = buffers, learner.flip_labels
+        self._flipped_sensors = plan.flipped_sensors if plan else ()
         self._session = (
             FusedBack(learner.back_plan, version_file, learner.get_learning_rate(plan))
-            if learner.back_plan
+            if learner.back_plan and (plan is None or plan.change_scale == 1)
             else learner.start_back(version_file, seed, plan)
         )
         self._activations, self._labels = dict[int, memoryview](), dict[int, memoryview]()
@@ -163,6 +164,9 @@ class RelayRound:
         The sensors of `returned` have answered the previous step with their layers.
         """
         layout, buffers = self._layout, self._buffers
+        for sensor in self._flipped_sensors:
+            if sensor in sensors:
+                buffers[sensor][layout.labels] = self._flip_labels(buffers[sensor][layout.labels])
         if isinstance(self._session, FusedBack):
             self._session.step_in_place(
                 list(map(self._activations.__getitem__, sensors)),

@@ -165,6 +165,7 @@ class BackSession:
         self, setup: TrainingSetup, version_file: Buffer, seed: int, relay_state: bytes
     ) -> None:
         self._setup, self._codec = setup, setup.codec
+        self.change_scale = 1.0
         self._allows_fused_step = True
         self._correct_gradient: GradientCorrection | None = None
         self._algorithm_state, self._local_bases = setup.local_tensors.split_relay_state(
@@ -284,6 +285,9 @@ class BackSession:
         merger = self._setup.merger
         needs_float64 = merger.large_buffers or merger.fine_names or self._setup.model.exact_names
         dtype = np.float64 if needs_float64 else np.float32
+        if self.change_scale != 1:
+            scaled = {name: changes[name] * self.change_scale for name in merger.float_names}
+            changes = changes | scaled
         return merger.encode_tensors(changes, dtype)
 
     def _get_half(self, sensor: int | None) -> ModelHalf:

@@ -74,6 +74,10 @@ class Upload:
                     header.byte_count,
                 )
             )
+            phase = context.environment.get_phase(header.base_version)
+            if phase.scenario.strategy.max_update_norm:
+                norm = context.environment.learner.merger.measure_norm(self.payload[:])
+                context.append_history(events.NormMeasured(*self.get_row_key(), norm))
 
     def get_row_key(self) -> tuple[int, int, int, bytes]:
         header = self.header

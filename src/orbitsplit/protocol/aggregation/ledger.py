@@ -16,6 +16,7 @@ from orbitsplit.protocol.consensus.record import (
     Outcome,
     RoundState,
     VersionInfo,
+    collect_payloads,
     compute_digest,
     decode_manifest,
     decode_outcomes,
@@ -80,6 +81,9 @@ class Ledger:
             bool(self.manifest) == bool(state.open_sum_digest),
             "the open round has a manifest without a sum, or a sum without a manifest",
         )
+        self._open_payload_blobs = state.open_payload_blobs
+        self._merged_payload_blobs = state.merged_payload_blobs
+        self._new_payloads: dict[bytes, bytes] = {}  # by digest; in no blob yet
         self._outcomes = {outcome.relay: outcome for outcome in decode_outcomes(state.outcomes)}
         self.reservations = Reservations(state.reservations)
 
@@ -132,9 +136,12 @@ class Ledger:
             if payload is None:
                 return False
             weight = self._compute_weight(header)
-            reason = "zero_weight" if weight <= 0 else self._merger.check_payload(payload)
+            merger = self._merger.get_phase(self.get_latest().number)
+            reason = "zero_weight" if weight <= 0 else merger.check_payload(payload)
             if reason is None:
                 self._merger.add_payload(self._sum, payload, weight)
+                if merger.keeps_payloads:
+                    self._new_payloads[header.payload_digest] = bytes(payload)
         self._record_outcome(header, weight, reason)
         return True
 
@@ -218,12 +225,20 @@ class Ledger:
             "a round closes without a contribution, or with two under one id",
         )
         self._merged_sum_digest = self._save_sum()
-        file, state = self._merger.get_phase(parent.number).commit(
+        self._merged_payload_blobs, self._open_payload_blobs = self._save_payloads(), ()
+        merger, aggregate = self._merger.get_phase(parent.number), None
+        if merger.keeps_payloads:
+            payloads = collect_payloads(map(self._blobs.__getitem__, self._merged_payload_blobs))
+            aggregate = merger.aggregate_payloads(
+                [payloads[entry.payload_digest] for entry in manifest]
+            )
+        file, state = merger.commit(
             self._blobs[parent.digest],
             self._blobs[self._state_digest],
             self._sum,
             manifest,
             parent.number + 1,
+            aggregate,
         )
         self._state_digest = self._add_blob(state)
         self.versions.append(
@@ -247,6 +262,10 @@ class Ledger:
         """Forget the sum of the latest version, which must have been published."""
         self._merged_sum_digest = b""
 
+    def drop_merged_payloads(self) -> None:
+        """Forget the payloads of the latest version, which must have been published."""
+        self._merged_payload_blobs = ()
+
     def export_state(self) -> RoundState:
         return RoundState(
             tuple(self.versions),
@@ -256,6 +275,8 @@ class Ledger:
             encode(self.manifest),
             encode(list(self._outcomes.values())),
             self.reservations.export_state(),
+            self._save_payloads(),
+            self._merged_payload_blobs,
         )
 
     def retain_blobs(self, digests: list[bytes]) -> dict[bytes, bytes]:
@@ -271,6 +292,13 @@ class Ledger:
         if self._sum_digest is None:
             self._sum_digest = self._add_blob(view_bytes(self._sum))
         return self._sum_digest
+
+    def _save_payloads(self) -> tuple[bytes, ...]:
+        """Return the digests of the open round's payload blobs."""
+        if self._new_payloads:
+            self._open_payload_blobs += (self._add_blob(encode(self._new_payloads)),)
+            self._new_payloads = {}
+        return self._open_payload_blobs
 
     def _add_blob(self, data: Buffer) -> bytes:
         blob = create_blob(data)

@@ -121,7 +121,12 @@ class Responder:
         merged_sum = blobs.get(state.merged_sum_digest, b"")
         context.emit_observation(
             VersionPublished(
-                context.now_us, context.node, version, merged_sum, blobs[state.state_digest]
+                context.now_us,
+                context.node,
+                version,
+                merged_sum,
+                blobs[state.state_digest],
+                payload_blobs=tuple(blobs[digest] for digest in state.merged_payload_blobs),
             )
         )
         subscriptions_us, self._subscriptions_us = self._subscriptions_us, {}

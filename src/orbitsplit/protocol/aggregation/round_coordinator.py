@@ -179,7 +179,10 @@ class RoundCoordinator:
         ledger, archive = self.ledger, self.archive
         archive.add_shards(ledger.get_latest().number)
         ledger.drop_versions(archive.count_archived(ledger.versions))
-        if self.responder.confirmed and self.is_empty_and_overdue(self._context.now_us):
+        confirmed = self.responder.confirmed
+        if confirmed and confirmed.round.versions[-1] == ledger.get_latest():
+            ledger.drop_merged_payloads()
+        if confirmed and self.is_empty_and_overdue(self._context.now_us):
             ledger.drop_merged_sum()  # Each further successor would otherwise receive it.
         self.is_dirty = False
         self.responder.prepare_replies()

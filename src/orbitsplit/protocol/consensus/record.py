@@ -3,7 +3,7 @@
 Large arrays are blobs. The record names them by SHA-256, and they are stored with it.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -112,6 +112,14 @@ class RoundState(Value, frozen=True, omit_defaults=True):
     open_manifest: bytes
     outcomes: bytes
     reservations: tuple[Reservation, ...] = ()  # none before format 4
+    # With a robust aggregation, each write adds a blob with its new payloads, by their digests.
+    open_payload_blobs: tuple[bytes, ...] = ()
+    merged_payload_blobs: tuple[bytes, ...] = ()  # of the latest version, until it is published
+
+    def list_working_digests(self) -> list[bytes]:
+        """Return those of all blobs except the versions and their manifests. Some may be empty."""
+        sums = self.merged_sum_digest, self.open_sum_digest
+        return [self.state_digest, *sums, *self.open_payload_blobs, *self.merged_payload_blobs]
 
 
 NO_ROUND = RoundState((), b"", b"", b"", b"", b"")
@@ -146,7 +154,7 @@ class Record(Value, frozen=True):
 
     def list_blob_digests(self) -> list[bytes]:
         state = self.round
-        digests = [state.state_digest, state.merged_sum_digest, state.open_sum_digest]
+        digests = state.list_working_digests()
         for version in state.versions:
             digests += (version.digest, version.manifest_digest)
         return [digest for digest in dict.fromkeys(digests) if digest]
@@ -156,6 +164,12 @@ encode = msgspec.msgpack.Encoder().encode
 decode_version_info = msgspec.msgpack.Decoder(VersionInfo).decode
 decode_manifest = msgspec.msgpack.Decoder(list[ManifestEntry]).decode
 decode_outcomes = msgspec.msgpack.Decoder(list[Outcome]).decode
+_decode_payloads = msgspec.msgpack.Decoder(dict[bytes, bytes]).decode
+
+
+def collect_payloads(blobs: Iterable[bytes]) -> dict[bytes, bytes]:
+    """Return the payloads in a round's payload `blobs`, by their digests."""
+    return dict(item for blob in blobs for item in _decode_payloads(blob).items())
 
 
 def decode_record(data: bytes) -> Record:

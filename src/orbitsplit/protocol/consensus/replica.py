@@ -115,7 +115,7 @@ class Replica:
         if state.versions and state.versions[-1].number < version:
             self._context.count_branch("superseded_blobs_released")
             self._released_position, self._corrupt_digests = record.get_position(), []
-            for digest in (state.state_digest, state.merged_sum_digest, state.open_sum_digest):
+            for digest in state.list_working_digests():
                 if digest and digest not in self._archived_digests:
                     self._context.delete_value(format_blob_key(digest))
 

@@ -205,9 +205,11 @@ class Fault(Section):
     """A fault that is part of the experiment. No node sees this schedule."""
 
     kind: Annotated[
-        Literal["crash", "pause", "partition", "link_outage", "move"],
+        Literal[
+            "crash", "pause", "partition", "link_outage", "move", "corrupt_update", "label_flip"
+        ],
         Meta(
-            description="`partition` cuts the crosslinks between the targets and all other satellites, stations and servers; `link_outage` cuts or slows the targets' satellite links (a sensor's: its relay link); `move` sends sensors to a neighbouring relay."
+            description="`partition` cuts the crosslinks between the targets and all other satellites, stations and servers; `link_outage` cuts or slows the targets' satellite links (a sensor's: its relay link); `move` sends sensors to a neighbouring relay. `corrupt_update` and `label_flip` change the rounds that begin while they last ([robustness.md](robustness.md))."
         ),
     ] = "crash"
     at_s: Annotated[
@@ -262,3 +264,7 @@ class Fault(Section):
     rate_factor: Annotated[
         float, Meta(ge=0, lt=1, description="A `link_outage` multiplies the rates by this.")
     ] = 0.0
+    scale: Annotated[
+        Annotated[float, Meta(ge=-1e30, le=1e30)] | None,
+        Meta(description="A `corrupt_update` multiplies its relays' changes by this."),
+    ] = None

@@ -311,7 +311,7 @@ class Training(Section):
 
 
 class Strategy(Section):
-    """How contributions are weighted and how their mean becomes the next version."""
+    """How contributions are weighted and aggregated, and how that becomes the next version."""
 
     optimizer: Annotated[
         Literal["adaptive", "fedmuon", "fedadam", "fedavgm", "fedavg"],
@@ -355,6 +355,33 @@ class Strategy(Section):
             description="The step is multiplied by the mean of those factors. `false`: they only weight a version's contributions against each other."
         ),
     ] = True
+    aggregation: Annotated[
+        Literal["mean", "median", "trimmed_mean", "krum"],
+        Meta(
+            description="The change that the server optimiser gets. All but `mean` ignore the weights, and keep every payload until the commit ([robustness.md](robustness.md))."
+        ),
+    ] = "mean"
+    outlier_fraction: Annotated[
+        float,
+        Meta(
+            ge=0,
+            lt=0.5,
+            description="Of a round's contributions, rounded down: `trimmed_mean` drops that many at each end, and `krum` tolerates that many.",
+        ),
+    ] = 0.1
+    krum_count: Annotated[
+        int,
+        Meta(
+            ge=1,
+            description="`krum` averages this many contributions with the best scores, but at most all except the tolerated ones.",
+        ),
+    ] = 1
+    max_update_norm: Annotated[
+        Annotated[float, Meta(gt=0, le=1e30)] | None,
+        Meta(
+            description="A contribution whose parameters' change has a larger L2 norm is refused as `norm_limit`."
+        ),
+    ] = None
     logit_adjustment: Annotated[
         Annotated[float, Meta(ge=0, le=100)] | None,
         Meta(
@@ -377,6 +404,9 @@ class Strategy(Section):
     ] = None
     arguments: Arguments = None
 
+    def keeps_payloads(self) -> bool:
+        return self.aggregation != "mean"
+
     def is_step_normalized(self) -> bool:
         return self.factory is None and self.optimizer in NORMALIZING_OPTIMIZERS
 
@@ -396,4 +426,13 @@ class Strategy(Section):
             parts.append("normalises its step, whose size does not follow training.learning_rate")
         strength = self.get_logit_adjustment()
         parts.append(f"logit adjustment {strength:g}" if strength else "no logit adjustment")
+        outliers = f"{self.outlier_fraction:.4g} of the contributions"
+        parts += {
+            "mean": [],
+            "median": ["aggregates by the median"],
+            "trimmed_mean": [f"aggregates by the mean without {outliers} at each end"],
+            "krum": [f"aggregates the best {self.krum_count} by Krum, which tolerates {outliers}"],
+        }[self.aggregation]
+        if self.max_update_norm:
+            parts.append(f"refuses changes with a norm above {self.max_update_norm:g}")
         return "; ".join(parts)
