@@ -2,7 +2,7 @@
 
     python -m tests.seeded.mutations [--seeds N] [NAME]...
 
-Each mutation meets the directed tests and, if none of them fails, the campaign.
+Each mutation meets the quickest directed tests, the campaign and the other tests, until one catches it.
 """
 
 import argparse
@@ -256,7 +256,7 @@ def find_new_failure(environment, paths):
 
 
 def run_mutation(name, seed_count):
-    """Return the first directed test that fails, or else the campaign's first violation."""
+    """Return the first test that fails, or the campaign's first violation."""
     file, text, replacement = MUTATIONS[name]
     with tempfile.TemporaryDirectory() as directory:
         package = shutil.copytree(REPOSITORY / "src/orbitsplit", Path(directory) / "orbitsplit")
@@ -266,9 +266,12 @@ def run_mutation(name, seed_count):
         search_path = os.pathsep.join([directory, os.environ.get("PYTHONPATH", "")])
         environment = os.environ | {"PYTHONPATH": search_path}
         is_ground = name in GROUND_MUTATIONS
-        failures = find_new_failure(environment, GROUND_TESTS if is_ground else DIRECTED_TESTS)
-        first_seed = FIRST_GROUND_SEED if is_ground else 0
-        return failures or find_new_violation(environment, first_seed, seed_count)
+        first_path, *other_paths = GROUND_TESTS if is_ground else DIRECTED_TESTS
+        return (
+            find_new_failure(environment, [first_path])
+            or find_new_violation(environment, FIRST_GROUND_SEED if is_ground else 0, seed_count)
+            or find_new_failure(environment, other_paths)
+        )
 
 
 def main():
