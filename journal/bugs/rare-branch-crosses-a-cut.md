@@ -23,6 +23,8 @@ Comparing all of them would refuse a `forward` that only collects values for ins
 The pass on a placeholder also began with what the real pass had stored. It thus agreed with `if is_loud: self.gains = [2]`, and with whatever an omitted submodule had stored, while the relay had neither.
 It now starts from the state before the real pass. An omitted submodule's attribute counts only if other code loads its name, since a layer may keep temporary values there.
 
+Matching by name at first lost the scalars that only PyTorch loads, such as a `negative_slope` or `training` that a rare branch sets, and those with a computed name. They are compared again.
+
 Names are matched without their receiver's type, so an unrelated load of the same name can refuse a valid cut. Objects of the standard library, except containers and namespaces, and the globals of installed packages are not entered.
 A model that reads no tensor's value and draws from no Python generator is not compared at all, as before.
 

@@ -204,6 +204,7 @@ class Storing(Scripted):
     def __init__(self, input_shape, class_count, statement, code):
         super().__init__(input_shape, class_count, "0")
         self.gains, self.outputs, self.scale = [1], [], torch.ones(())
+        self.leak = nn.LeakyReLU()
         source = (
             "def forward(self, x):\n"
             "    gain = 1 + bool(x.max() > 100)\n"

@@ -286,6 +286,9 @@ def test_settings_with_their_own_attribute_lookup_do_not_cross(create_learner):
         ("self.box = SimpleNamespace(inner=Slotted([gain]))", "self.box.inner.gains[0]", "box"),
         ("self.pick = [min, max][gain - 1]", "self.pick(1, 2)", "pick"),
         ("CONTEXT.gains = [gain]", "CONTEXT.gains[0]", "CONTEXT"),
+        ("self.leak.negative_slope = gain", "self.leak(-torch.ones(()))", "leak.negative_slope"),
+        ("self.leak.train(gain > 1)", "(1 + self.leak.training)", "leak.training"),
+        ("self.gain_1 = gain", "getattr(self, f'gain_{len([0])}')", "gain_1"),
     ],
 )
 def test_attribute_that_a_rare_branch_stores_ends_the_job(create_learner, statement, code, name):

@@ -35,6 +35,7 @@ from orbitsplit.learning.models.torch_state import (
 )
 
 _LOAD_OPERATIONS = ("LOAD_ATTR", "LOAD_METHOD", "LOAD_GLOBAL", "LOAD_CONST")
+_REFLECTION_NAMES = ("getattr", "vars", "__dict__")
 _WRITE_METHODS = ("append", "extend", "add", "update", "clear")
 _ITEM_STORES = [[load, "STORE_SUBSCR"] for load in ("LOAD_CONST", "LOAD_FAST", "LOAD_DEREF")]
 _COLLECTION_TYPES = (list, tuple, set, frozenset, collections.deque)
@@ -102,7 +103,9 @@ class LoadedAttributes:
         visited: dict[int, Any] = {}
         for prefix, module in model.named_modules():
             visited[id(module)] = module
-            names = self._external_names if id(module) in self._omitted_ids else self._names
+            names = self._external_names
+            if id(module) not in self._omitted_ids:
+                names = self._names | self._list_unnamed_scalars(module)
             for key in filter(names.__contains__, vars(module)):
                 # A hook computes `weight` from `weight_orig`, or from `weight_g` and `weight_v`.
                 if not any(each.startswith(f"{key}_") for each, _ in module._parameters.items()):
@@ -127,6 +130,19 @@ class LoadedAttributes:
                 description: _list_leaves(root, self._names, visited, description in variables)
                 for description, root in roots.items()
             }
+
+    def _list_unnamed_scalars(self, module: nn.Module) -> set[str]:
+        """Return the scalar attributes that a library's code, or a computed name, can load."""
+        has_library_code = any(
+            is_library(base.__module__) for base in set(type(module).__mro__) - {nn.Module, object}
+        )
+        if not has_library_code and self._names.isdisjoint(_REFLECTION_NAMES):
+            return {"training"}
+        return {
+            key
+            for key, value in vars(module).items()
+            if isinstance(value, (*SCALAR_TYPES, np.generic))
+        }
 
 
 @contextlib.contextmanager
