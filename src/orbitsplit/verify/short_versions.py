@@ -6,6 +6,8 @@ Where a longer gap may follow, the version is only counted.
 Without a deadline, only a rotation, the drain or a refused contribution can leave a version short.
 """
 
+from collections import Counter
+
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us, to_microseconds
 from orbitsplit.verify.contact_table import ContactTable
@@ -42,7 +44,7 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
     if duration_s is None or scenario.before_fork:
         duration_s = max(phase.round.duration_s for phase in phases)
     can_be_long = to_microseconds(duration_s) > 3 * window_us
-    refused_bases = {row.base_version for row in records.work.outcomes.invalid_results}
+    refused_counts = Counter(row.base_version for row in records.work.outcomes.invalid_results)
     for number, manifest in records.manifests.items():
         parent, count = records.manifests.get(number - 1), len(manifest.relays)
         close_us = to_microseconds(manifest.time_s)
@@ -52,7 +54,8 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
         open_us = to_microseconds(parent.time_s)
         has_handoff = phases[scenario.find_phase_index(number - 1)].round.handoff
         if not scenario.round.commit_deadline:
-            if has_handoff and start_us <= open_us and number - 1 not in refused_bases:
+            is_explained = count + refused_counts[number - 1] >= required_count
+            if has_handoff and start_us <= open_us and not is_explained:
                 check.add_finding(
                     f"version {number} holds {count} contributions, but round.commit_rule = "
                     f'"{scenario.round.commit_rule}" requires {required_count}, and '
