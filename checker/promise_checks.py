@@ -379,7 +379,7 @@ def check_rates(run):
         versions = [version for version, entry in run.entries if entry["relay"] == relay]
         wait = max(np.diff([0, *versions, len(run.manifests)]))
         run.counts["longest wait (versions)"] = max(run.counts["longest wait (versions)"], wait)
-        if not versions:
+        if not versions and not run.has_carriers:  # A first cycle can then outlast the job.
             yield f"{relay} is in no version"
 
 
