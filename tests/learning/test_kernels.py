@@ -37,6 +37,15 @@ def instruction_set(request):
     kernels.set_instruction_set(previous)
 
 
+@property_settings
+@given(sample_counts, channel_counts, channel_counts)
+def test_transposed_samples_equal_numpy(sample_count, row_count, column_count):
+    values = np.arange(sample_count * row_count * column_count, dtype=np.float32)
+    values = values.reshape(sample_count, row_count, column_count)
+    result = kernels.transpose_samples(list(values), row_count, column_count)
+    assert_array_equal(result, values.transpose(0, 2, 1))
+
+
 def is_conv(shape):
     return len(shape) == 5
 

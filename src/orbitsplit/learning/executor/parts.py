@@ -16,7 +16,6 @@ from torch import Tensor, nn
 
 from orbitsplit.learning.executor.lowering import Plan
 from orbitsplit.learning.executor.stage import TiledStage
-from orbitsplit.learning.executor.views import list_default_axes
 from orbitsplit.learning.models.stages import StaticPart
 from orbitsplit.learning.models.torch_bindings import Binding, join_names
 from orbitsplit.learning.models.torch_calls import (
@@ -25,7 +24,13 @@ from orbitsplit.learning.models.torch_calls import (
     suspend_interception,
 )
 from orbitsplit.learning.models.torch_guard import GuardedStage
-from orbitsplit.learning.models.torch_stage import Layer, TorchStage, copy_to_default_layout
+from orbitsplit.learning.models.torch_stage import (
+    Layer,
+    TorchStage,
+    convert_to_numpy,
+    convert_to_torch,
+    copy_to_default_layout,
+)
 from orbitsplit.learning.seeding import save_generators, seed_generators
 
 StageFactory = Callable[[Sequence[Layer]], Any]  # of a `GuardedStage`
@@ -234,10 +239,12 @@ class _PartFunction(torch.autograd.Function):
 
 
 def _convert_to_array(tensor: Tensor) -> Any:
-    return copy_to_default_layout(tensor.detach().permute(list_default_axes(tensor.ndim))).numpy()
+    """The user's code may modify `tensor` before a backward pass reads the result."""
+    array = convert_to_numpy(tensor)
+    return array.copy() if array.ctypes.data == tensor.data_ptr() else array
 
 
 def _convert_to_tensor(array: Any, shape: Sequence[int]) -> Tensor:
-    order = list_default_axes(len(shape))
-    tensor = torch.from_numpy(array).view([shape[axis] for axis in order])
-    return copy_to_default_layout(tensor.permute(np.argsort(order).tolist()))
+    tensor = convert_to_torch(array, tuple(shape[1:]))
+    is_copy = tensor.data_ptr() != array.ctypes.data
+    return tensor if is_copy else copy_to_default_layout(tensor)

@@ -70,6 +70,14 @@ def allocate_array(*shape: int) -> FloatArray:
     return np.ndarray(shape, np.float32, native.allocate_bytes(4 * math.prod(shape)))
 
 
+def transpose_samples(inputs: Batch, row_count: int, column_count: int) -> FloatArray:
+    """Return a new array with the transpose of each of the matrices `inputs`."""
+    sample_count = native.count_samples(inputs, 4 * row_count * column_count)
+    output = allocate_array(sample_count, column_count, row_count)
+    native.transpose_samples(inputs, row_count, column_count, output)
+    return output
+
+
 def add_weighted_values(sums: Buffer, values: Buffer, weight: int) -> None:
     """Add `weight` times int32 `values` to int64 `sums`."""
     native.add_weighted_values(sums, values, weight)

@@ -11,6 +11,7 @@ from torch.autograd.graph import saved_tensors_hooks
 from torch.jit import ScriptModule
 
 from orbitsplit.errors import JobError, format_user_error
+from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import list_bindings
@@ -92,14 +93,14 @@ class TorchStage:
 
     def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
         values = self._bind_tensors(tensors)
-        leaf = _convert_to_torch(inputs, self.input_shape)
+        leaf = convert_to_torch(inputs, self.input_shape)
         leaf.requires_grad = self.needs_input_gradient
         with torch.enable_grad():
             output = self._run_pass(leaf, seed)
             root = create_root(output) if output.requires_grad else None
         self._store_tensors(tensors, values)
         attributes = [dict(vars(each)) for each in self._inner_modules]
-        return _convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, root)
+        return convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, root)
 
     def backward(
         self, context: _Context, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
@@ -117,7 +118,7 @@ class TorchStage:
                     gradients[name][...] = get_gradient(tensor).numpy()
             tensor.grad = None
         has_gradient = needs_input_gradient and context.leaf.grad is not None
-        return _convert_to_numpy(get_gradient(context.leaf)) if has_gradient else None
+        return convert_to_numpy(get_gradient(context.leaf)) if has_gradient else None
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         """Return what a model loaded with `tensors` returns, and store what it changes in them."""
@@ -133,8 +134,8 @@ class TorchStage:
                 binding.store_tensor(copies, view)
             views = self._bind_tensors(copies)
             with torch.no_grad():
-                values = _convert_to_torch(inputs, self.input_shape)
-                output = _convert_to_numpy(self._run_pass(values, 0))
+                values = convert_to_torch(inputs, self.input_shape)
+                output = convert_to_numpy(self._run_pass(values, 0))
         finally:
             self.model.train()
         self._store_tensors(copies, views)
@@ -152,7 +153,7 @@ class TorchStage:
 
     def _propagate_gradient(self, context: _Context, gradient: Batch) -> None:
         if context.root is not None:
-            output_gradient = _convert_to_torch(gradient, self._output_shape)
+            output_gradient = convert_to_torch(gradient, self._output_shape)
             try:
                 propagate_gradient((context.root, self.copy_batch(output_gradient)))
             except (Exception, SystemExit) as error:
@@ -298,12 +299,23 @@ def _describe_layer(layer: Layer) -> str:
     return f"the model's {description}" if layer.prefix else description
 
 
-def _convert_to_torch(batch: Batch, shape: tuple[int, ...]) -> torch.Tensor:
+def convert_to_torch(batch: Batch, shape: tuple[int, ...]) -> torch.Tensor:
+    """The result may alias `batch`. The kernels transpose images faster than PyTorch does."""
     if len(shape) != 3:
         return torch.from_numpy(concatenate_batch(batch, shape))
+    if kernels.is_available() and min(shape[0], pixel_count := shape[1] * shape[2]) > 1:
+        images = kernels.transpose_samples(batch, pixel_count, shape[0])
+        return torch.from_numpy(images.reshape(-1, *shape))
     return torch.from_numpy(concatenate_batch(batch, (*shape[1:], shape[0])).transpose(0, 3, 1, 2))
 
 
-def _convert_to_numpy(tensor: torch.Tensor) -> FloatArray:
-    array = tensor.detach().numpy()
-    return np.ascontiguousarray(array.transpose(0, 2, 3, 1) if array.ndim == 4 else array)
+def convert_to_numpy(tensor: torch.Tensor) -> FloatArray:
+    """The result may alias `tensor`."""
+    array: FloatArray = tensor.detach().numpy()
+    if array.ndim != 4:
+        return np.ascontiguousarray(array)
+    images = array.transpose(0, 2, 3, 1)
+    if kernels.is_available() and array.flags.c_contiguous and not images.flags.c_contiguous:
+        pixel_count = array.shape[2] * array.shape[3]
+        return kernels.transpose_samples(array, array.shape[1], pixel_count).reshape(images.shape)
+    return np.ascontiguousarray(images)

@@ -30,4 +30,5 @@ const KernelTable KERNEL_TABLE = {
     quantize_values,
     compute_checksum,
     add_weighted_values,
+    transpose_matrix,
 };

@@ -78,6 +78,7 @@ typedef struct {
     bool (*quantize_values)(const float *, Index, float, Integer *);
     uint64_t (*compute_checksum)(const Integer *, const Word *, Index);
     void (*add_weighted_values)(Word *, const Integer *, Index, uint64_t);
+    void (*transpose_matrix)(const Value *, Index, Index, Index, Value *, Index);
 } KernelTable;
 
 extern const KernelTable portable_kernels;

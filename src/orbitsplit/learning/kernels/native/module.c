@@ -163,6 +163,26 @@ static PyObject *count_samples(PyObject *module, PyObject *arguments) {
     return PyErr_Occurred() ? NULL : PyLong_FromSsize_t(sample_count);
 }
 
+/* Each sample is a matrix. */
+static PyObject *transpose_samples(PyObject *module, PyObject *arguments) {
+    PyObject *inputs, *output;
+    Index row_count, column_count, sample_count = -1;
+    if (!PyArg_ParseTuple(arguments, "OnnO", &inputs, &row_count, &column_count, &output))
+        return NULL;
+    if (row_count < 1 || column_count < 1)
+        return PyErr_Format(PyExc_ValueError, "unsupported shape: %zd x %zd", row_count,
+                            column_count);
+    const Index length = row_count * column_count;
+    Acquisition *list = NULL;
+    const Value *const *sources = acquire_batch(&list, inputs, "inputs", 4 * length, &sample_count);
+    Value *target =
+        acquire_array(&list, output, "output", 4 * sample_count * length, PyBUF_WRITABLE);
+    for (Index sample = 0; sample < sample_count && !PyErr_Occurred(); sample++)
+        selected_table->transpose_matrix(sources[sample], column_count, row_count, column_count,
+                                         target + sample * length, row_count);
+    return finish_call(list, !PyErr_Occurred());
+}
+
 #include "chain.h"
 
 #include "back.h"
@@ -191,6 +211,7 @@ static PyMethodDef methods[] = {
     {"forward_pass", forward_pass, METH_VARARGS, NULL},
     {"backward_pass", backward_pass, METH_VARARGS, NULL},
     {"count_samples", count_samples, METH_VARARGS, NULL},
+    {"transpose_samples", transpose_samples, METH_VARARGS, NULL},
     {"list_instruction_sets", list_instruction_sets, METH_NOARGS, NULL},
     {"get_instruction_set", get_instruction_set, METH_NOARGS, NULL},
     {"set_instruction_set", set_instruction_set, METH_VARARGS, NULL},
