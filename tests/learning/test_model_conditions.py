@@ -283,6 +283,16 @@ def test_check_measures_the_noise_of_a_bias_before_batch_norm(
     assert learner.setup.model.division.uses_kernels == is_accepted
 
 
+@pytest.mark.parametrize("cut", [1, 2])
+def test_checks_leave_the_initial_statistics(create_model_learner, cut):
+    layers = "Custom(lambda _, x: x.tanh()), BatchNorm2d(2, momentum=None), BatchNorm2d(2)"
+    expression = f"Sequential({layers}, Flatten(), Linear(240, 5))"
+    tensors = parse_tensors(create_model_learner(expression, {"model.cut": cut}).initial_version)
+    for prefix in "12":
+        assert tensors[f"{prefix}.running_mean"].tolist() == [0, 0]
+        assert tensors[f"{prefix}.running_var"].tolist() == [1, 1]
+
+
 @pytest.mark.parametrize("layer", ["Dropping(), False", "Dropout(0.001), True"])
 def test_layer_with_a_fixed_mode(create_model_learner, train_version, layer):
     learner = create_model_learner(f"create_fixed_mode({layer})")

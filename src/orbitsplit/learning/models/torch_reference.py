@@ -498,13 +498,8 @@ def _train_interleaved(model: SplitModel, steps: list[Step]) -> list[_Outputs]:
         if gradient is not None:
             gradients[sensor] = concatenate_batch(gradient, [batches[0].size])[0]
         results[sensor] |= _name_arrays("gradient", back.parameter_layout.view_tensors(vector))
-    images = steps[0].evaluation_images
-    names = {*front.list_mutable_names([len(images)]), *back.list_mutable_names([len(images)])}
-    tensors = {
-        name: value.astype(np.float32, copy=name in names)
-        for name, value in steps[0].tensors.items()
-    }
-    activations = front.evaluate(order_images(images), tensors)
+    tensors = copy_tensors(steps[0])  # The modules stay bound to this memory.
+    activations = front.evaluate(order_images(steps[0].evaluation_images), tensors)
     results[0][_EVALUATION_OUTPUT] = back.evaluate(activations, tensors)
     for sensor in sensors:
         vector, _ = front.backward(passes[sensor][1], gradients[sensor], False)
