@@ -151,7 +151,7 @@ class Schedule:
         for index in range(fault_count):
             self._wait_until(self._create_timeout(self._random.expovariate(1 / MEAN_FAULT_GAP_S)))
             if index == 1:  # Only the first faults may strike before any job has started.
-                self._wait_until(lambda: any(self.output.glob(".*/jobs/*/*")))
+                self._wait_until(self._gate.blocked_path.exists)
             self._gate.allow_versions((index + 2) * (VERSION_COUNT + 2) // fault_count)
             self._inject_fault(self._random.choice(self._arguments.faults))
         self._gate.allow_versions()
@@ -199,6 +199,9 @@ class Schedule:
     def _start_command(self, machine: Machine) -> None:
         if machine.job is None:
             program = [sys.executable, str(MACHINE_SCRIPT), str(machine.control_directory)]
+            if self._random.random() < 0.3:  # It then has room for only some of the jobs.
+                core = self._random.choice(sorted(os.sched_getaffinity(0)))
+                program = ["taskset", "-c", str(core), *program]
             command = [*program, str(self.output), *self._format_command("--join")[3:]]
             environment = self._gate.environment | {"TMPDIR": str(machine.disk)}
             machine.job = Job(machine.control_directory, command, 0, environment)

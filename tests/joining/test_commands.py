@@ -16,7 +16,7 @@ from tests.joining.conftest import read_digests
 
 from orbitsplit import InputError, load_run, read_status, verify_run
 from orbitsplit.cli.formatting import format_status
-from orbitsplit.experiment.joining import generation
+from orbitsplit.experiment.joining import checks, generation
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records.machine import Platform
 
@@ -196,6 +196,25 @@ def test_sweep_is_extended_relabelled_and_verified_and_copies_equal_jobs(study):
     shutil.rmtree(directory)
     study.run_sweep()
     study.assert_undisturbed_result()
+
+
+def test_job_is_checked_only_if_this_command_may_run_it(study, monkeypatch, version_gate):
+    study.write_sweep([1, 2, 3], 1, "runtime.lease_timeout_s = 1e5\n")  # It delays a handover too.
+    core = min(os.sched_getaffinity(0))
+    other = study.start_command(
+        "--no-verify", environment=version_gate.environment, shell_prefix=f"exec taskset -c {core}"
+    )
+    other.wait_until(lambda: len(study.read_entries("claimed")) >= 2)
+    held_names = {entry["job_name"] for entry in study.read_entries("claimed")}
+    monkeypatch.setattr(checks, "FIRST_CHECKS_PER_CORE", 0)
+
+    def release_other_command(jobs):
+        if any(job.state == "ended" for job in jobs) and version_gate.limit_path.exists():
+            assert {job.name for job in jobs if not job.is_checked} == held_names
+            version_gate.limit_path.unlink()
+
+    assert len(study.run_sweep(progress_callback=release_other_command).verdict.jobs) == 3
+    other.expect_exit(0)
 
 
 def test_job_that_is_replaced_during_its_inspection_causes_no_refusal(study, monkeypatch):

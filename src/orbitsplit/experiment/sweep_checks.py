@@ -61,7 +61,7 @@ class SweepChecks:
 
         The contact plans stay in the cache.
         """
-        if not self._jobs:
+        if not self._waiting:
             return
         count = min(FIRST_CHECK_COUNT, len(self._waiting))
         names = {self._waiting.popleft().name for _ in range(count)}
@@ -140,7 +140,11 @@ def require_feasible_job(jobs: Sequence[ScheduledJob]) -> None:
 
 
 def order_checks(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
-    """Return first a job with each swept value except the seeds, and then the others as they start."""
+    return [job for group in split_checks(jobs) for job in group]
+
+
+def split_checks(jobs: Sequence[ScheduledJob]) -> tuple[list[ScheduledJob], list[ScheduledJob]]:
+    """Return a job with each swept value except the seeds, and the others as they start."""
     order = JobOrder({job.name: job.settings for job in jobs})
     seen_values: set[tuple[str, str]] = set()
     sample: list[ScheduledJob] = []
@@ -149,4 +153,4 @@ def order_checks(jobs: Sequence[ScheduledJob]) -> list[ScheduledJob]:
         values = {(key, repr(value)) for key, value in job.settings.items() if key not in SEED_KEYS}
         (others if values <= seen_values else sample).append(job)
         seen_values |= values
-    return sample + others
+    return sample, others

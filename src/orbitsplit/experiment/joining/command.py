@@ -19,6 +19,7 @@ from orbitsplit.experiment.job_reuse import find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.joining import generation as generations
 from orbitsplit.experiment.joining.checkpoints import list_checkpoints
+from orbitsplit.experiment.joining.checks import JoinedChecks
 from orbitsplit.experiment.joining.commands import describe_command
 from orbitsplit.experiment.joining.generation import Generation
 from orbitsplit.experiment.joining.journal import Departure
@@ -33,7 +34,7 @@ from orbitsplit.experiment.pooling.executor import PoolingExecutor
 from orbitsplit.experiment.result_table import ResultTable
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, fit_process_limit
-from orbitsplit.experiment.sweep_checks import SweepChecks, require_feasible_job
+from orbitsplit.experiment.sweep_checks import require_feasible_job
 from orbitsplit.experiment.sweep_record import (
     SweepRecord,
     SweepResult,
@@ -246,9 +247,7 @@ class JoinedCommand:
     def _run_jobs(self, scheduler: JoinedScheduler, local_directory: Path) -> None:
         jobs, table_path = scheduler.jobs, local_directory / layout.RESULTS_FILE
         open_jobs = [job for job in jobs if job.state in ("pending", "leased")]
-        checks = SweepChecks(
-            scheduler.executor, scheduler.create_scenario_task, open_jobs, True, self.directory
-        )
+        checks = JoinedChecks(scheduler, open_jobs, self.directory)
         with scheduler.membership.read_without_leases():
             checks.check_first_jobs()
             require_feasible_job(jobs)

@@ -17,6 +17,7 @@ from orbitsplit.experiment.joining.journal import Journal, Lease
 from orbitsplit.experiment.joining.results import (
     clear_epoch_directory,
     create_epoch_directory,
+    get_epoch_directory,
     stage_result,
 )
 from orbitsplit.experiment.scheduled_job import ScheduledJob
@@ -26,7 +27,10 @@ from orbitsplit.records.layout import find_last_checkpoint
 class HeldJob:
     """It has at most one transfer, in a thread, so that a slow file server delays no other job."""
 
-    def __init__(self, job: ScheduledJob, journal: Journal, lease: Lease) -> None:
+    def __init__(
+        self, job: ScheduledJob, local_directory: Path, journal: Journal, lease: Lease
+    ) -> None:
+        self._local_directory = local_directory
         self.job = job
         self.is_local = False  # Otherwise it is complete, and at most verified where it is.
         self.is_stopping = False  # It gets no further task.
@@ -41,19 +45,21 @@ class HeldJob:
     def assign_lease(self, lease: Lease) -> None:
         self.lease = lease
         self.is_staged = False
-        self._publisher: CheckpointPublisher | None = None
+        self._directory = get_epoch_directory(self._journal.sweep_directory, lease)
+        self.publisher = CheckpointPublisher(self._local_directory, self._directory)
         self._packed_name = ""  # of the last checkpoint that was published or is not usable
 
     def inherit_checkpoint(self) -> Path | None:
         """Take over the furthest published checkpoint that the job can use, and return its directory."""
-        publisher = self.get_publisher()
+        publisher = self.publisher
         paths = list_checkpoints(self._journal, self.job.name)
         paths = [
             path
             for path in paths
-            if path.parent.name < publisher.directory.parent.name
-            and can_continue_from(self.job, path)
+            if path.parent.name < self._directory.name and can_continue_from(self.job, path)
         ]
+        if paths:
+            self._create_directory()
         if not any(map(publisher.inherit_checkpoint, paths)):
             return None
         for path in paths:
@@ -81,28 +87,25 @@ class HeldJob:
 
     def start_checkpoint_transfer(self) -> None:
         name, attempt_id = find_last_checkpoint(self.job.directory), self.attempt_id
-        publisher = self.get_publisher()
 
         def publish_checkpoint() -> None:
-            publisher.publish_checkpoint(attempt_id, lambda: self.attempt_id == attempt_id)
+            self._create_directory()
+            self.publisher.publish_checkpoint(attempt_id, lambda: self.attempt_id == attempt_id)
             self._packed_name = name if self.attempt_id == attempt_id else self._packed_name
 
         self._start_transfer(publish_checkpoint)
 
     def start_result_transfer(self) -> None:
-        directory = self.get_publisher().directory.parent
-
         def stage_files() -> None:
-            stage_result(self.job.directory, directory)
+            self._create_directory()
+            stage_result(self.job.directory, self._directory)
             self.is_staged = True
 
         self._start_transfer(stage_files)
 
-    def get_publisher(self) -> CheckpointPublisher:
-        if self._publisher is None:
-            directory = create_epoch_directory(self._journal.sweep_directory, self.lease)
-            self._publisher = CheckpointPublisher(self.job.directory, directory)
-        return self._publisher
+    def _create_directory(self) -> None:
+        if not self._directory.is_dir():
+            create_epoch_directory(self._journal.sweep_directory, self.lease)
 
     def _start_transfer(self, function: Callable[[], None]) -> None:
         """The thread is a daemon, because a call to a lost file server may never return."""

@@ -185,7 +185,8 @@ class Journal:
                 _link_entry(path, self._get_path(index))
                 self.read_entries()
                 if self._read_entry(index) == entry:
-                    sync_directory(self._directory)
+                    if not isinstance(entry, Claimed):  # Any later entry's sync covers its name.
+                        sync_directory(self._directory)
                     return True
             return False
         finally:

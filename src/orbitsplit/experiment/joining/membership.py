@@ -163,13 +163,13 @@ class Membership:
             has_succeeded or not self.has_untried_command(job_name)
         )
 
-    def publish_file(self, name: str, content: bytes) -> bool:
+    def publish_file(self, name: str, content: bytes, sync: bool = True) -> bool:
         """Replace a file of the sweep, unless the journal has grown since `content` was derived.
 
         A command that pauses after that check has its draft deleted by `remove_drafts`.
         """
         entry_count, draft = self.journal.entry_count, self.heartbeat.directory / name
-        write_atomically(draft, content, sync=True)
+        write_atomically(draft, content, sync)
         self.journal.read_entries()
         if self.journal.entry_count != entry_count:
             return False
@@ -177,7 +177,8 @@ class Membership:
             draft.replace(self._directory / name)
         except FileNotFoundError:
             return False
-        sync_directory(self._directory)
+        if sync:
+            sync_directory(self._directory)
         return True
 
     def remove_drafts(self, name: str) -> None:

@@ -84,13 +84,16 @@ class JoinedScheduler(Scheduler):
         self._claim_s = time.monotonic() + START_DELAY_S * is_first
         self._apply_journal()
 
+    def get_rank(self, job: ScheduledJob) -> tuple[float, int]:
+        return self._order.get_rank(job.name)
+
     def publish_table(self, content: bytes) -> None:
         """One command updates results.csv until the last job has ended."""
         state = self._journal.state
         is_first = next(iter(state.commands), None) == self.membership.command_id
         if is_first and REPORT_LEASE not in {*state.leases, *state.ended_names}:
             with contextlib.suppress(OSError):
-                self.membership.publish_file(layout.RESULTS_FILE, content)
+                self.membership.publish_file(layout.RESULTS_FILE, content, sync=False)
 
     def publish_remaining_work(self, deadline_s: float) -> None:
         """Publish each held job's result, or else its last checkpoint. The executor is closed."""
@@ -165,7 +168,11 @@ class JoinedScheduler(Scheduler):
     def _is_available(self, job: ScheduledJob) -> bool:
         if held := self._held.get(job.name):
             return not held.is_stopping
-        if self._claimable_count <= 0 or job.name in self._journal.state.leases:
+        return self._claimable_count > 0 and self.is_claimable(job)
+
+    def is_claimable(self, job: ScheduledJob) -> bool:
+        """Return whether this command may take the job, if its share and its capacity allow."""
+        if job.name in self._journal.state.leases:
             return False
         if self.membership.has_failed(job.name) and self.membership.has_untried_command(job.name):
             return False
@@ -181,11 +188,12 @@ class JoinedScheduler(Scheduler):
                 self._claimable_count = claimable_count - bool(lease)
             if lease is None:
                 return None
-            self._held[job.name] = held = HeldJob(job, self._journal, lease)
+            held = HeldJob(job, self._get_local_directory(job), self._journal, lease)
             try:
+                self._held[job.name] = held
                 self._fetch_job(held)
             except BaseException:
-                del self._held[job.name]  # Nothing of it may be published.
+                self._held.pop(job.name, None)  # Nothing of it may be published.
                 raise
         if job.state != state:
             return None
@@ -201,7 +209,7 @@ class JoinedScheduler(Scheduler):
         self._load_shared_job(job)
         if job.continuation.action == "keep":
             return
-        _reset_job(job, self.local_directory / layout.JOB_DIRECTORY / job.name)
+        _reset_job(job, self._get_local_directory(job))
         shutil.rmtree(job.directory, ignore_errors=True)
         job.directory.mkdir(parents=True)
         if source:
@@ -211,9 +219,9 @@ class JoinedScheduler(Scheduler):
             self._accept_complete_job(job)
         elif checkpoint_directory := held.inherit_checkpoint():
             self.adopt_checkpoint(job, checkpoint_directory)
-            held.get_publisher().skip_inherited_files()
+            held.publisher.skip_inherited_files()
         elif job.continuation.is_replayed:
-            held.get_publisher().skip_stored_records()
+            held.publisher.skip_stored_records()
         held.is_local = True
 
     def _accept_check(self, checks: SweepChecks, result: TaskResult) -> None:
@@ -396,8 +404,7 @@ class JoinedScheduler(Scheduler):
 
     def _describe_own_activity(self) -> Activity:
         jobs = [held.job for held in self._held.values()]
-        open_jobs = (job for job in self.jobs if job.state != "ended" and job.size)
-        job = next((job for job in open_jobs if job.name not in self._held), None)
+        job = next((job for job in self.jobs if job.size and job.name not in self._held), None)
         return Activity(
             has_room=job is None
             or self.executor.has_capacity(self.create_task("job", job.directory, job)),
@@ -420,6 +427,9 @@ class JoinedScheduler(Scheduler):
                 table = encode_table(format_rows(self.jobs))
                 publish_final_report(self.membership, table, write_page)
         return False
+
+    def _get_local_directory(self, job: ScheduledJob) -> Path:
+        return self.local_directory / layout.JOB_DIRECTORY / job.name
 
     def _get_shared_directory(self, job: ScheduledJob) -> Path:
         return self._sweep_directory / layout.JOB_DIRECTORY / job.name
