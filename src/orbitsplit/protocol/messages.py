@@ -58,7 +58,7 @@ class Message(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=True):
 DIGEST_PREFIX_BYTE_COUNT = 8  # On the slowest links, a whole digest delays an upload by a slot.
 
 
-class ContributionHeader(Value, frozen=True, omit_defaults=True):
+class ContributionHeader(Value, frozen=True):
     relay: int
     base_version: int
     payload_digest: bytes
@@ -463,7 +463,7 @@ class StatusReply(Message, frozen=True):
     silent_stations: tuple[int, ...]
 
 
-class CustodyRequest(UploadRequest, frozen=True, omit_defaults=True):
+class CustodyRequest(UploadRequest, frozen=True):
     deadline_us: int  # for the arrival at a station; another carrier can meet it too
     status_us: int = -1  # of the relay's newest status, which can be newer than the carrier's
     silent_stations: tuple[int, ...] = ()  # in that status
@@ -490,7 +490,7 @@ class PendingReceipt(Message, frozen=True):
 BundleKey = tuple[int, int, bytes, int, int]  # relay, base version, digest prefix, offset and size
 
 
-class Bundle(Value, frozen=True, omit_defaults=True):
+class Bundle(Value, frozen=True):
     """A part of a payload in a carrier's custody, or without `data` only its header."""
 
     header: ContributionHeader
@@ -605,6 +605,8 @@ def measure_message(message: LinkMessage | SatelliteMessage) -> int:
     if isinstance(message, Packet):
         return message.byte_count
     byte_count = FRAME_OVERHEAD_BYTES
+    if isinstance(message, UploadRequest | UploadPart | Submission) and not message.header.entries:
+        byte_count -= 1  # Only a partial sum's header has that field on a link.
 
     def count_bulk(data: bytes) -> bytes:
         nonlocal byte_count
