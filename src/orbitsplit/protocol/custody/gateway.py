@@ -166,6 +166,18 @@ class CarrierGateway:
             self._downlink.book_transfer(relay.node, booking)
             self._context.send(relay.node, part, "version")
 
+    def _find_collection_end_us(self, relay: WaitingRelay[Any]) -> int:
+        """Return when `relay` may take the buffer's last space.
+
+        A region's requests arrive one by one, so the lowest relay would win every pass.
+        """
+        header = relay.request.header
+        if relay.request.last_served_us < 0 or self._buffer.has_space(
+            header.relay, 2 * header.byte_count
+        ):
+            return 0
+        return relay.arrived_us + self._context.timing.poll_us
+
     def _admit_upload(self, relay: WaitingRelay[Any]) -> bool:
         """Grant or defer the upload. Return False if the queue waits for space that is near."""
         context, buffer, request = self._context, self._buffer, relay.request
@@ -186,6 +198,9 @@ class CarrierGateway:
         arrival_us = self._forwarder.estimate_arrival_us(stored_us, queued_count)
         space_us, reserved_count = 0, 0
         if has_small_buffers(context.environment):
+            if (collected_us := self._find_collection_end_us(relay)) > context.now_us:
+                context.advance_timer(self._serve_relays, collected_us)
+                return False
             space_us = self._forwarder.find_space_us()
             reserved_count = count_reserved_bytes(context, reader, request, space_us)
         if not buffer.make_space(header.relay, booking.byte_count + reserved_count):
