@@ -20,7 +20,12 @@ from tests.seeded.scenarios import FIRST_GROUND_SEED
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 DIRECTED_TESTS = ("tests/seeded/test_rules.py", "tests/protocol")
-GROUND_TESTS = ("tests/protocol/test_carriers.py", "tests/verify/test_carriers.py")
+GROUND_TESTS = (
+    "tests/protocol/test_partial_sums.py",
+    "tests/protocol/test_split_core.py",
+    "tests/protocol/test_carriers.py",
+    "tests/verify/test_carriers.py",
+)
 
 # Name: file in src/orbitsplit, text, replacement.
 MUTATIONS = {
@@ -210,6 +215,61 @@ GROUND_MUTATIONS = {
         "protocol/aggregation/round_coordinator.py",
         "        self.responder.prepare_replies()\n",
         "        self.responder.prepare_replies()\n        if self.status:\n            now_us = self._context.now_us\n            self.status.publish_record(replace(previous, sequence=previous.sequence + 1, round=ledger.export_state()), now_us, now_us, False)\n",
+    ),
+    "sum_ignores_decided_entries": (
+        "protocol/aggregation/ledger.py",
+        "recorded_base = max(map(self.get_recorded_base, relays))",
+        "recorded_base = self.get_recorded_base(header.relay)",
+    ),
+    "sum_is_merged_without_a_check": (
+        "protocol/aggregation/ledger.py",
+        "if not self.needs_payload(header):\n            return False\n        weight,",
+        "weight,",
+    ),
+    "sum_may_repeat_a_relay": (
+        "protocol/aggregation/ledger.py",
+        "if len(set(relays)) < len(relays):",
+        "if False:",
+    ),
+    "sum_may_have_unequal_weights": (
+        "protocol/aggregation/ledger.py",
+        "if others or weight <= 0:",
+        "if weight <= 0:",
+    ),
+    "sum_mixes_clip_counts": (
+        "protocol/custody/partial_sums.py",
+        "(header.base_version, header.clip_count), []",
+        "(header.base_version, 0), []",
+    ),
+    "sum_mixes_base_versions": (
+        "protocol/custody/partial_sums.py",
+        "(header.base_version, header.clip_count), []",
+        "(0, header.clip_count), []",
+    ),
+    "sum_includes_damaged_payloads": (
+        "protocol/custody/partial_sums.py",
+        " if _is_intact(environment, *item[:2])]",
+        "]",
+    ),
+    "sent_bundle_stays_summable": (
+        "protocol/custody/buffer.py",
+        "self.bundles[bundle.get_key()] = replace(bundle, is_summable=False)",
+        "pass",
+    ),
+    "core_ignores_its_hosts": (
+        "contacts/plan.py",
+        "self.core_schedule.list_hosts(time_us) if self.core_schedule else []",
+        "[]",
+    ),
+    "round_ignores_quorum_gap": (
+        "protocol/aggregation/closing.py",
+        "return max(min(close_us, end_us - lead_us), start_us)",
+        "return close_us",
+    ),
+    "new_group_need_not_meet_the_old": (
+        "contacts/core_schedule.py",
+        "pool = np.flatnonzero(_mark_quorum_side(labels[:REVIEW_STEP_COUNT], group).all(axis=0))",
+        "pool = np.arange(labels.shape[1])",
     ),
     "antennas_are_unlimited": ("contacts/stations.py", ") < antenna_count", ") < 10**9"),
 }
