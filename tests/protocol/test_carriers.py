@@ -114,7 +114,7 @@ def test_full_buffer_gives_no_receipt_and_evicts_nothing(world):
 def test_grants_book_the_buffer(world):
     carrier, replies = Node(world, 0, SatelliteCarrier), []
     for relay, node in enumerate(world.node_table.relays):
-        request = m.CustodyRequest(0, create_header(relay, PAYLOAD), 0, 0, NEVER_US)
+        request = m.CustodyRequest(-1, create_header(relay, PAYLOAD), 0, 0, NEVER_US)
         replies += carrier.deliver_message(node, request)
     assert list(map(type, replies)) == [m.UploadGrant, m.UploadGrant, m.UploadDeferred]
 

@@ -171,10 +171,9 @@ class CarrierGateway:
 
         A region's requests arrive one by one, so the lowest relay would win every pass.
         """
-        header = relay.request.header
-        if relay.request.last_served_us < 0 or self._buffer.has_space(
-            header.relay, 2 * header.byte_count
-        ):
+        header, has_space = relay.request.header, self._buffer.has_space
+        is_last = not has_space(header.relay, 2 * header.byte_count)
+        if not (is_last and has_space(header.relay, 1) and relay.request.last_served_us >= 0):
             return 0
         return relay.arrived_us + self._context.timing.poll_us
 
