@@ -24,4 +24,4 @@ The grid rounds each hop up to a step, so a real bundle arrives no later than pl
 ## Silent stations
 
 Routes by the plan alone kept sending payloads to a station that was down. The status now names the silent stations, and nodes use
-tables without them. Nothing tells the core of a dead satellite, so its neighbors find detours by timeouts, and those have no bound.
+tables without them. Nothing tells the core of a dead satellite, so its neighbors find detours by timeouts, and relays [upload further copies](carriers.md).

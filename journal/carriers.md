@@ -15,7 +15,8 @@ Five servers run the replica, election, aggregator and archive code unchanged. S
 | Acknowledge after three carriers have a copy | The payload can still become stale, so the acknowledgement would be false. |
 | Route each reply back to its relay | It needs a route for each relay, and is lost with its carrier. |
 | Flood one status with every relay's last outcome | Chosen. Any carrier can answer any relay, and a lost status is replaced by the next. |
-| Let a carrier refuse stale work | Another copy may have been merged. It forwards the header instead. |
+| Let a carrier refuse stale work | Another copy may have been merged, so it first forwarded the header, and relays idled for a cycle. A status proves the refusal if it has both a version beyond the limit and no outcome for that base. |
+| Name silent satellites in the status | The core learns of one only after a route's delay, and of its return after another. A relay instead suspects a lost copy's carriers, and uploads further copies. |
 | Several outstanding contributions for each relay | A later one can overtake and supersede the first. Not built; a model of two stations gave 136 merges a day with it, against 49. |
 
 The bound in `verify` has [its own entry](carried-verdict.md).
@@ -62,4 +63,5 @@ The first cycle weighs on a short job: over 8 h, "Spire, 2" reached only 77% / 6
 A single job is slower because its relays act at different times. "Spire, 2" needs five slots for each contribution, of which the
 core's heartbeats take over a quarter, and the workers idle meanwhile. [Later measurements](ground-job-rate.md) follow that up.
 
-About 3,000 seeds ran across the fixes above, and none violated P1, P2, P5, F2 or F3. Of the last 778, seed 3000003220 missed P4's rule 4, without a fault. That is not fixed.
+About 3,000 seeds ran across the fixes above, and none violated P1, P2, P5, F2 or F3. Of the last 778, seed 3000003220 missed P4's rule 4, without a fault,
+because [statuses filled its link](bugs/statuses-starved-a-version.md).

@@ -5,6 +5,8 @@
 With crosslinks only within planes, 6 of 10 relays had dozens of passes and were in no version. `plan` called P4 infeasible, but gave
 only the size of the largest group of satellites.
 
+Such relays now use [carriers](split-core.md). The forecast remains for the time that they wait.
+
 ## Options
 
 | Option | Assessment |
