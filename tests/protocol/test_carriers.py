@@ -15,7 +15,7 @@ from tests.protocol.harness import (
     run_job,
 )
 from tests.seeded import contact_plans
-from tests.seeded.promises import ViolationError, select_rows
+from tests.seeded.promises import select_rows
 from tests.seeded.scenarios import FIRST_GROUND_SEED
 from tests.seeded.trial import Trial
 
@@ -293,9 +293,6 @@ def test_later_version_replaces_a_partial_one_if_it_fits_the_pass(world, rest_s,
     assert part.version == expected_version
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="Relay 5 waits 8,005 s, 208 s too long."
-)
 def test_buffers_of_one_payload_starve_no_relay():
     Trial(FIRST_GROUND_SEED + 1939).run()
 
