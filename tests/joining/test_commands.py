@@ -247,6 +247,20 @@ def test_failed_job_is_retried_once_and_replaces_no_result(study):
     assert load_run(study.output / "jobs/seed-1").summary["status"] == "finished"
 
 
+def test_job_that_has_no_verdict_is_not_verified_without_end(study):
+    """One has failed without a verification, and the other's records cannot be verified."""
+    source = format_strategy("", "1", "(1 / (clip_count < self.limit))").replace(
+        "(self):\n", "(self, limit: int):\n        self.limit = limit\n", 1
+    )
+    write_files(study.directory, {"strategy.py": source})
+    study.write_sweep([1], 2, f"{STRATEGY_SETTINGS}grid.strategy.arguments.limit = [0, 1000]\n")
+    study.run_sweep(verify=False)
+    (study.output / "jobs/seed-1_limit-1000/run.json").write_text("{}")
+    commands = [study.start_command() for _ in "ab"]
+    for command in commands:
+        assert "Jobs: 1 failed, 1 finished" in command.expect_exit(1).stdout
+
+
 def test_broken_machines_fail_no_job_while_a_working_one_is_busy(study, version_gate):
     source = format_strategy("import os", "(1 / int(os.environ['DIVISOR']))")
     write_files(study.directory, {"strategy.py": source})

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import (
@@ -41,6 +41,9 @@ from orbitsplit.records import layout
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
 from orbitsplit.tables.writer import encode_table
 
+if TYPE_CHECKING:
+    from orbitsplit.verify import Verdict
+
 _logger = logging.getLogger(__name__)
 
 ACTIVITY_INTERVAL_S = 0.5
@@ -65,6 +68,7 @@ class JoinedScheduler(Scheduler):
     has_published: bool = False
     _held: dict[str, HeldJob] = field(default_factory=dict)
     _accepted_results: dict[str, Published] = field(default_factory=dict)
+    _unsaved_verdicts: dict[str, "Verdict"] = field(default_factory=dict)  # of failed verifications
     _applied_position: object = None  # in the journal, at which the jobs' states were derived
     _claimable_count: int = 0
     _claim_s: float = 0.0  # the earliest time for one
@@ -142,6 +146,8 @@ class JoinedScheduler(Scheduler):
         if result and is_recent and job.directory == self._get_shared_directory(job):
             has_current_verdict = result.verdict_digest == _hash_verdict(job.directory)
         super()._accept_summary(job, summary, has_current_verdict)
+        if job.state == "verifying" and job.name in self._unsaved_verdicts:
+            job.state, job.verdict = "ended", self._unsaved_verdicts[job.name]
 
     def _accept_complete_job(self, job: ScheduledJob) -> None:
         if job.name in self._held:
@@ -319,17 +325,17 @@ class JoinedScheduler(Scheduler):
             self._append_result(held, held.is_staged and job.verdict is not None, reason)
 
     def _append_result(self, held: HeldJob, has_verdict: bool, failure: str = "") -> None:
-        job, lease, verdict = held.job, held.lease, held.job.verdict
+        job, lease = held.job, held.lease
         digest = _hash_verdict(job.directory) if has_verdict else ""
         result = Published(lease.command_id, job.name, lease.epoch, digest, failure)
         if self._journal.append_entry(result):
             self.has_published = True
+            if job.verdict and not (digest or failure):
+                self._unsaved_verdicts[job.name] = job.verdict
             self._drop_job(held)
             self.membership.install_results()
             remove_superseded_files(self._sweep_directory, result)
             self._accept_result(job, result)
-            if verdict and not failure:  # That of a verification which failed has no file.
-                job.state, job.verdict = "ended", verdict
 
     def _release_job(self, held: HeldJob, failure: str = "") -> None:
         lease = held.lease
@@ -378,6 +384,7 @@ class JoinedScheduler(Scheduler):
         elif summary:  # Otherwise the user has deleted the job, to run it again.
             self._accept_summary(job, summary, bool(result.verdict_digest))
             self._record_cpu_time(job)
+            job.state = "ended" if result.failure else job.state  # A claim would run it again.
         self._accepted_results[job.name] = result
 
     def _balance_jobs(self) -> None:
