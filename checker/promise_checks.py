@@ -68,7 +68,9 @@ def check_exactly_once(run):
             entry["base_version"],
         ):
             yield f"version {version}: {entry['id']} was not sent"
-        elif run.get_strategy(version)["weighting"] == "equal":
+        elif run.get_strategy(version)["weighting"] == "equal" or "clip_norm" in run.scenario.get(
+            "privacy", ()
+        ):
             if entry["weight"] != 1:
                 yield f"{entry['id']}: weight {entry['weight']} is not 1"
         elif not 0 < entry["weight"] == row["clip_count"]:

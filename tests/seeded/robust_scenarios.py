@@ -1,4 +1,4 @@
-"""The settings of trials with corrupt relays, a norm limit and a robust aggregation."""
+"""The settings of trials with corrupt relays, a norm limit, a robust aggregation and privacy."""
 
 
 def draw_robust_settings(generator, settings, window_s):
@@ -24,4 +24,6 @@ def draw_robust_settings(generator, settings, window_s):
     }
     if has_limit:  # It refuses only the corrupt relay.
         drawn["strategy.max_update_norm"] = 20
+    if generator.random() < 0.3:
+        drawn |= {"privacy.clip_norm": 0.1, "privacy.noise_multiplier": 0.01}
     return drawn

@@ -17,6 +17,7 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes, estimate_node_disk_bytes
+from orbitsplit.experiment.privacy_budget import check_accountant
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.protocol.custody.forecast import explain_excluded_regions, forecast_regions
 from orbitsplit.protocol.timing import (
@@ -156,6 +157,7 @@ def _count_replay_bytes(directory: Path) -> int:
 def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
+    check_accountant(world.scenario.privacy)
     if not Path(task.directory, RUN_FILE).exists():
         check_new_job(world)
     directory, size = Path(task.directory), measure_job_size(world)

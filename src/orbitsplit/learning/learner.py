@@ -41,6 +41,7 @@ from orbitsplit.learning.training.plugin_sessions import (
     PluginFrontSession,
     PluginSetup,
 )
+from orbitsplit.learning.training.privacy import GaussianMechanism
 from orbitsplit.learning.training.schedules import compute_learning_rate
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.learning.version_format import VersionFormat
@@ -148,8 +149,12 @@ class Learner:
         self.norm_byte_count = 4 if training.max_gradient_norm else 0
         self.activation_byte_count += self.norm_byte_count
         self.front_byte_count += self.norm_byte_count
-        self.back_plan = plan_back(
-            model, training, self.setup.fused_loss, self.merger, self.initial_version
+        self.back_plan = (
+            None
+            if scenario.privacy.clip_norm
+            else plan_back(
+                model, training, self.setup.fused_loss, self.merger, self.initial_version
+            )
         )
         self._front_flops, self._back_flops = (count.get_total() for count in model.flop_counts)
         self.sensor_step_s, self.relay_step_s = compute_step_times(
@@ -297,7 +302,12 @@ class Learner:
             images,
             labels,
             self.local_tensors,
+            self._create_mechanism() if self._scenario.privacy.clip_norm else None,
         )
+
+    def _create_mechanism(self) -> GaussianMechanism:
+        names = {*self._model.constant_buffer_names, *self._model.untrained_parameter_names}
+        return GaussianMechanism(self._scenario.privacy, self.merger, names)
 
     @property
     def strategy_settings(self) -> Strategy:
@@ -369,7 +379,9 @@ class Learner:
             if self._plugins
             else BackSession(setup, version_file, seed, plan.relay_state if plan else b"")
         )
-        session.change_scale = plan.change_scale if plan else 1.0
+        if plan:
+            session.change_scale = plan.change_scale
+            session.noise_seed += (plan.relay, plan.invited_us)  # A repeated round needs new noise.
         return session
 
     def flip_labels(self, message: Buffer) -> bytes:

@@ -235,6 +235,10 @@ def _list_learning_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("strategy", "krum_count", "aggregation", True)
     if strategy.keeps_payloads():
         yield Exclusion("strategy", "weighting", "aggregation", True)
+    if scenario.privacy.clip_norm:
+        yield Exclusion("strategy", "weighting", "privacy.clip_norm", True)
+    else:
+        yield Exclusion("privacy", "delta", "clip_norm", True)
     if not strategy.staleness_exponent:
         yield Exclusion("strategy", "staleness_scales_step", "staleness_exponent", True)
     if scenario.round.max_staleness_versions == 0:
@@ -454,6 +458,7 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "commit_horizon_s step_timeout_s handoff successor_factory successor_arguments",
         "admission": _list_names(scenario.admission),
         "record": "payloads",
+        "privacy": _list_names(scenario.privacy),
     }
     inactive_names = {
         "model": "cut local",

@@ -23,6 +23,7 @@ from orbitsplit.scenario.sections.network import (
     Links,
     Round,
 )
+from orbitsplit.scenario.sections.privacy import Privacy
 from orbitsplit.scenario.sections.sensors import Mobility, SensorTraits
 from orbitsplit.scenario.sections.world import Constellation, Fleet, Region
 
@@ -72,6 +73,7 @@ class Scenario(Section):
     model: Model = Model()
     training: Training = Training()
     strategy: Strategy = Strategy()
+    privacy: Privacy = Privacy()
     round: Round = Round()
     admission: Admission = Admission()
     mobility: Mobility = Mobility()

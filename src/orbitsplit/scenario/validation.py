@@ -1,5 +1,6 @@
 """Checks across tables, as far as they are possible without reading the scenario's data files."""
 
+import itertools
 import re
 
 from orbitsplit.records.node_table import SERVER_COUNT
@@ -50,6 +51,10 @@ def validate_scenario(scenario: Scenario) -> None:
         _check_region(scenario, key, impairment.region, impairment.region)
     _check_ground(scenario)
     _check_aggregation(scenario)
+    for name, other in itertools.permutations(("clip_norm", "noise_multiplier")):
+        value = getattr(scenario.privacy, name)
+        if value is not None and getattr(scenario.privacy, other) is None:
+            raise create_value_error(("privacy", name), value, f"requires privacy.{other}")
     for index, fault in enumerate(scenario.faults):
         _check_fault(scenario, ("faults", index), fault)
     for index in range(len(scenario.before_fork)):

@@ -1,5 +1,6 @@
 """A job's results: its versions, their metrics, and whether the target is met."""
 
+import contextlib
 import json
 import math
 from collections.abc import Callable, Iterable, Sequence
@@ -18,6 +19,7 @@ from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.job.metrics_file import MetricsFile
 from orbitsplit.experiment.job.stop_rule import StopRule
 from orbitsplit.experiment.measures import list_uploaded_bytes
+from orbitsplit.experiment.privacy_budget import compute_budget, count_releases
 from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.learning.training.central import count_version_clips
@@ -189,6 +191,13 @@ class Results:
         times_us = [to_microseconds(version["time_s"]) for version in self.versions]
         totals = sum_history(Run(self._directory), times_us, NEVER_US)
         return list_uploaded_bytes(totals), totals.row_counts[Transmission]
+
+    def compute_privacy_budget(self) -> dict[str, Any]:
+        """Return nothing if a log is damaged, which a failed job must still be able to report."""
+        if (privacy := self._world.scenario.privacy).clip_norm:
+            with contextlib.suppress(InputError, OSError):
+                return compute_budget(privacy, count_releases(Run(self._directory)))
+        return {}
 
     def compute_availability_digest(self) -> str | None:
         """Return None if the log is damaged, which a failed job must still be able to report."""

@@ -283,6 +283,7 @@ def summarize_job(
         ],
         "stop_time_s": stop_time_s if stopped else None,
         "simulated_time_s": to_seconds(end_us),
+        **results.compute_privacy_budget(),
         "trained_clip_count": sum(version["clip_count"] for version in versions),
         "uploaded_byte_counts": uploaded_byte_counts,
         "transmission_count": transmission_count,

@@ -37,6 +37,7 @@ from orbitsplit.experiment.preview.partitions import (
 from orbitsplit.experiment.preview.seasons import summarize_seasons
 from orbitsplit.experiment.preview.simulation import simulate_protocol
 from orbitsplit.experiment.preview.workload import estimate_shortest_round_us
+from orbitsplit.experiment.privacy_budget import compute_budget
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.protocol.training.stragglers import describe_stragglers
@@ -97,6 +98,8 @@ def preview_scenario(
         "costs": estimate_costs(world, process_limit, machine),
         "three_window_promise": _assess_promise(world, cycles, crosslinks, ground),
     }
+    if scenario.privacy.clip_norm:
+        preview["privacy"] = compute_budget(scenario.privacy, scenario.stop.max_versions)
     if simulated_s:
         preview["simulation"] = simulate_protocol(world, simulated_s)
     capacity_warnings = list_capacity_warnings(world, process_limit, machine)

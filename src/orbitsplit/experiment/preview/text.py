@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from orbitsplit.experiment.preview.seasons import describe_seasons
+from orbitsplit.experiment.privacy_budget import describe_budget
 from orbitsplit.scenario.keys import format_value
 from orbitsplit.units import format_bytes
 
@@ -34,6 +35,9 @@ def format_preview(preview: dict[str, Any]) -> str:
         "Data": [*_list_skew(preview["skew"]), *describe_seasons(preview)],
         "Model": _list_model(preview["model"], preview["bytes"]),
         "Rounds": _list_rounds(preview),
+        "Privacy": [("Budget", describe_budget(preview["privacy"]))]
+        if "privacy" in preview
+        else [],
         **(_describe_simulation(preview["simulation"]) if "simulation" in preview else {}),
         "Estimated costs": _list_costs(preview["costs"]),
     }

@@ -13,6 +13,7 @@ from orbitsplit.experiment.measures import (
     list_class_recalls,
 )
 from orbitsplit.experiment.output_directory import write_json
+from orbitsplit.experiment.privacy_budget import describe_budget
 from orbitsplit.experiment.report.charts import HOUR_S, Chart, save_charts
 from orbitsplit.experiment.report.event_tables import build_event_tables
 from orbitsplit.experiment.report.job_overview import (
@@ -90,6 +91,8 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     if forks := measures.get("forks"):
         facts["Forked at version"] = Cell(", ".join(str(fork["version"]) for fork in forks))
         tables.insert(0, _build_fork_table(forks))
+    if "epsilon" in summary:
+        description += f" Privacy: {describe_budget(summary)}."
     description += f" Seed {run.settings['seed']}."
     if state == "failed":
         description += f" The job failed: {summary.get('reason')}"

@@ -138,7 +138,9 @@ class Merger:
             if buffer.has_sentinel.any()
         }
         self.layout = Layout(tensors | extras | flags, [*tensors, *extras, *flags])
+        self._is_private = scenario.privacy.clip_norm is not None  # No clip count may matter.
         self._settings = scenario.strategy
+        self._is_weighted_by_clips = self._settings.weighting == "clips" and not self._is_private
         self._relay_count = relay_count
         self.parameter_names = [name for name in tensors if name not in buffer_names]
         self.distinct_names = [name for name in self.parameter_names if name not in self.aliases]
@@ -312,7 +314,9 @@ class Merger:
         """Return a weight in [1, max_weight], or 0 for a contribution without clips."""
         if clip_count <= 0:
             return 0
-        is_proportional = self._has_custom_weights or self._settings.weighting == "clips"
+        if self._is_private:
+            clip_count = self._max_clip_count
+        is_proportional = self._has_custom_weights or self._is_weighted_by_clips
         exponent = self._settings.staleness_exponent
         if self._has_custom_weights:
             relative_weight = self._get_custom_weight(clip_count, staleness, origin)
@@ -514,7 +518,7 @@ class Merger:
         exponent = settings.staleness_exponent
         if self._has_custom_weights or not (exponent and settings.staleness_scales_step):
             return 1.0
-        counts = [entry.clip_count if settings.weighting == "clips" else 1 for entry in entries]
+        counts = [entry.clip_count if self._is_weighted_by_clips else 1 for entry in entries]
         return math.fsum(
             count * max(version - entry.base_version, 1) ** -exponent
             for count, entry in zip(counts, entries, strict=True)

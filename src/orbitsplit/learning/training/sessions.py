@@ -39,6 +39,7 @@ from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
 from orbitsplit.learning.training.halves import GradientCorrection, ModelHalf
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
+from orbitsplit.learning.training.privacy import GaussianMechanism
 from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.scenario.sections.learning import Training
 
@@ -61,6 +62,7 @@ class TrainingSetup:
     images: Images
     labels: Array
     local_tensors: LocalTensors
+    mechanism: GaussianMechanism | None = None
     fused_layers: dict[Chain, fused.FusedLayers | None] = dataclasses.field(default_factory=dict)
 
     @functools.cached_property
@@ -166,6 +168,7 @@ class BackSession:
     ) -> None:
         self._setup, self._codec = setup, setup.codec
         self.change_scale = 1.0
+        self.noise_seed = [seed]
         self._allows_fused_step = True
         self._correct_gradient: GradientCorrection | None = None
         self._algorithm_state, self._local_bases = setup.local_tensors.split_relay_state(
@@ -285,6 +288,8 @@ class BackSession:
         merger = self._setup.merger
         needs_float64 = merger.large_buffers or merger.fine_names or self._setup.model.exact_names
         dtype = np.float64 if needs_float64 else np.float32
+        if mechanism := self._setup.mechanism:
+            changes = mechanism.privatize_changes(changes, self._large_bases, self.noise_seed)
         if self.change_scale != 1:
             scaled = {name: changes[name] * self.change_scale for name in merger.float_names}
             changes = changes | scaled

@@ -1,0 +1,69 @@
+"""The epsilon of a job with `[privacy]`, from the `dp-accounting` package."""
+
+import importlib.util
+import math
+from collections import Counter
+from typing import Any
+
+from orbitsplit.errors import InputError
+from orbitsplit.records.events import ContributionSent
+from orbitsplit.records.run import Run
+from orbitsplit.scenario.sections.privacy import Privacy
+
+
+def check_accountant(settings: Privacy) -> None:
+    """Raise InputError if `settings` need the `privacy` extra, and it is not installed."""
+    if settings.noise_multiplier and importlib.util.find_spec("dp_accounting") is None:
+        raise InputError(
+            "privacy.noise_multiplier needs the dp-accounting package: "
+            "pip install 'orbitsplit[privacy]'"
+        )
+
+
+def compute_budget(settings: Privacy, release_count: int) -> dict[str, Any]:
+    """Return the keys of `summary.json`. Without noise, both epsilons are None."""
+    check_accountant(settings)
+    return {
+        "epsilon": _compute_epsilon(settings, release_count, sensitivity=1),
+        "replacement_epsilon": _compute_epsilon(settings, release_count, sensitivity=2),
+        "delta": settings.delta,
+        "max_release_count": release_count,
+    }
+
+
+def _compute_epsilon(settings: Privacy, release_count: int, sensitivity: int) -> float | None:
+    """k Gaussian mechanisms compose exactly to one with 1 / sqrt(k) of their noise."""
+    if not settings.noise_multiplier:
+        return None
+    if not release_count:
+        return 0.0
+    from dp_accounting import get_epsilon_gaussian
+
+    sigma = settings.noise_multiplier / sensitivity / math.sqrt(release_count)
+    return float(get_epsilon_gaussian(sigma, settings.delta))
+
+
+def count_releases(run: Run) -> int:
+    """Return the most payloads that one relay has sent, whatever their outcome.
+
+    The manifests have those whose rows a cold start has lost.
+    """
+    releases = {
+        (f"relay-{row.relay}", row.payload_digest.hex())
+        for row in run.read_relay_history()
+        if isinstance(row, ContributionSent)
+    }
+    for manifest in run.iterate_manifests():
+        entries = manifest.get("contributions", ())
+        releases.update((entry["relay"], entry["payload_digest"]) for entry in entries)
+    return max(Counter(relay for relay, _ in releases).values(), default=0)
+
+
+def describe_budget(budget: dict[str, Any]) -> str:
+    if budget["epsilon"] is None:
+        return "clipping without noise, so no guarantee"
+    return (
+        f"epsilon {budget['epsilon']:,.2f} at delta {budget['delta']:g} for a relay with "
+        f"{budget['max_release_count']:,} contributions; {budget['replacement_epsilon']:,.2f} "
+        "against any change of its data"
+    )
