@@ -1,5 +1,6 @@
 """The refusal of crosslinks that cannot carry a round within a pass."""
 
+import csv
 import re
 from pathlib import Path
 
@@ -34,13 +35,16 @@ def test_run_without_five_linked_satellites_is_refused(tmp_path):
     assert not (tmp_path / "run").exists()
 
 
-def test_sweep_is_refused_before_any_job_starts(tmp_path):
+def test_sweep_does_not_start_the_job_with_a_slow_crosslink(tmp_path):
     path = tmp_path / "sweep.toml"
     rates = [*range(1000, 1040), 5]  # more values than a sweep builds worlds for
     path.write_text(f'base = "{SCENARIO_PATH}"\n[grid]\n"links.crosslink_kbit_s" = {rates}\n')
-    with pytest.raises(InputError, match=r"links\.crosslink_kbit_s = 5 is too slow"):
-        run_sweep(path, tmp_path / "sweep")
-    assert not list(tmp_path.glob("sweep/jobs/*/run.json"))
+    run_sweep(path, tmp_path / "sweep", overrides={"stop.max_versions": 1}, report=False)
+    with (tmp_path / "sweep/results.csv").open() as stream:
+        *rows, last_row = csv.DictReader(stream)
+    assert [row["status"] for row in rows] == ["finished"] * 40
+    assert last_row["reason"].startswith("infeasible: links.crosslink_kbit_s = 5 is too slow")
+    assert len(list(tmp_path.glob("sweep/jobs/*/run.json"))) == 40
 
 
 def test_rates_of_a_contact_plan_are_refused_unless_the_scenario_allows_them(tmp_path):
