@@ -11,7 +11,9 @@ from tests.experiment.interruptions import (
     run_until_killed,
 )
 
-from orbitsplit import InputError, load_run, run_job, write_report
+from orbitsplit import InputError, load_run, load_scenario, run_job, write_report
+from orbitsplit.experiment.inputs import describe_inputs
+from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records.events import StepSent, TermStarted
 
 FORK_VERSION = 3
@@ -69,6 +71,17 @@ def test_fork_differs_after_its_version_and_its_scenario_repeats_it(source, tmp_
     assert count_equal_versions(run, source) == FORK_VERSION + 1
     run_scenario(tmp_path / "repeat", scenario=run.path / "scenario.toml")
     assert_same_record(tmp_path / "repeat", run.path)
+
+
+def test_round_from_before_the_fork_resumes_from_a_checkpoint(source, tmp_path):
+    """No state may hold the round's phase, which is another object in each fork."""
+    run = fork_run(source, tmp_path / "fork", {"training.batch_size": 6})
+    directory, scenario = tmp_path / "repeat", load_scenario(run.path / "scenario.toml")
+    directory.mkdir()
+    initialize_run_directory(directory, scenario, describe_inputs(scenario))
+    run_until_killed(directory, 400, list(range(5, 400, 15)))
+    run_scenario(directory, scenario=run.path / "scenario.toml", resume=True)
+    assert_same_record(directory, run.path)
 
 
 def list_term_causes(run, is_after_fork):

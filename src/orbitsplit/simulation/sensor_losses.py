@@ -44,12 +44,11 @@ class RoundLosses:
     """
 
     def __init__(self, world: World, loss_fraction: float, tag: StepTag) -> None:
-        self._timing = world.timing
+        self._world, self._base_version = world, tag.base_version
         self.invited_us = tag.invited_us
         self._key = f"{world.scenario.seed}/lost frames/{tag.relay}/{tag.invited_us}"
         self._log_survival = math.log1p(-loss_fraction)
-        self._phase = world.get_phase(tag.base_version)
-        self._step_count = self._phase.scenario.training.steps_per_round
+        self._step_count = world.get_phase(tag.base_version).scenario.training.steps_per_round
         sizes = measure_round_messages(tag, world)
         self._byte_counts = [
             sizes.invitation,
@@ -78,8 +77,9 @@ class RoundLosses:
 
     def compute_delay_us(self, lost: LostFrames, index: int, kbit_s: float) -> int:
         """Return for how long an idle link awaits the repeats of message `index`."""
+        timing = self._world.timing
         return compute_repeat_delay_us(
-            lost.offsets, self._timing, kbit_s, self._byte_counts[index], SENSOR_FRAME_BYTE_COUNT
+            lost.offsets, timing, kbit_s, self._byte_counts[index], SENSOR_FRAME_BYTE_COUNT
         )
 
     def count_repeated_bytes(self, sensor: int, step: int) -> tuple[int, int]:
@@ -87,8 +87,9 @@ class RoundLosses:
         losses = self.get_losses(sensor)
         request, reply = losses.get(2 * step), losses.get(2 * step + 1)
         fronts = losses.get(2 * self._step_count + 1)
-        if (reply or fronts) and step == self._phase.get_step_count(sensor, self.invited_us):
-            reply = fronts
+        if reply or fronts:
+            phase = self._world.get_phase(self._base_version)
+            reply = fronts if step == phase.get_step_count(sensor, self.invited_us) else reply
         return request.byte_count if request else 0, reply.byte_count if reply else 0
 
     def _draw_losses(self, sensor: int) -> Losses:
