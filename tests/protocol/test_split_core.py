@@ -53,6 +53,17 @@ def count_merges(trial):
     return [sum(row.relay == relay for row in rows) for relay in range(3)]
 
 
+def test_new_group_is_connected_to_the_old_one(tmp_path):
+    plan = build_world(create_split_scenario(tmp_path, "drift")).plan
+    schedule, change_count = plan.core_schedule, 0
+    for time_us in range(schedule.step_us, END_S * SECOND_US // 2, schedule.step_us):
+        old, new = (set(schedule.list_members(time_us - age_us)) for age_us in (1, 0))
+        change_count += old != new
+        connected = set(plan.find_components(time_us + WINDOW_S * SECOND_US // 4)[0])
+        assert new | old <= connected
+    assert change_count >= 4
+
+
 @pytest.mark.parametrize("route", ["stations", "crosslinks", "drift"])
 def test_every_relay_with_a_route_is_included(tmp_path, route):
     trial = run_job(create_split_scenario(tmp_path, route), 40 * WINDOW_S)
@@ -117,14 +128,3 @@ def test_schedule_depends_on_no_earlier_query_and_no_cache(tmp_path):
         other = pickle.loads(pickle.dumps(build_world(scenario, directory).plan, 5)).core_schedule
         assert [other.list_hosts(time_us) for time_us in reversed(times_us)] == expected[::-1]
     assert list((tmp_path / "cache").glob("contacts-*/core-*.bin"))
-
-
-def test_new_group_is_connected_to_the_old_one(tmp_path):
-    plan = build_world(create_split_scenario(tmp_path, "drift")).plan
-    schedule, change_count = plan.core_schedule, 0
-    for time_us in range(schedule.step_us, END_S * SECOND_US // 2, schedule.step_us):
-        old, new = (set(schedule.list_members(time_us - age_us)) for age_us in (1, 0))
-        change_count += old != new
-        connected = set(plan.find_components(time_us + WINDOW_S * SECOND_US // 4)[0])
-        assert new | old <= connected
-    assert change_count >= 4
