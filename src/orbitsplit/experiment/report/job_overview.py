@@ -89,7 +89,7 @@ def list_aggregation_facts(summary: Mapping[str, Any]) -> dict[str, Cell]:
 
 
 def format_quantities(
-    quantities: Mapping[str, float | None], has_stations: bool
+    quantities: Mapping[str, float | None], has_stations: bool = False
 ) -> dict[str, Cell]:
     omitted = [] if has_stations else [f"{tier}_byte_count" for tier in STATION_TIERS]
     return {
