@@ -88,6 +88,8 @@ class Forwarder:
 
     def estimate_arrival_us(self, time_us: int, queued_byte_count: int) -> int:
         """Return when a bundle that is stored at `time_us` arrives, behind `queued_byte_count`."""
+        bundle_byte_count = self._context.environment.get_routes().byte_counts["up"]
+        queued_byte_count += -(-queued_byte_count // bundle_byte_count) * BUNDLE_HEADER_BYTE_COUNT
         for _ in range(MAX_BOOKED_CONTACT_COUNT):
             if not queued_byte_count or (departure := self.find_departure(time_us)) is None:
                 break
