@@ -3,12 +3,14 @@
 import pickle
 import re
 
+import numpy as np
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
 from tests.seeded import contact_plans, split_scenarios
 from tests.seeded.promises import ViolationError, select_rows
 
 from orbitsplit import InputError
+from orbitsplit.contacts.core_schedule import LOOKAHEAD_STEP_COUNT, choose_group
 from orbitsplit.experiment.job_limits import check_new_job
 from orbitsplit.records import events
 from orbitsplit.simulation.world import build_world
@@ -51,6 +53,14 @@ def create_split_scenario(directory, route, overrides=()):
 def count_merges(trial):
     rows = select_rows(trial.read_history(), events.ContributionAcknowledged)
     return [sum(row.relay == relay for row in rows) for relay in range(3)]
+
+
+@pytest.mark.parametrize(("meets", "expected_first"), [(False, 0), (True, 5)])
+def test_lasting_group_replaces_only_one_that_it_meets(meets, expected_first):
+    labels = np.tile([0, 1, 2, 3, 4, 5, 5, 5, 5, 5], (LOOKAHEAD_STEP_COUNT, 1))
+    labels[:8, : 10 if meets else 5] = 0
+    expected = list(range(expected_first, expected_first + 5))
+    assert choose_group(labels, np.arange(5)).tolist() == expected
 
 
 def test_new_group_is_connected_to_the_old_one(tmp_path):
