@@ -3,13 +3,14 @@
     python benchmarks/model_benchmark.py benchmarks/scenarios/lab.toml --cases strided wide
 
 The job is a complete `orbitsplit run`. Its rate is the clips in versions 2 and later, over the wall
-time since version 1. The pool is pool_baseline.py.
+time since version 1. Its whole rate is all clips over the command's wall time. The pool is pool_baseline.py.
 """
 
 import argparse
 import csv
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -34,6 +35,7 @@ def list_link_settings(factor: int) -> list[str]:
     return [f"links.{name}_kbit_s={rate * factor}" for name, rate in LAB_RATES_KBIT_S.items()]
 
 
+FAST_LINK_SETTINGS = ["links.sensor_kbit_s=4000", *list_link_settings(10)]
 CASE_SETTINGS = {
     "lab": [],
     "narrow": ["model.conv_channels=[8,16]"],
@@ -57,6 +59,10 @@ CASE_SETTINGS = {
     "gated": [f"{FACTORY_SETTING}gated_model"],
     "attention": [f"{FACTORY_SETTING}attention_model"],
     "event": [f"{FACTORY_SETTING}event_model"],
+    "dense": [f"{FACTORY_SETTING}dense_model", *FAST_LINK_SETTINGS],
+    "tagging": [f"{FACTORY_SETTING}tagging_model", *FAST_LINK_SETTINGS],
+    "time-delay": [f"{FACTORY_SETTING}time_delay_model", *FAST_LINK_SETTINGS],
+    "mixer": [f"{FACTORY_SETTING}mixer_model", *FAST_LINK_SETTINGS],
     "heavy": [f"model.factory={SCENARIO_DIRECTORY / 'heavy_model.py'}:create_model"],
     "recurrent": [f"{FACTORY_SETTING}recurrent_model"],
     "large": [f"{FACTORY_SETTING}large_model", *list_link_settings(45)],
@@ -67,8 +73,10 @@ CASE_IMAGE_SHAPES = {"28x28": (28, 28), "64x48": (64, 48), "inverted-64x128": (6
 POOL_ROUND_COUNT = 2
 
 
-def run_job(scenario_path: Path, settings: list[str], version_count: int) -> tuple[float, int]:
-    """Return a job's steady clips per second, and its peak total PSS in bytes."""
+def run_job(
+    scenario_path: Path, settings: list[str], version_count: int
+) -> tuple[float, float, int]:
+    """Return a job's steady and whole clips per second, and its peak total PSS in bytes."""
     settings = [*settings, "stop.target_macro_recall=0", f"stop.max_versions={version_count}"]
     with tempfile.TemporaryDirectory() as directory:
         output = Path(directory) / "run"
@@ -81,19 +89,21 @@ def run_job(scenario_path: Path, settings: list[str], version_count: int) -> tup
             f"--output={output}",
         ]
         command += [f"--set={setting}" for setting in settings]
+        start_s = time.monotonic()
         status, usage = measure_command(command, Path(directory) / "log", samples_pss=True)
+        wall_time_s = time.monotonic() - start_s
         if status != 0:
             log_text = (Path(directory) / "log").read_text()[-500:]
             sys.exit(f"{log_text}\nthe job with {settings} ended with exit status {status}")
         with (output / "metrics.csv").open() as stream:
-            rows = list(csv.DictReader(stream))[2 : version_count + 1]
+            rows = list(csv.DictReader(stream))[1 : version_count + 1]
         first_s, last_s = (
             (output / f"versions/{version:06d}.json").stat().st_mtime
             for version in (1, version_count)
         )
-    return sum(int(row["clip_count"]) for row in rows) / (
-        last_s - first_s
-    ), usage.peak_pss_byte_count
+    counts = [int(row["clip_count"]) for row in rows]
+    rates = sum(counts[1:]) / (last_s - first_s), sum(counts) / wall_time_s
+    return *rates, usage.peak_pss_byte_count
 
 
 def write_resampled_data(scenario: Scenario, shape: tuple[int, int], target: Path) -> None:
@@ -114,18 +124,21 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", choices=CASE_SETTINGS, default=list(CASE_SETTINGS))
     add_setting_options(parser)
     parser.add_argument("--versions", type=int, default=4)
+    parser.add_argument("--shape", type=int, nargs=2, help="resample the clips to this size")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--no-pool", action="store_true")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         for case in arguments.cases * arguments.repeats:
             settings = CASE_SETTINGS[case] + arguments.settings
-            if case in CASE_IMAGE_SHAPES:
-                data_path = Path(directory) / f"{case}.npz"
+            if shape := arguments.shape or CASE_IMAGE_SHAPES.get(case):
+                data_path = Path(directory) / "resampled.npz"
                 scenario = load_scenario(arguments.scenario, settings)
-                write_resampled_data(scenario, CASE_IMAGE_SHAPES[case], data_path)
+                write_resampled_data(scenario, shape, data_path)
                 settings.append(f"data.path={data_path}")
-            job_rate, byte_count = run_job(arguments.scenario, settings, arguments.versions)
+            job_rate, whole_rate, byte_count = run_job(
+                arguments.scenario, settings, arguments.versions
+            )
             line = (
                 f"case={case} peak_pss_gib={byte_count / 2**30:.2f} job_clips_per_s={job_rate:.0f}"
             )
@@ -133,6 +146,7 @@ def main() -> None:
                 options = [f"--set={setting}" for setting in settings]
                 pool_rate = run_pool(arguments.scenario, [*options, f"--rounds={POOL_ROUND_COUNT}"])
                 line += f" pool_clips_per_s={pool_rate:.0f} ratio={job_rate / pool_rate:.2f}"
+                line += f" whole_ratio={whole_rate / pool_rate:.2f}"
             print(line, flush=True)
 
 

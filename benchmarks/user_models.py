@@ -322,3 +322,107 @@ def create_frozen_resnet_model(input_shape: InputShape, class_count: int) -> nn.
     model = create_resnet_model(input_shape, class_count)
     model[:-1].requires_grad_(False)
     return model
+
+
+class DenseLayer(nn.Module):
+    """Appends 12 channels to its input, as in DenseNet."""
+
+    def __init__(self, channel_count: int) -> None:
+        super().__init__()
+        convolution = nn.Conv2d(channel_count, 12, 3, padding=1, bias=False)
+        self.body = nn.Sequential(nn.BatchNorm2d(channel_count), nn.ReLU(), convolution)
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return torch.cat([inputs, self.body(inputs)], 1)
+
+
+def create_dense_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return two blocks of three `DenseLayer`s."""
+    return nn.Sequential(
+        nn.Conv2d(input_shape[0], 16, 3, 2, 1),
+        *map(DenseLayer, (16, 28, 40)),
+        nn.Conv2d(52, 32, 1),
+        nn.AvgPool2d(2),
+        *map(DenseLayer, (32, 44, 56)),
+        nn.AdaptiveAvgPool2d(1),
+        nn.Flatten(),
+        nn.Linear(68, class_count),
+    )
+
+
+class TaggingHead(nn.Module):
+    """Adds the maximum and the mean over time, before two linear layers."""
+
+    def __init__(self, class_count: int) -> None:
+        super().__init__()
+        self.hidden, self.output = nn.Linear(64, 64), nn.Linear(64, class_count)
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        steps = inputs.mean(2)
+        values = self.hidden(steps.max(2)[0] + steps.mean(2)).relu()
+        return self.output(nn.functional.dropout(values, 0.5, self.training))
+
+
+def create_tagging_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return 5x5 convolutions with BatchNorm, average pooling and dropout."""
+    blocks = [
+        nn.Sequential(
+            nn.Conv2d(inputs, outputs, 5, padding=2, bias=False),
+            nn.BatchNorm2d(outputs),
+            nn.ReLU(),
+            nn.AvgPool2d(2),
+            nn.Dropout(0.2),
+        )
+        for inputs, outputs in itertools.pairwise((input_shape[0], 16, 32, 64))
+    ]
+    return nn.Sequential(*blocks, TaggingHead(class_count))
+
+
+class StatisticsPooling(nn.Module):
+    def forward(self, inputs: Tensor) -> Tensor:
+        return torch.cat([inputs.mean(2), inputs.std(2)], 1)
+
+
+def create_time_delay_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return dilated convolutions over time, with the bands as channels."""
+
+    def create_block(inputs: int, outputs: int, size: int, dilation: int) -> nn.Sequential:
+        convolution = nn.Conv1d(inputs, outputs, size, dilation=dilation)
+        return nn.Sequential(convolution, nn.ReLU(), nn.BatchNorm1d(outputs))
+
+    return nn.Sequential(
+        nn.Sequential(nn.Flatten(1, 2), create_block(input_shape[0] * input_shape[1], 96, 5, 1)),
+        create_block(96, 96, 3, 2),
+        create_block(96, 96, 3, 3),
+        create_block(96, 192, 1, 1),
+        StatisticsPooling(),
+        nn.Linear(384, class_count),
+    )
+
+
+class MixerBlock(nn.Module):
+    """Mixes the tokens, and then the channels, of N x channels x tokens."""
+
+    def __init__(self, token_count: int, channel_count: int) -> None:
+        super().__init__()
+        self.norms = nn.ModuleList(nn.LayerNorm(channel_count) for _ in range(2))
+        self.tokens, self.channels = (
+            nn.Sequential(nn.Linear(count, 2 * count), nn.GELU(), nn.Linear(2 * count, count))
+            for count in (token_count, channel_count)
+        )
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        values = inputs.mT + self.tokens(self.norms[0](inputs.mT).mT).mT
+        return (values + self.channels(self.norms[1](values))).mT
+
+
+def create_mixer_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return an MLP-Mixer of three blocks, on patches of 8x8."""
+    channel_count, height, width = input_shape
+    return nn.Sequential(
+        nn.Sequential(nn.Conv2d(channel_count, 64, 8, 8), nn.Flatten(2)),
+        *(MixerBlock(height * width // 64, 64) for _ in range(3)),
+        nn.AdaptiveAvgPool1d(1),
+        nn.Flatten(),
+        nn.Linear(64, class_count),
+    )

@@ -65,8 +65,10 @@ class CallWatcher:
         if frame.f_code is _APPLY_CODE:
             self.function_depth += (event == "call") - (event == "return")
             if event == "return":  # `function` is then the result.
-                arguments = frame.f_locals
-                self._record_function([*arguments["args"], *arguments["kwargs"].values()], function)
+                arguments, keywords = frame.f_locals["args"], frame.f_locals["kwargs"]
+                if any(isinstance(value, torch.Tensor) for value in keywords.values()):
+                    self.impure_name = "apply"  # Their order need not be that of the gradients.
+                self._record_function(list(arguments), function)
         elif event == "c_call" and not self.impure_name:
             self._inspect_call(frame, function)
 
