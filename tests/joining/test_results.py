@@ -9,6 +9,7 @@ from tests.experiment.studies import write_files
 
 from orbitsplit.experiment.joining import results
 from orbitsplit.experiment.joining.journal import Lease, Published
+from orbitsplit.records.layout import CHECKPOINT_REQUEST_FILE
 
 USER_FILES = {"notes.txt": "mine", "versions/plot.png": "mine", "artifacts/2/vm/later.txt": "mine"}
 
@@ -83,3 +84,49 @@ def test_target_of_a_linked_job_is_not_deleted(tmp_path):
     finish_installation(tmp_path, result)
     assert read_files(tmp_path / "elsewhere") == files
     assert read_files(tmp_path / "jobs/job") == new_files
+
+
+def test_user_files_stay_in_the_target_of_a_linked_subdirectory(tmp_path):
+    """A `rename` cannot take them from another disk."""
+    files = {"000009.json": "old", "plot.png": "mine"}
+    (tmp_path / ".orbitsplit-leases").mkdir()
+    write_files(tmp_path / "jobs/job", {"notes.txt": "mine"})
+    (tmp_path / "jobs/job/versions").symlink_to(write_files(tmp_path / "elsewhere", files))
+    result, new_files = stage_result(tmp_path, 1, "new")
+    finish_installation(tmp_path, result)
+    assert read_files(tmp_path / "elsewhere") == files
+    assert read_files(tmp_path / "jobs/job") == new_files | {"notes.txt": "mine"}
+
+
+def test_extension_keeps_any_artifact(tmp_path):
+    """One is named like a temporary file, and the user has added a link without a target."""
+    (tmp_path / ".orbitsplit-leases").mkdir()
+    job_directory = write_files(tmp_path / "jobs/job", {"artifacts/1/vm/log.txt": "first"})
+    (job_directory / "artifacts/best").symlink_to("absent")
+    results.fetch_job(job_directory, tmp_path / "local")
+    write_files(tmp_path / "local", {"artifacts/2/vm/.state.tmp": "second"})
+    (tmp_path / "local" / CHECKPOINT_REQUEST_FILE).touch()
+    directory = results.create_epoch_directory(tmp_path, Lease("job", "a", 1))
+    results.stage_result(tmp_path / "local", directory)
+    finish_installation(tmp_path, Published("a", "job", 1))
+    assert read_files(job_directory) == {
+        "artifacts/1/vm/log.txt": "first",
+        "artifacts/2/vm/.state.tmp": "second",
+    }
+    assert (job_directory / "artifacts/best").readlink() == Path("absent")
+
+
+def test_extension_keeps_the_users_edit_of_an_earlier_artifact(tmp_path):
+    (tmp_path / ".orbitsplit-leases").mkdir()
+    names = ("artifacts/1/vm/log.txt", "superseded/1/notes.txt")
+    job_directory = write_files(tmp_path / "jobs/job", dict.fromkeys(names, "first"))
+    for name in names:
+        os.utime(job_directory / name, (0, 0))
+    results.fetch_job(job_directory, tmp_path / "local")
+    for name in names:  # as an editor saves it, while the extension runs
+        (job_directory / name).unlink()
+        (job_directory / name).write_text("edited")
+    directory = results.create_epoch_directory(tmp_path, Lease("job", "a", 1))
+    results.stage_result(tmp_path / "local", directory)
+    finish_installation(tmp_path, Published("a", "job", 1))
+    assert read_files(job_directory) == dict.fromkeys(names, "edited")

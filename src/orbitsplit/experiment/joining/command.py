@@ -73,6 +73,7 @@ class JoinedCommand:
     host: str | None = None
     _lease_timeout_s: float = Runtime().lease_timeout_s
     _restart_count: int = 0
+    _has_begun: bool = False  # Once sweep.json has had its jobs, it may not change the sweep again.
 
     def run_sweep(self) -> SweepResult:
         """After a disk's error it gives up its jobs and its files, and starts again."""
@@ -85,7 +86,12 @@ class JoinedCommand:
             except StorageUnavailableError:
                 raise
             except (OSError, InputError, JobError) as error:
-                is_transient = isinstance(error, OSError) and not isinstance(error, PermissionError)
+                # A first attempt has accepted the paths, so their absence is no invalid input.
+                cause = error.__cause__ if self._restart_count else None
+                is_transient = any(
+                    isinstance(item, OSError) and not isinstance(item, PermissionError)
+                    for item in (error, cause)
+                )
                 if not (is_transient or is_caused_by_storage(error)):
                     raise
                 if self._restart_count == MAX_RESTART_COUNT:
@@ -98,6 +104,8 @@ class JoinedCommand:
                 time.sleep(delay_s)
 
     def _take_part(self, stack: contextlib.ExitStack) -> SweepResult:
+        if self._has_begun:  # No new sweep may start in the mount point of a lost file system.
+            (self.directory / layout.SWEEP_FILE).stat()
         remove_orphans(LOCAL_KIND)
         local_directory = stack.enter_context(contextlib.closing(PrivateDirectory(LOCAL_KIND))).path
         (local_directory / layout.CACHE_DIRECTORY).mkdir()
@@ -163,6 +171,11 @@ class JoinedCommand:
             for job, name in zip(jobs, live.jobs if live else requested_names, strict=True):
                 job.name, job.directory = name, job.directory.with_name(name)
             record = live or read_sweep_record(self.directory)
+            if self._has_begun and (difference := generations.find_job_difference(record, jobs)):
+                raise InputError(
+                    f"cannot join {self.directory} again: {difference}. The sweep or its files have "
+                    "changed since this command started. Repeat the command to apply its settings."
+                )
             with membership.read_without_leases():
                 if not live:
                     locate_stored_jobs(jobs, self.directory)
@@ -253,6 +266,7 @@ class JoinedCommand:
             require_feasible_job(jobs)
             scheduler.inspect_jobs()
         self._publish_generation(scheduler, bool(open_jobs))
+        self._has_begun = True
         table = ResultTable(table_path, jobs, self.progress_callback)
 
         def update_table(jobs: Sequence[ScheduledJob]) -> None:

@@ -66,18 +66,26 @@ def find_difference(generation: Generation, jobs: Sequence[ScheduledJob]) -> str
     """Return why a command with `jobs` cannot take part in `generation`."""
     if generation.source_digest != SOURCE_DIGEST:
         return "it runs another version of orbitsplit"
-    if len(generation.jobs) != len(jobs):
-        return f"it has {len(jobs)} jobs instead of {len(generation.jobs)}"
+    if difference := find_job_difference(generation, jobs):
+        return difference
     compared_indices = set()
-    for (name, record), job in zip(generation.jobs.items(), jobs, strict=True):
-        if differences := format_differences(*map(_omit_runtime, (record.inputs, job.inputs))):
-            return f"in job {name}, {differences}"
+    for name, job in zip(generation.jobs, jobs, strict=True):
         index = generation.snapshot_indices.get(name)
         if job.snapshot and index is not None and index not in compared_indices:
             compared_indices.add(index)
             current = job.snapshot.get_current()
             for difference in _list_changed_files(generation.snapshots[index], current, None):
                 return f"in job {name}, {difference}"
+    return None
+
+
+def find_job_difference(record: SweepRecord, jobs: Sequence[ScheduledJob]) -> str | None:
+    """Return how `jobs` differ from those of `record` in their number, settings or input files."""
+    if len(record.jobs) != len(jobs):
+        return f"it has {len(jobs)} jobs instead of {len(record.jobs)}"
+    for (name, recorded), job in zip(record.jobs.items(), jobs, strict=True):
+        if differences := format_differences(*map(_omit_runtime, (recorded.inputs, job.inputs))):
+            return f"in job {name}, {differences}"
     return None
 
 

@@ -25,7 +25,11 @@ from orbitsplit.experiment.joining.journal import (
     Left,
     Published,
 )
-from orbitsplit.experiment.joining.results import install_result, remove_superseded_files
+from orbitsplit.experiment.joining.results import (
+    install_result,
+    remove_superseded_files,
+    require_one_file_system,
+)
 from orbitsplit.experiment.joining.shares import Load
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.layout import JOB_DIRECTORY
@@ -48,6 +52,7 @@ class Membership:
         self._generation_id = ""
         self._installed_results: dict[str, Published] = {}
         self.journal.create_directory()
+        require_one_file_system(sweep_directory)
         self.heartbeat = Heartbeat(sweep_directory, lease_timeout_s)
 
     @property

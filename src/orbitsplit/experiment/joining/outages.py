@@ -1,6 +1,7 @@
 """Lets a command wait while its output directory is full or out of reach."""
 
 import contextlib
+import errno
 import logging
 import math
 import time
@@ -43,7 +44,7 @@ class OutageMonitor:
             handle_error()
 
     def _is_outage(self, error: Exception) -> bool:
-        """A file system that is no longer mounted has no files."""
-        if isinstance(error, FileNotFoundError):
+        """A file system that is no longer mounted has no files. A damaged one becomes read-only."""
+        if isinstance(error, OSError) and error.errno in (errno.ENOENT, errno.EROFS):
             return not Path(error.filename or "").is_relative_to(self._local_directory)
         return is_caused_by_storage(error)

@@ -10,10 +10,11 @@ import os
 import shutil
 from pathlib import Path
 
+from orbitsplit.errors import InputError
 from orbitsplit.experiment.joining.journal import Lease, Published
 from orbitsplit.records import layout
 from orbitsplit.records.files import link_or_copy_file, sync_directory, sync_tree
-from orbitsplit.records.ownership import get_temporary_target, list_entries, remove_entries
+from orbitsplit.records.ownership import list_entries, remove_entries
 
 RESULT_NAME = "result"
 # The job's former directory. It is never empty again, so that no later one can be renamed to it.
@@ -60,6 +61,22 @@ def has_entry(path: Path) -> bool:
     return path.name in os.listdir(path.parent)
 
 
+def require_one_file_system(sweep_directory: Path) -> None:
+    """Raise InputError if no result could be installed. Linux compares the mounts before the names."""
+    job_directory = sweep_directory / layout.JOB_DIRECTORY
+    try:
+        os.rename(sweep_directory / layout.LEASE_DIRECTORY / "absent", job_directory / "absent")
+    except FileNotFoundError:
+        pass
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        raise InputError(
+            f"{job_directory} is on another file system than {sweep_directory}, which --join does "
+            "not support. Move the whole output directory there."
+        ) from None
+
+
 def fetch_job(source: Path, target: Path) -> None:
     """Copy what the job needs to continue. The user's own files stay in `source`."""
     entries = list_entries(source)
@@ -75,6 +92,7 @@ def stage_result(job_directory: Path, epoch_directory: Path) -> None:
     target = epoch_directory / RESULT_NAME
     try:
         remove_entries(epoch_directory, [RESULT_NAME])
+        remove_entries(job_directory, [layout.CHECKPOINT_REQUEST_FILE])  # of a late handover
         copy_tree(job_directory, target)
         sync_tree(target)
         sync_directory(epoch_directory)
@@ -129,9 +147,9 @@ def copy_tree(source: Path, target: Path) -> None:
         link_or_copy_file(source, target)
         return
     target.mkdir(exist_ok=True)
-    for name in os.listdir(source):
-        if not get_temporary_target(name):
-            copy_tree(source / name, target / name)
+    for path in source.iterdir():
+        if path.exists() or not path.is_symlink():  # The installation moves a dangling link.
+            copy_tree(path, target / path.name)
 
 
 def _rename_once(source: Path, target: Path) -> None:
@@ -143,15 +161,21 @@ def _rename_once(source: Path, target: Path) -> None:
 
 
 def _move_user_files(previous: Path, staged: Path) -> None:
-    def move_absent_entries(source: Path, target: Path) -> None:
-        if not os.path.lexists(target):
-            _rename_once(source, target)
-        elif source.is_dir() and target.is_dir() and not source.is_symlink():
-            for name in os.listdir(source):
-                move_absent_entries(source / name, target / name)
+    """Those in the target of a symbolic link stay there."""
+    for name in set(list_entries(previous).foreign) - {*_SETTING_NAMES, _TOMBSTONE_NAME}:
+        parents = Path(name).parents[:-1]
+        if not any((previous / parent).is_symlink() for parent in parents):
+            with contextlib.suppress(FileNotFoundError):  # Another command has installed `staged`.
+                for parent in reversed(parents):
+                    (staged / parent).mkdir(exist_ok=True)
+            _move_newer_entries(previous / name, staged / name)
 
-    with contextlib.suppress(FileNotFoundError):  # Another command has completed the installation.
-        for name in set(list_entries(previous).foreign) - {*_SETTING_NAMES, _TOMBSTONE_NAME}:
-            for parent in reversed(Path(name).parents[:-1]):
-                (staged / parent).mkdir(exist_ok=True)
-            move_absent_entries(previous / name, staged / name)
+
+def _move_newer_entries(source: Path, target: Path) -> None:
+    """`target` may be the copy that `fetch_job` made, with its time, before the user edited `source`."""
+    with contextlib.suppress(FileNotFoundError):  # Another command has moved it.
+        if source.is_dir() and target.is_dir() and not source.is_symlink():
+            for name in os.listdir(source):
+                _move_newer_entries(source / name, target / name)
+        elif not os.path.lexists(target) or source.lstat().st_mtime_ns > target.lstat().st_mtime_ns:
+            _rename_once(source, target)
