@@ -247,6 +247,53 @@ def test_command_outlasts_a_scheduler_that_dask_has_given_up(study, cluster, tmp
     study.check_completion(launcher)
 
 
+def drop_other_clients(address):
+    """Have the scheduler close their connections, as its TCP timeout does in a partition."""
+
+    def abort_connections(dask_scheduler, own_id):
+        for client_id, stream in list(dask_scheduler.client_comms.items()):
+            if client_id != own_id:
+                stream.abort()
+
+    import distributed
+
+    with distributed.Client(address, set_as_default=False) as client:
+        client.run_on_scheduler(abort_connections, own_id=client.id)
+        wait_until(lambda: not any(client.processing().values()))
+
+
+@pytest.mark.parametrize("study", ["sweep", "run"], indirect=True)
+@pytest.mark.parametrize("ends_meanwhile", [False, True])
+def test_job_continues_while_its_launcher_is_cut_off(study, cluster, ends_meanwhile):
+    study.overrides = ["stop.max_versions=30"]
+    launcher, worker = study.start_paused_launcher()
+    [directory] = list_job_directories(cluster, worker)
+    drop_other_clients(cluster.address)
+    study.gate.allow_versions(25)
+    pid = wait_for_version(directory, 25)["coordinator_pid"]
+    if ends_meanwhile:
+        study.gate.allow_versions()
+        wait_until(study.list_results)
+        study.gate.allow_versions(0)
+    launcher.send_signal(signal.SIGCONT)
+    if not ends_meanwhile:
+        assert wait_for_version(study.job_directory, 25)["coordinator_pid"] == pid
+        study.gate.allow_versions()
+    study.check_completion(launcher)
+    assert read_json(study.job_directory / "status.json")["coordinator_pid"] == pid
+    wait_until(lambda: not cluster.list_scratch_paths())
+
+
+def test_job_stops_when_a_launcher_that_was_cut_off_exits(study, cluster):
+    launcher, worker = study.start_paused_launcher()
+    [directory] = list_job_directories(cluster, worker)
+    drop_other_clients(cluster.address)
+    study.gate.allow_versions(3)
+    wait_for_version(directory, 3)
+    kill_tree(launcher.pid)
+    wait_until(lambda: not directory.exists())
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_job_saves_a_checkpoint_when_its_launcher_ends(study, cluster, signal_number):
     study.overrides = ["stop.max_versions=5000", "runtime.checkpoint_interval_s=1e6"]

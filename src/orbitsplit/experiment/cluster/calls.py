@@ -1,6 +1,7 @@
 """Calls a function on one worker, from any thread, and gives up when that worker is lost."""
 
 import threading
+import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -101,6 +102,34 @@ class WorkerCalls:
             return future.result(timeout=TRANSFER_TIMEOUT_S)
         finally:
             future.release()
+
+    def run_job(
+        self, worker: str, attempt_id: str, should_wait: Callable[[], bool], *arguments: object
+    ) -> tasks.JobReply:
+        """Call `tasks.run_remote_job`, whose attempt outlasts the launcher's loss of the scheduler."""
+        session_id = self._workers.session_id
+        call: tuple[Any, ...] = (tasks.run_remote_job, *arguments)
+        try:
+            while True:
+                client_id = self._client.get_live_id()
+                try:
+                    reply: tasks.JobReply = self.call_function(worker, should_wait, *call)
+                except tasks.WORKER_LOSS_ERRORS:
+                    time.sleep(
+                        POLL_INTERVAL_S
+                    )  # Dask cancels the futures before its status changes.
+                    if client_id and client_id == self._client.get_live_id():
+                        raise
+                else:
+                    return reply
+                while not self._workers.is_available(worker):
+                    if not should_wait():
+                        raise OSError("it has left the cluster, or is silent")
+                    time.sleep(self.poll_interval_s)
+                call = (tasks.await_remote_job, session_id, attempt_id)
+        except BaseException:
+            self._workers.start_call(worker, tasks.cancel_attempt, session_id, attempt_id)
+            raise
 
     def _receive_pool_address(self, event: tuple[float, Any]) -> None:
         session_id, list_name, worker, address = event[1]

@@ -10,6 +10,7 @@ from typing import Any
 import distributed
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.cluster.tasks import read_tls_settings
 
 RETRY_INTERVAL_S = 1.0
 CLOSE_TIMEOUT_S = 5.0
@@ -35,11 +36,14 @@ class SchedulerConnection:
             raise InputError(
                 f"--cluster {address}: cannot connect to a Dask scheduler: {error}"
             ) from error
-        self.security = self._current[0].security
-        self.scheduler_address: str = self._current[0].scheduler.address
+        client = self._current[0]
+        self.tls = read_tls_settings(client.security, "client", client.scheduler.address)
 
     def is_connected(self) -> bool:
         return _is_intact(*self._current)
+
+    def get_live_id(self) -> str | None:
+        return self.get_client_id() if self.is_connected() else None
 
     def get_client_id(self) -> str:
         """It changes with each new connection, which has none of the earlier futures."""

@@ -161,6 +161,7 @@ class ClusterExecutor:
             self._calls.outboxes.close()
         self._retained.release_superseded()
         self._workers.finish_calls()
+        self._workers.links.close()
         self._client.close()
 
     def _prepare_waits(self, task: Task) -> None:
@@ -237,7 +238,9 @@ class ClusterExecutor:
                 self._start_attempt(job, self._wait_for_worker(job.task))
         for attempt in job.list_attempts():
             attempt.has_alternative = self._matcher.has_alternative(job.task, attempt.worker)
-            if self._calls.is_lost(attempt.worker, job.task):
+            if not self._calls.is_lost(attempt.worker, job.task):
+                self._workers.open_session(attempt.worker)  # again, through a new connection
+            elif not self._workers.may_return(attempt.worker):
                 job.handle_lost_worker(attempt, "has left, or is silent")
         attempts = job.list_attempts()
         timely = [attempt for attempt in attempts if not self._workers.is_late(attempt.worker)]

@@ -259,10 +259,10 @@ class RemoteJob:
         )
         if request.lost_machine_count is not None:
             request.lost_machine_count += self._attempts.index(attempt)
-        encoded_result, first_part, part_names = calls.call_function(
+        encoded_result, first_part, part_names = calls.run_job(
             worker,
+            request.attempt_id,
             lambda: self._save_progress(attempt),
-            tasks.run_remote_job,
             *calls.send_inputs(worker, task),
             msgspec.msgpack.encode(request),
             calls.send_bytes(worker, archive) if resume else archive,
@@ -275,6 +275,8 @@ class RemoteJob:
             first_part,
             part_names,
         )
+        if not encoded_result:  # It was completed while the launcher was cut off.
+            return TaskResult(task=self.task, outcome="completed")
         return msgspec.msgpack.decode(encoded_result, type=TaskResult)
 
     def _receive_parts(

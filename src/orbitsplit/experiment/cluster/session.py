@@ -9,6 +9,7 @@ import uuid
 from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
+from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.cluster.attempt_store import SESSION_PREFIX, retain_new_work
@@ -29,6 +30,8 @@ class Session:
         self.directory = parent_directory / f"{SESSION_PREFIX}{uuid.uuid4().hex}"
         self.input_lock = threading.Lock()
         self.is_closed = False
+        self.running_attempts: dict[str, Future[Any]] = {}  # the reply of each, by its id
+        self.cancelled_attempt_ids: set[str] = set()
         self._requests: queue.SimpleQueue[tuple[Task, Future[TaskResult] | None]] = (
             queue.SimpleQueue()
         )

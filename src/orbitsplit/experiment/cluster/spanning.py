@@ -161,9 +161,7 @@ class SpanningJob:
         self.pools = None
 
     def _create_credentials(self, secret: bytes) -> wire.Credentials:
-        client = self._client
-        tls = tasks.read_tls_settings(client.security, "client", client.scheduler_address)
-        return wire.Credentials(secret, tls)
+        return wire.Credentials(secret, self._client.tls)
 
     def _start_agents(self, task: Task) -> Task:
         secret = os.urandom(wire.TOKEN_BYTES)

@@ -11,8 +11,9 @@ import threading
 import time
 import timeit
 import uuid
-from collections.abc import Callable
-from concurrent.futures import CancelledError, wait
+import weakref
+from collections.abc import Callable, MutableMapping
+from concurrent.futures import CancelledError, Future, wait
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -39,6 +40,7 @@ from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.cluster import attempt_store
 from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
 from orbitsplit.experiment.cluster.job_key import JobKey
+from orbitsplit.experiment.cluster.launcher_link import LINK_TOPIC, LauncherLink
 from orbitsplit.experiment.cluster.scratch import prepare_scratch_directory
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
 from orbitsplit.experiment.executor import Task, TaskResult
@@ -74,8 +76,12 @@ CANCELLATION_TIMEOUT_S = 30.0
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
 PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE, MACHINE_FILE)
 MAX_PART_BYTE_COUNT = 32 << 20  # of a result's files in one message, before compression
+JobReply = tuple[bytes, memoryview, list[bytes]]
 
 _sessions: dict[tuple[str, str], Session] = {}  # by worker address and session id
+# The key of each session's latest `serve_session` task, and that task's link.
+_callers: MutableMapping[Session, tuple[Any, LauncherLink | None]] = weakref.WeakKeyDictionary()
+_session_lock = threading.Lock()
 
 
 class MachineType(msgspec.Struct, frozen=True):
@@ -142,9 +148,10 @@ def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
     return SOURCE_DIGEST if is_unchanged else "", msgspec.msgpack.encode(profile)
 
 
-def serve_session(session_id: str) -> None:
+def serve_session(session_id: str, secret: bytes) -> None:
     """Run the launcher's tasks and send it heartbeats, until it cancels this one.
 
+    If the launcher is only cut off, the jobs continue, and its next call takes over the session.
     An adaptive cluster retires only workers without a task.
     """
     distributed.secede()
@@ -155,21 +162,34 @@ def serve_session(session_id: str) -> None:
         if time.monotonic() - sent_s >= HEARTBEAT_INTERVAL_S:
             sent_s = time.monotonic()
             worker.log_event(HEARTBEAT_TOPIC, worker.address)
-        if _is_cancelled():  # The launcher may open it again while its jobs save checkpoints.
-            remove_session()
-            return False
+        with _session_lock:
+            task_key, link = _callers[session]
+            is_cut_off = link and link.is_open and not _is_closing()
+            if _is_cancelled(task_key) and not (is_cut_off and session.running_attempts):
+                remove_session()  # The launcher may open it again while its jobs save checkpoints.
+                return False
         return True
 
     def remove_session() -> None:
         if _sessions.get(key) is session:
             del _sessions[key]
 
-    key = (worker.address, session_id)
-    _sessions[key] = session = Session(_get_scratch_directory())
-    try:
-        session.serve_tasks(should_continue)
-    finally:
-        remove_session()
+    key = (worker.address, session_id or uuid.uuid4().hex)
+    with contextlib.ExitStack() as stack:
+        link = LauncherLink(worker.ip, _create_credentials(secret)) if session_id else None
+        if link:
+            stack.callback(link.close)
+            worker.log_event(LINK_TOPIC, (session_id, worker.address, link.address))
+        with _session_lock:
+            is_taken_over = key in _sessions
+            session = _sessions[key] = _sessions.get(key) or Session(_get_scratch_directory())
+            _callers[session] = worker.get_current_task(), link
+        if is_taken_over:
+            while _sessions.get(key) is session:
+                time.sleep(POLL_INTERVAL_S)
+        else:
+            stack.callback(remove_session)
+            session.serve_tasks(should_continue)
 
 
 def read_tls_settings(security: Any, role: str, address: str) -> TlsSettings | None:
@@ -188,18 +208,56 @@ def preload_inputs(
     with session.input_lock:
         _write_inputs(directory, scenario_text, inputs)
     task = _relocate_task(msgspec.msgpack.decode(encoded_task, type=Task), session, directory)
-    _run_task(session, task, lambda: None)
+    _run_task(session, task, lambda: None, _is_cancelled)
 
 
 def run_remote_job(
     scenario_text: str, inputs: dict[str, bytes], encoded_request: bytes, start_archive: bytes
-) -> tuple[bytes, memoryview, list[bytes]]:
+) -> JobReply:
     """Run a whole job from the files in `start_archive`.
 
     Return its result, the first part of its files, and the argument of `read_result_files` for each other.
+    The cancellation of this Dask task does not stop the job; `cancel_attempt` and its session's end do.
     """
     request = msgspec.msgpack.decode(encoded_request, type=JobRequest)
     session = wait_for_session(request.session_id)
+    reply: Future[JobReply] = Future()
+    session.running_attempts[request.attempt_id] = reply
+    try:
+        reply.set_result(_run_attempt(session, request, scenario_text, inputs, start_archive))
+    except Exception as error:
+        reply.set_exception(error)
+    finally:
+        del session.running_attempts[request.attempt_id]
+    return reply.result()
+
+
+def await_remote_job(session_id: str, attempt_id: str) -> JobReply:
+    """Return the reply of a `run_remote_job` whose task was cancelled while its launcher was cut off."""
+    reply: Future[JobReply] | None = wait_for_session(session_id).running_attempts.get(attempt_id)
+    if reply:
+        return reply.result()
+    if parts := _read_result(attempt_store.find_attempt(_get_scratch_directory(), attempt_id)):
+        return b"", *parts
+    raise FileNotFoundError(f"attempt {attempt_id} has ended without a result")
+
+
+def cancel_attempt(session_id: str, attempt_id: str) -> None:
+    if session := _sessions.get((distributed.get_worker().address, session_id)):
+        session.cancelled_attempt_ids.add(attempt_id)
+
+
+def _run_attempt(
+    session: Session,
+    request: JobRequest,
+    scenario_text: str,
+    inputs: dict[str, bytes],
+    start_archive: bytes,
+) -> JobReply:
+    def is_cancelled() -> bool:
+        has_file = (directory / attempt_store.CANCELLATION_FILE).exists()
+        return has_file or request.attempt_id in session.cancelled_attempt_ids or _is_closing()
+
     input_names = (SCENARIO_FILE, *(name for name in inputs if "/" not in name))
     record = AttemptRecord(
         request.attempt_id, request.key, request.start_checkpoint_name, input_names
@@ -213,9 +271,10 @@ def run_remote_job(
         with session.input_lock:
             _write_inputs(directory, scenario_text, inputs)
         unpack_files(directory, msgspec.msgpack.decode(start_archive, type=Archive))
-        result = _run_task(session, task, partial(publish_progress, is_computed=False))
+        publish_status = partial(publish_progress, is_computed=False)
+        result = _run_task(session, task, publish_status, is_cancelled)
         if result.outcome == "lost" and (directory / DIVERGENCE_FILE).exists():  # the cold start
-            result = _run_task(session, task, partial(publish_progress, is_computed=False))
+            result = _run_task(session, task, publish_status, is_cancelled)
         publish_progress(is_computed=True)
         if result.outcome == "completed" and request.lost_machine_count is not None:
             _summarize_machine(directory, request.lost_machine_count)
@@ -224,7 +283,7 @@ def run_remote_job(
             verify_task = msgspec.structs.replace(
                 task, kind="verify", hosts_key="", is_verified=False
             )
-            _run_task(session, verify_task, lambda: None)
+            _run_task(session, verify_task, lambda: None, is_cancelled)
         names = attempt_store.list_result_names(directory, record)
         first_part, part_names = _divide_result(
             directory, [] if result.outcome == "lost" else names
@@ -242,7 +301,10 @@ def run_remote_job(
 
 def collect_result(attempt_id: str) -> tuple[memoryview, list[bytes]] | None:
     """Stop any launcher's attempt. If it is complete, return its files as `run_remote_job` does."""
-    directory = _stop_attempt(attempt_id)
+    return _read_result(_stop_attempt(attempt_id))
+
+
+def _read_result(directory: Path | None) -> tuple[memoryview, list[bytes]] | None:
     if directory and (state := attempt_store.read_attempt(directory)) and state.is_complete:
         return _divide_result(directory, attempt_store.list_result_names(directory, state.record))
     return None
@@ -285,7 +347,9 @@ def run_pool(
 
     with session.input_lock:
         _write_inputs(directory, scenario_text, inputs)
-    return msgspec.msgpack.encode(_run_task(session, task, publish_address, interval_s=0))
+    return msgspec.msgpack.encode(
+        _run_task(session, task, publish_address, _is_cancelled, interval_s=0)
+    )
 
 
 def write_pool_list(session_id: str, list_name: str, content: bytes) -> None:
@@ -379,13 +443,10 @@ def _run_task(
     session: Session,
     task: Task,
     publish_progress: Callable[[], None],
+    is_cancelled: Callable[[], bool],
     interval_s: float = PROGRESS_INTERVAL_S,
 ) -> TaskResult:
-    """Raise OSError if the launcher cancels the task or the session first, or a later one does."""
-
-    def is_cancelled() -> bool:
-        return _is_cancelled() or Path(task.directory, attempt_store.CANCELLATION_FILE).exists()
-
+    """Raise OSError if `is_cancelled` returns True or the session ends first."""
     future, published_s = session.submit_task(task), time.monotonic()
     published_name, has_cancelled = "", False
     while not wait([future], POLL_INTERVAL_S).done and not session.is_closed:
@@ -454,10 +515,15 @@ def _summarize_machine(directory: Path, lost_machine_count: int) -> None:
     write_json(directory / SUMMARY_FILE, summary | {"cpu_types": cpu_names})
 
 
-def _is_cancelled() -> bool:
+def _is_cancelled(task_key: Any = None) -> bool:
+    """Without `task_key`, it is the Dask task of this thread."""
     worker = distributed.get_worker()
-    state = worker.state.tasks.get(worker.get_current_task())
-    return state is None or state.state == "cancelled" or worker.status.name.startswith("clos")
+    state = worker.state.tasks.get(task_key or worker.get_current_task())
+    return state is None or state.state == "cancelled" or _is_closing()
+
+
+def _is_closing() -> bool:
+    return bool(distributed.get_worker().status.name.startswith("clos"))
 
 
 def _publish_progress(attempt_id: str, directory: Path, is_computed: bool) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import math
+import threading
 import time
 import uuid
 from collections import deque
@@ -17,6 +18,7 @@ from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.attempt_store import AttemptState
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
+from orbitsplit.experiment.cluster.launcher_link import LINK_TOPIC, SessionLinks
 from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.heartbeat import (
     HeartbeatWriter,
@@ -54,6 +56,11 @@ class WorkerTable:
         self.heartbeat: HeartbeatWriter | None = None  # the launcher's own, for `status`
         self.timeout_s = math.inf  # of a wait for the first worker
         self.listed_attempts: deque[tuple[str, AttemptState]] = deque()  # by workers that joined
+        self._call_lock = threading.Lock()
+        self._warned_s: float | None = None  # the start of the last wait that was reported
+        self._disconnected_s: float | None = None  # since when, until the workers are listed again
+        self.links = SessionLinks(self.session_id, client.tls)
+        self.subscribe_topic(LINK_TOPIC, self.links.receive_address)
         self.subscribe_topic(tasks.HEARTBEAT_TOPIC, self._receive_heartbeat)
 
     def subscribe_topic(self, topic: str, handler: Callable[[Any], None]) -> None:
@@ -70,10 +77,13 @@ class WorkerTable:
         client_id = self._client.get_client_id()
         if client_id != self._client_id or not self._client.is_connected():
             # The scheduler has cancelled every task. Each worker is probed again, for its attempts.
-            self._client_id, self._answered_s = client_id, math.inf
             self.machines, self._probes, self._sessions, self._heard_s = {}, {}, {}, {}
+            self._client_id, self._answered_s = client_id, math.inf
+            self._disconnected_s = self._disconnected_s or now_s
+            self._warn_of_wait(self._disconnected_s)
         with contextlib.suppress(OSError):  # The workers' silence shows if the failure lasts.
             self._update_table(self._client.list_workers(), now_s)
+            self._disconnected_s = None
 
     def _update_table(self, workers: list[str], now_s: float) -> None:
         for worker in [name for name in self._exclusions if now_s >= self._retry_times_s[name]]:
@@ -98,6 +108,7 @@ class WorkerTable:
         for worker in filter(None, self._sessions.keys() - workers):
             self._sessions.pop(worker).release()
             self._heard_s.pop(worker, None)
+            self.links.close_link(worker)
         for worker in filter(None, list(self._sessions)):
             self.open_session(worker)  # again, if it has failed
 
@@ -107,6 +118,16 @@ class WorkerTable:
 
     def is_late(self, worker: str) -> bool:
         return self.measure_silence_s(worker) > LATE_TIMEOUT_S
+
+    def may_return(self, worker: str) -> bool:
+        """Return whether only the launcher's own loss of the scheduler may hide `worker`."""
+        if (disconnected_s := self._disconnected_s) is None:
+            return worker in self._probes
+        return time.monotonic() - disconnected_s < self.timeout_s
+
+    def is_available(self, worker: str) -> bool:
+        """Return whether `worker` has answered through the current connection to the scheduler."""
+        return self._client_id == self._client.get_live_id() and worker in self.machines
 
     def is_timely(self, worker: str) -> bool:
         return worker in self.machines and not self.is_late(worker)
@@ -129,16 +150,19 @@ class WorkerTable:
                 self._sessions[worker] = self._client.submit(
                     tasks.serve_session,
                     self.session_id if worker else "",
+                    self.links.credentials.secret,
                     workers=[worker] if worker else None,
                 )
             if worker:
                 self._heard_s[worker] = self._clock_s
 
     def start_call(self, worker: str, function: Callable[..., None], *arguments: object) -> None:
-        """Start a clean-up that may fail, because a later command repeats it."""
-        self._started_calls = [future for future in self._started_calls if not future.done()]
+        """Start a clean-up that may fail, because a later command repeats it. Any thread may call it."""
         with contextlib.suppress(OSError):
-            self._started_calls.append(self._client.submit(function, *arguments, workers=[worker]))
+            future = self._client.submit(function, *arguments, workers=[worker])
+            with self._call_lock:
+                self._started_calls = [call for call in self._started_calls if not call.done()]
+                self._started_calls.append(future)
 
     def finish_calls(self) -> None:
         if self._client.is_connected():
@@ -153,7 +177,7 @@ class WorkerTable:
 
     def wait_for_workers(self, straggler_timeout_s: float = LATE_TIMEOUT_S) -> list[str]:
         """Wait for one worker, and for the others until `straggler_timeout_s` after the first ever."""
-        started_s, has_warned = time.monotonic(), False
+        started_s = self._disconnected_s or time.monotonic()
         deadline_s = started_s + self.timeout_s
         self.update_workers(0)
         while not (workers := self.list_timely_workers()) or self._probes:
@@ -166,13 +190,7 @@ class WorkerTable:
                 raise JobError("; ".join(self._exclusions.values()))
             if not (workers or self._probes):
                 self.open_session(None)
-                if not has_warned and time.monotonic() - started_s > LATE_TIMEOUT_S:
-                    has_warned = True
-                    _logger.warning(
-                        "waiting for %s, for up to runtime.cluster_timeout_s = %g s",
-                        self.describe_absence(),
-                        self.timeout_s,
-                    )
+                self._warn_of_wait(self._disconnected_s or started_s)
             self.write_heartbeat()
             time.sleep(START_POLL_INTERVAL_S if self._probes else POLL_INTERVAL_S)
             self.update_workers(0)
@@ -189,6 +207,15 @@ class WorkerTable:
 
     def describe_absence(self) -> str:
         return "a Dask worker" if self._client.is_connected() else "the Dask scheduler"
+
+    def _warn_of_wait(self, started_s: float) -> None:
+        if started_s != self._warned_s and time.monotonic() - started_s > LATE_TIMEOUT_S:
+            self._warned_s = started_s
+            _logger.warning(
+                "waiting for %s, for up to runtime.cluster_timeout_s = %g s",
+                self.describe_absence(),
+                self.timeout_s,
+            )
 
     def _exclude_if_failed(self, worker: str, future: Any) -> None:
         if future is not None and (error := _get_scratch_error(future)):
