@@ -2,6 +2,7 @@
 
 import io
 import os
+import subprocess
 from functools import partial
 
 import numpy as np
@@ -21,7 +22,7 @@ from tests.experiment.studies import (
 )
 from tests.user_code.test_artifacts import LOGGING_STRATEGY
 
-from orbitsplit import InputError, load_run
+from orbitsplit import InputError, load_run, read_status
 from orbitsplit.errors import JobError
 from orbitsplit.user_code import artifacts
 
@@ -125,6 +126,22 @@ def test_files_up_to_a_checkpoint_survive_the_loss_of_their_worker(cluster, tmp_
     assert launcher.wait() == 0
     assert "1" in log.read_text() and "20" not in log.read_text()
     assert "20" in read_artifact_words(directory, "versions.log")
+
+
+def test_outbox_of_a_restarted_worker_is_collected(cluster, tmp_path, version_gate):
+    files = {"strategy.py": LOGGING_STRATEGY, "sweep.toml": SWEEP}
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
+    version_gate.allow_versions(2)
+    arguments = ("sweep", "sweep.toml", "--output=out", "--processes=1")
+    launcher = cluster.start_command(*arguments, cwd=study, stderr=subprocess.PIPE, text=True)
+    worker = cluster.find_worker(wait_for_version(study / "out/jobs/seed-1", 2)["coordinator_pid"])
+    kill_tree(worker.pid)
+    cluster.restart_worker(worker)
+    wait_until(lambda: read_status(study / "out")["launcher"]["lost_workers"] == [])
+    version_gate.allow_versions()
+    errors = launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
+    assert launcher.returncode == 0 and "may keep artifacts" not in errors
+    assert not list(cluster.directory.glob("*/*/*/outbox-*"))
 
 
 @pytest.mark.parametrize("edited_name", ["gain.txt", "slurm-1.out"])

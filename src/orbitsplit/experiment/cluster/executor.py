@@ -340,8 +340,16 @@ class ClusterExecutor:
 
     def _sort_workers(self, job_counts: dict[str, int]) -> list[str]:
         def rank_worker(worker: str) -> tuple[object, ...]:
-            core_count = self._workers.machines[worker].core_count
-            return job_counts[worker], -core_count, worker not in self._preloaded_workers, worker
+            profile, is_preloaded = (
+                self._workers.profiles[worker],
+                worker in self._preloaded_workers,
+            )
+            return (
+                job_counts[worker],
+                -profile.size.core_count,
+                not is_preloaded,
+                profile.loop_time_s,
+            )
 
         return sorted(job_counts, key=rank_worker)
 

@@ -12,6 +12,7 @@ import tempfile
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
 from pathlib import Path
 from typing import IO, Any, NamedTuple
 
@@ -142,12 +143,12 @@ class OutboxCollector:
                 _logger.warning("worker %s may keep artifacts of %s: %s", worker, directory, cause)
 
     def collect_if_timely(self, worker: str, directory: Path) -> bool:
-        def is_timely() -> bool:
-            return worker in self._workers.list_timely_workers()
-
         with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):
-            if is_timely():
-                self.collect_outbox(worker, directory, is_timely, self._is_closed.is_set())
+            if address := self._workers.find_current_address(worker):
+                if stores := self._stores.get((worker, directory)):
+                    self._stores.setdefault((address, directory), stores)
+                is_timely = partial(self._workers.is_timely, address)
+                self.collect_outbox(address, directory, is_timely, self._is_closed.is_set())
                 return True
         return False
 

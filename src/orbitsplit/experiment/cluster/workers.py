@@ -135,6 +135,12 @@ class WorkerTable:
     def list_timely_workers(self) -> list[str]:
         return [worker for worker in self.machines if not self.is_late(worker)]
 
+    def find_current_address(self, worker: str) -> str | None:
+        """Return that of a timely worker with the files of `worker`, which may have restarted."""
+        location, timely = self.profiles[worker].location, self.list_timely_workers()
+        successors = (name for name in timely if self.profiles[name].location == location)
+        return worker if worker in timely else next(successors, None)
+
     def list_lost_workers(self) -> list[str]:
         """Return the last address of each machine that has left or is silent, and has not returned."""
         last_workers = {profile.location: worker for worker, profile in self.profiles.items()}
