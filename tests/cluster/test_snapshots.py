@@ -132,7 +132,13 @@ def test_outbox_of_a_restarted_worker_is_collected(cluster, tmp_path, version_ga
     files = {"strategy.py": LOGGING_STRATEGY, "sweep.toml": SWEEP}
     study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
     version_gate.allow_versions(2)
-    arguments = ("sweep", "sweep.toml", "--output=out", "--processes=1")
+    arguments = (
+        "sweep",
+        "sweep.toml",
+        "--output=out",
+        "--processes=1",
+        "--set=stop.max_versions=5",
+    )
     launcher = cluster.start_command(*arguments, cwd=study, stderr=subprocess.PIPE, text=True)
     worker = cluster.find_worker(wait_for_version(study / "out/jobs/seed-1", 2)["coordinator_pid"])
     kill_tree(worker.pid)
