@@ -129,7 +129,7 @@ def test_job_moves_to_a_worker_that_joins(cluster, scenario_path, version_gate, 
     launcher = cluster.start_command(
         "sweep", "sweep.toml", "--output=out", "--processes=1", cwd=study
     )
-    for version in (1, 2):  # The estimates of their remaining times then grow while they wait.
+    for version in (1, 2, 3):  # The estimates of their remaining times then grow while they wait.
         version_gate.allow_versions(version)
         for directory in directories:
             wait_for_version(directory, version)

@@ -22,3 +22,5 @@ def test_saved_verdict_is_that_of_verify(cluster, tmp_path, arguments, job_path)
     assert cluster.start_command(*arguments, *limits, "--output=out", cwd=study).wait() == 0
     expected = verify_run(study / job_path).to_dict()["checks"]
     assert load_saved_verdict(study / job_path)["checks"] == expected
+    if arguments[0] == "sweep":  # The launcher has not repeated the worker's verification.
+        assert str(cluster.directory) in load_saved_verdict(study / job_path)["path"]

@@ -23,7 +23,7 @@ from orbitsplit.experiment.cluster.idle_workers import IdleWorkers
 from orbitsplit.experiment.cluster.job_key import create_job_key
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.pools import PoolGroup
-from orbitsplit.experiment.cluster.rebalancing import choose_move
+from orbitsplit.experiment.cluster.rebalancing import choose_move, group_jobs
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, RetainedAttempts
 from orbitsplit.experiment.cluster.spanning import SpanningJob
@@ -130,7 +130,11 @@ class ClusterExecutor:
                 continue
             if archive := job.archive_directory:
                 unpack_task = msgspec.structs.replace(
-                    job.task, kind="unpack", hosts_key="", archive_directory=str(archive)
+                    job.task,
+                    kind="unpack",
+                    hosts_key="",
+                    is_verified=False,
+                    archive_directory=str(archive),
                 )
                 self._packed_jobs.append((unpack_task, job))
             else:
@@ -258,10 +262,8 @@ class ClusterExecutor:
 
     def _move_job(self) -> None:
         """The new attempt collects the former one, which saves a checkpoint when it is stopped."""
-        machines = {
-            name: self._workers.machines[name] for name in self._workers.list_timely_workers()
-        }
-        if move := choose_move(self._jobs, machines, self._matcher.list_equal_workers):
+        running = group_jobs(self._jobs, self._workers.list_timely_workers())
+        if move := choose_move(running, self._workers.machines, self._matcher.list_equal_workers):
             job, worker = move
             job.end_attempts()
             if not job.result:

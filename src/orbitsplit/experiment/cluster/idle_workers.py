@@ -37,9 +37,8 @@ class IdleWorkers:
         }
         delay_s = PENDING_JOB_DELAY_S * has_pending_job
         if ready := [name for name in idle_workers if now_s - self._idle_since_s[name] >= delay_s]:
-            times_s = {job: job.remaining_time.estimate_time_s() for job in groups}
             for worker in MAX_POOL_COUNT * sorted(ready):
-                self._add_pool(worker, groups, roots, times_s)
+                self._add_pool(worker, groups, roots)
         for group, selected in self._selected.items():
             group.select_workers(selected)
 
@@ -52,13 +51,12 @@ class IdleWorkers:
         worker: str,
         groups: dict[RemoteJob, PoolGroup],
         roots: dict[RemoteJob, list[str]],
-        times_s: dict[RemoteJob, float],
     ) -> None:
         running = [group.task for group, workers in self._selected.items() if worker in workers]
         if len(running) >= MAX_POOL_COUNT:
             return
         demands = {
-            group: PoolDemand(group.task, times_s[job], len(self._selected[group]))
+            group: PoolDemand(group.task, job.remaining_time.time_s, len(self._selected[group]))
             for job, group in groups.items()
             if worker not in self._selected[group] | group.list_failed_workers()
             and self._has_equal_rounding(worker, roots[job][0], job.task.instruction_set)

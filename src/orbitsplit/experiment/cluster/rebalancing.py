@@ -1,4 +1,4 @@
-"""Moves a sweep's running job from a worker that has several to one that has fewer.
+"""Moves a sweep's running job from a worker that would end late to one that would end early.
 
 A pool relieves a worker only of training, and the protocol is nearly half of a job's CPU time.
 journal/idle-machines.md has the measurements.
@@ -11,45 +11,62 @@ from orbitsplit.experiment.capacity import Resources, can_fit_jobs
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
 from orbitsplit.experiment.executor import Task
 
-MIN_REMAINING_TIME_S = 15.0
-# Of the job's time so far. Its records cross the network, and are verified again from their start.
-MIN_REMAINING_FRACTION = 0.15
+MIN_GAIN_S = 10.0
+# Of the source's remaining time, which is an estimate, and of the job's time so far: its records
+# cross the network, and are verified again from their start.
+MIN_GAIN_FRACTION = 0.1
+MIN_SOURCE_FRACTION = 0.7  # of the sweep's remaining time. An earlier worker does not delay it.
 
 
-def choose_move(
-    jobs: Sequence[RemoteJob],
-    machines: Mapping[str, Resources],
-    list_destinations: Callable[[Task], list[str]],
-) -> tuple[RemoteJob, str] | None:
-    """Return a job and its new worker. Each move lowers the jobs per core, so none is reversed."""
-    running: dict[str, list[RemoteJob]] = {worker: [] for worker in machines}
+def group_jobs(jobs: Sequence[RemoteJob], workers: Sequence[str]) -> dict[str, list[RemoteJob]]:
+    """Return the jobs that each of `workers` computes, and update their estimates."""
+    running: dict[str, list[RemoteJob]] = {worker: [] for worker in workers}
     for job in jobs:
         for worker in running.keys() & job.list_computing_workers():
             running[worker].append(job)
+    for own_jobs in running.values():
+        for job in own_jobs:
+            job.remaining_time.update_estimate(len(own_jobs))
+    return running
 
-    def compute_load(worker: str, added_count: int = 0) -> float:
-        return (len(running[worker]) + added_count) / machines[worker].core_count
 
-    destinations = sorted(machines, key=lambda worker: compute_load(worker, 1))
-    times_s = {job: job.remaining_time.estimate_time_s() for job in jobs}
-    candidates = [
-        (source, job)
-        for source in machines
-        if len(running[source]) > 1 and compute_load(destinations[0], 1) < compute_load(source)
-        for job in running[source]
-        if len(job.list_attempts()) == 1 and job.task.size and not job.task.size.is_central
-    ]
-    for source, job in sorted(candidates, key=lambda item: times_s[item[1]], reverse=True):
-        # The jobs share their worker only until the second longest ends.
-        other_times_s = [times_s[other] for other in running[source] if other is not job]
-        shared_s = min(times_s[job], max(other_times_s))
-        elapsed_s = job.remaining_time.elapsed_time_s
-        min_time_s = max(MIN_REMAINING_TIME_S, MIN_REMAINING_FRACTION * elapsed_s)
-        if math.inf in (times_s[job], *other_times_s) or shared_s < min_time_s:
-            continue
-        for worker in filter(set(list_destinations(job.task)).__contains__, destinations):
+def choose_move(
+    running: Mapping[str, Sequence[RemoteJob]],
+    machines: Mapping[str, Resources],
+    list_destinations: Callable[[Task], list[str]],
+) -> tuple[RemoteJob, str] | None:
+    """Return the job and its new worker. It is taken to be no faster there than where it is."""
+    totals_s = {
+        worker: total_s
+        for worker, jobs in running.items()
+        if (total_s := sum(job.remaining_time.time_s for job in jobs)) < math.inf
+    }
+    workers = sorted(totals_s, key=totals_s.__getitem__)
+
+    def compute_gain_s(job: RemoteJob, source: str, destination: str) -> float:
+        slowdown = max(machines[source].core_count / machines[destination].core_count, 1.0)
+        time_s = job.remaining_time.time_s
+        gain_s = min(time_s, totals_s[source] - totals_s[destination] - slowdown * time_s)
+        scale_s = max(totals_s[source], job.remaining_time.used_time_s)
+        return gain_s if gain_s >= max(MIN_GAIN_S, MIN_GAIN_FRACTION * scale_s) else 0.0
+
+    for source in reversed(workers):
+        if totals_s[source] < MIN_SOURCE_FRACTION * totals_s[workers[-1]]:
+            break
+        gains_s = {
+            (job, worker): gain_s
+            for job in filter(_is_movable, running[source])
+            for worker in workers
+            if (gain_s := compute_gain_s(job, source, worker))
+        }
+        for job, worker in sorted(gains_s, key=gains_s.__getitem__, reverse=True):
             tasks = (job.task, *(other.task for other in running[worker]))
-            is_less_loaded = compute_load(worker, 1) < compute_load(source)
-            if is_less_loaded and can_fit_jobs(tasks, machines[worker]):
+            if can_fit_jobs(tasks, machines[worker]) and worker in list_destinations(job.task):
                 return job, worker
     return None
+
+
+def _is_movable(job: RemoteJob) -> bool:
+    """Central training saves no checkpoint."""
+    size = job.task.size
+    return len(job.list_attempts()) == 1 and size is not None and not size.is_central

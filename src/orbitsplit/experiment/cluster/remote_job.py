@@ -20,7 +20,7 @@ from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.executor import TaskOutcome, TaskResult
-from orbitsplit.experiment.pooling.allocation import RemainingTime
+from orbitsplit.experiment.pooling.remaining_time import RemainingTime
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import (
     CHECKPOINT_COPY_DIRECTORY,

@@ -31,11 +31,11 @@ from orbitsplit.experiment.pooling.access import (
 from orbitsplit.experiment.pooling.allocation import (
     MAX_START_COUNT,
     PoolDemand,
-    RemainingTime,
     can_use_pools,
     choose_job,
     create_pool_task,
 )
+from orbitsplit.experiment.pooling.remaining_time import RemainingTime
 from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.machine import Platform
@@ -51,7 +51,7 @@ class JobOffer(msgspec.Struct):
     size: JobSize | None
     process_limit: int | None
     instruction_set: str
-    remaining_time_s: float | None  # None until the job has made progress
+    remaining_time_s: float | None  # None until it is measured
 
 
 class PoolState(msgspec.Struct):
@@ -89,7 +89,8 @@ class PoolingExecutor:
     def describe_pools(self) -> PoolState:
         offers = {}
         for job in filter(None, self._tasks.values()):
-            task, time_s = job.task, job.remaining_time.estimate_time_s()
+            job.remaining_time.update_estimate(sum(task.kind == "job" for task in self._tasks))
+            task, time_s = job.task, job.remaining_time.time_s
             offers[format_list_name(job.secret, True)] = JobOffer(
                 Path(task.directory).name,
                 job.secret,
