@@ -22,7 +22,6 @@ another worker process.
 | A key of the settings alone | A second output directory would take and release the first one's result. A job that the user deleted to get rid of a cold start would get it back. So the key has the directory's path and the records at the attempt's start. |
 | A random token in the job's directory | It survives a move, but not the loss of the launcher's disk, which is when the workers' copies matter most. |
 | Expiry by age or size | It would delete the only copy. The manual says how to remove abandoned jobs. |
-| Jobs keep running without a launcher | A worker cannot tell a partition from SIGKILL, after which no process should remain. The jobs save a checkpoint and stop. |
 
 None of these was built.
 
@@ -39,6 +38,22 @@ in a thread, so that a job whose root is local continues meanwhile. Every worker
 A Dask worker exits when it loses the scheduler, and tells its nanny to exit too. Overriding `Worker.close` would depend on Dask's reason
 strings, and leave workers in a batch queue for a scheduler that never returns. The manual has a restart loop instead.
 
+## Jobs that outlast a partition
+
+At first every job saved a checkpoint and stopped when Dask cancelled its task, because a worker could not tell a partition from SIGKILL, after which no process
+should remain. A launcher that was cut off for two minutes then left all workers idle for 90 s, and each job crossed the network twice more.
+
+| Way to tell them apart | Verdict |
+|---|---|
+| The age of the launcher's last heartbeat at the cancellation | A launcher that is paused and then killed looks cut off, and leaves its jobs running. Not built. |
+| The worker connects to the launcher's address: a refusal means that the machine is there | Behind NAT or a tunnel, that is some other machine's address. Not built. |
+| The scheduler's reason for dropping the client | It records none, and a plug-in would need orbitsplit there. Not built. |
+| **An idle connection from the launcher to each session** | Kept. The kernel closes it at any exit, and nothing arrives in a partition. It has the direction and the authentication of the other connections. |
+
+Dask's cancellation therefore no longer stops a job; a call of `cancel_attempt` or the end of the session does. The launcher keeps its attempts while it has no scheduler,
+and its new tasks wait for the replies of the old ones. If that fails, the job is collected like any retained one.
+Jobs do not outlast their Dask worker, so a scheduler's restart still stops them. That would need a session in a process of its own, which no batch system would keep alive.
+
 ## Measurements
 
 One run each, with network namespaces on one machine, and two workers.
@@ -49,4 +64,7 @@ One run each, with network namespaces on one machine, and two workers.
 | The scheduler is down for 600 s | Exit 0 after another 66 s, from the retained checkpoints, with the digests of an undisturbed sweep |
 | Both workers are cut off for 600 s | Exit 0 after another 23 s, likewise |
 
-The first row disproved the guess that the periodic checkpoint suffices. It led to [checkpoints on request](termination.md), which the other rows have.
+With the idle connection, and the workers in the manual's loop, all three faults were repeated for 600 s each, on a heavily loaded machine. Each sweep exited with 0 and had the
+undisturbed digests. After the launcher's partition, both jobs had ended meanwhile and the command ended 38 s after it could reconnect.
+
+The table's first row disproved the guess that the periodic checkpoint suffices. It led to [checkpoints on request](termination.md), which the other rows have.

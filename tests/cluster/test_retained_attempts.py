@@ -30,6 +30,7 @@ from tests.cluster.test_remote_jobs import (
 )
 from tests.experiment.studies import format_strategy, write_study
 
+from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.job_key import create_job_key, is_superseded
 from orbitsplit.experiment.executor import Task
 
@@ -387,3 +388,11 @@ def test_only_a_complete_job_with_the_same_or_a_higher_limit_supersedes(create_k
         False,
         False,
     ]
+
+
+def test_directory_that_is_being_deleted_delays_no_stop(monkeypatch, tmp_path):
+    (tmp_path / "session-0/attempt").mkdir(parents=True)
+    monkeypatch.setattr(tasks.distributed, "secede", lambda: None)
+    monkeypatch.setattr(tasks, "_get_scratch_directory", lambda: tmp_path)
+    assert tasks.collect_result("attempt") is None
+    assert not list(tmp_path.glob("*/attempt/*"))
