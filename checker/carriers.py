@@ -220,7 +220,11 @@ def check_trainings(run):
         edges_s = [0, *(edge_s for span in usable for edge_s in span[:2]), math.inf]
         unusable = [(a, b, 0) for a, b in zip(edges_s[::2], edges_s[1::2], strict=True) if a < b]
         results_s = [row["time_s"] for row in sensors.trainings[relay] if row["clip_count"]]
-        periods = [(row["time_s"],) * 2 for row in fleet.adoptions[relay][:1]]
+        periods = [  # A crash can have erased an earlier adoption's row.
+            (row["time_s"],) * 2
+            for row in fleet.adoptions[relay][:1]
+            if row["time_s"] < min(results_s, default=math.inf)
+        ]
         periods += [(min(wait.adopted_s, wait.ready_s), wait.free_s) for wait in fleet.waits[relay]]
         for since_s, free_s in periods:
             result_s = min([fleet.stop_s, *(time_s for time_s in results_s if time_s > free_s)])
