@@ -45,3 +45,27 @@ Without crosslinks, portions on different satellites share nothing, so they now 
 in one buffer, and the sequential bound remains; it is loose if the crosslinks are intermittent.
 
 The rule that each portion takes the relay's whole transfer now holds only for a buffer's portions, which consist of whole payloads.
+
+## The second checker
+
+`checker/` has the same rules from the manual, with Dijkstra's algorithm in continuous time instead of tables on a grid, and shares no code.
+One author wrote both, so their agreement tests the arithmetic, not the reading of the promises. Every planted stall in `tests/verify/test_carriers.py` is reported by both.
+
+Seeds with `--checker`, at 508bbab3:
+
+| First seed | Kind | Seeds | With a miss, in both | Disagreements |
+|---|---|---|---|---|
+| 3048001000 | Servers | 150 | 1: a training (3048001114) | 0 |
+| 3148001000 | Servers, failed contacts | 150 | 0 | 1, an error of `checker/` that is fixed |
+| 3548001000 | Satellite aggregator | 60 | 0 | 0 |
+| 3648000000 | The same, failed contacts | 90 | 2: rule 5 (3648000015) and rule 2 (3648000020), with buffers of one payload | 0 |
+| 4048000200, 48000000 | No carriers | 400 | 0 | 0 |
+
+An earlier 200 seeds from 3148000000 had two disagreements. In one, a fault had only shifted `verify`'s sampled starts, which counted as a later D; that is fixed.
+In the other only `verify` found an eligible interval, which was not traced; it samples twice as often.
+
+## What remains loose
+
+- Refused work counts every satellite that its relay saw as a holder, so a crash of any of them starts its bound again.
+- With buffers of 1 MB or slow station links, 200 relays' median wait uses 5 to 7% of its bound, and four attempts outlast a job of 11 hours.
+- U and D lead to the real aggregator, so a satellite aggregator in a poor position lengthens them.

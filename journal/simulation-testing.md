@@ -138,3 +138,6 @@ partition, so they were replaced only 300 s later. In that joint change the aggr
 the old set two of its five members. That is a third unrepaired loss, but over 3W after the first two, so P4 does not exempt it.
 
 There are now 23 mutations. A directed test or a seed catches each, and 600 seeds alone catch 13.
+
+With the carriers there are 40, and one run of each caught all: 37 by a directed test, and 3 first by a seed. One no longer applied to the source, which is now an error.
+A test now counts only if it passes without the mutation.
