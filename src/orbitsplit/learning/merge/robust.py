@@ -46,7 +46,9 @@ def aggregate_words(
 
 
 def _list_blocks(vectors: Sequence[Array], part: slice) -> list[slice]:
-    blocks = list_slices(part.stop - part.start, max(BLOCK_VALUE_COUNT // len(vectors), 1))
+    """A block is never shorter than a row of Krum's Gram matrix, which each block updates."""
+    count = len(vectors)
+    blocks = list_slices(part.stop - part.start, max(BLOCK_VALUE_COUNT // count, count))
     return [
         slice(part.start + item.start, min(part.start + item.stop, part.stop)) for item in blocks
     ]
