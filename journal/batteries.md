@@ -18,6 +18,8 @@ relays whose cells run ahead of each other, and can have its process killed.
 `energy.deplete_batteries` is off by default. The default costs are no device's, existing scenarios with a small `battery_wh` would
 change their results, and a round cannot be [scheduled](cheap-round.md) in one exchange if a sensor may decline it.
 
+[Idle drain and solar charging](seasons.md) came later.
+
 ## Checks
 
 30 seeds of a six-relay fleet with random mobility, losses, duty cycles and faults had no violation. Half of them ran again in five processes without

@@ -1,0 +1,22 @@
+# Results by region, and local tensors
+
+## Problem
+
+One global recall hides a region whose species are learned badly. Personalisation, such as a local classifier or FedBN, needs tensors that no version carries.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Keeping them out of versions and payloads | A new kind of tensor in the merge, or treat them as frozen | Frozen, for everything but training. The version format, the merge, the plug-ins and `verify` needed no change. |
+| Where a relay keeps them | A new value on its disk, or the end of an algorithm's relay state | The relay state. An acknowledgement already promotes that, and crashes, checkpoints and forks already keep it. |
+| How the researcher gets them | From the relay's disk, or with each version | With each version, in its file under `audit/`. A disk has only the latest, and can be lost. |
+| Evaluating 200 models for each version | Each on the whole test set, or share the common layers | The layers before the first local tensor run once, and the rest on each relay's own species. |
+| Speculation | Predict the relay states too, or turn it off | Off. A dry run's plans lack them. |
+| The curve of a report | The version's recall, or the relays' | The relays'. The version's local tensors are untrained: on the lab's fleet its recall is 0.15. |
+
+## Results
+
+In `examples/personalization.toml`, the recall on the relays' own species is 0.744 with a shared classifier and 0.854 with local ones, over three seeds.
+
+With a local classifier, 8 versions of the lab's fleet took LABLOCAL CPU seconds against LABPLAIN, and 2 versions of tenfold.toml TENLOCAL against TENPLAIN. These are single runs on four cores of a shared machine.

@@ -1,0 +1,37 @@
+# Robust merges
+
+## Problem
+
+The open round was one int64 sum. A median needs every payload, and an acknowledged one must survive the loss of two satellites.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Replicating the payloads | One blob for the round, one for each payload, or one for each write | One for each write. The first would send all earlier payloads again with every write. The second adds a digest to every record, and a stored value, for each relay. |
+| The sum | Drop it, or keep it too | Keep it. The relays' checksums still show that it holds exactly the manifest. It costs two payloads. |
+| When the replicas drop a version's payloads | With the next commit, as its sum, or after its publication | After its publication. Otherwise each handoff would carry two rounds. If a job is killed before it saves that version, and then starts cold, `verify` reports an omission. |
+| Evidence | `record.payloads`, or the version's file under `audit/` | `audit/`. The former takes four times a payload's size, and a fork does not copy it. |
+| Krum's distances | A float64 Gram matrix, or exact integers | Exact. A matrix product rounds by the CPU's type, and a near tie would then select another relay on another machine. Words are split into 16-bit limbs, for which BLAS is exact. |
+| A variance with a high word | The median of each word, or of the value | Of the value. The words' medians can come from different relays. |
+| Weights | Weighted variants, or none | None, as in the papers. A corrupt relay could otherwise claim a large clip count. |
+| Who checks the norm | The relay, like a non-finite change, or the aggregator | The aggregator, so the upload is paid for. The refusal cannot be derived again from a header: after a later base, the outcome is "superseded". `verify` allows that one change of outcome. |
+| The faults' rows | `fault_fired`, or a type of their own | Their own. Many rules excuse a node for the duration of any fault that names it. |
+| P4 while the only relay with contact is refused | Exempt it, or report the gap | Report it, as for a non-finite change. |
+
+## Results
+
+The lab's fleet, 8 versions, one seed. One relay of 200 multiplies its change by -100. CPU seconds are of single runs on four cores of a shared machine.
+
+| Merge | Macro recall | CPU seconds |
+|---|---|---|
+| Mean, without the fault | 0.578 | 55.8 |
+| Mean | 0.375 | 54.3 |
+| Mean, with `max_update_norm = 3` | 0.574 | 53.5 |
+| Median | 0.557 | 62.7 |
+| Trimmed mean | 0.587 | 62.0 |
+| Krum, of 100 | 0.592 | 59.5 |
+
+TENROBUST
+
+CAMPAIGN
