@@ -94,12 +94,25 @@ class Browser:
         self._process.stdin.write(json.dumps(request).encode() + b"\0")
         self._process.stdin.flush()
         while (message := self._read_message()).get("id") != self._count:
-            if message.get("method") == "Network.requestWillBeSent":
-                self.urls.append(message["params"]["request"]["url"])
-            elif message.get("method") == "Runtime.exceptionThrown":
-                self.errors.append(message["params"])
+            self._record_event(message)
         assert "error" not in message, message
         return message["result"]
+
+    def follow_link(self, selector):
+        """Chromium refuses some methods during a navigation, so none is called until the load event."""
+        self.call_method("Page.enable")
+        self._has_loaded = False
+        self.click_element(selector)
+        while not self._has_loaded:
+            self._record_event(self._read_message())
+
+    def _record_event(self, message):
+        if message.get("method") == "Network.requestWillBeSent":
+            self.urls.append(message["params"]["request"]["url"])
+        elif message.get("method") == "Runtime.exceptionThrown":
+            self.errors.append(message["params"])
+        elif message.get("method") == "Page.loadEventFired":
+            self._has_loaded = True
 
     def _read_message(self):
         while b"\0" not in self._buffer:

@@ -78,12 +78,8 @@ def test_page_follows_a_live_sweep(browser, repository_directory, version_gate, 
         names = browser.list_texts("#jobs a")
         assert names == sorted(names, reverse=True)
         assert browser.evaluate("window.isFirstLoad")
-        browser.click_element("#jobs a")
-        while (
-            browser.call_method("Page.getNavigationHistory")["entries"][-1]["title"]
-            != f"Job {names[0]} · orbitsplit"
-        ):
-            time.sleep(0.05)
+        browser.follow_link("#jobs a")
+        assert browser.evaluate("document.title") == f"Job {names[0]} · orbitsplit"
         browser.wait_until("document.querySelector('#recall_by_region polyline')")
         assert all(item.startswith((url, "data:")) for item in browser.urls)
         watch.send_signal(signal.SIGINT)
