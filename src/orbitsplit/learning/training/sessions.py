@@ -164,7 +164,7 @@ class BackSession:
     """A relay's back layers, from a base version to its contribution."""
 
     def __init__(
-        self, setup: TrainingSetup, version_file: Buffer, seed: int, relay_state: bytes
+        self, setup: TrainingSetup, version_file: Buffer, seed: int, relay_state: bytes = b""
     ) -> None:
         self._setup, self._codec = setup, setup.codec
         self.change_scale = 1.0
