@@ -19,4 +19,4 @@ One global recall hides a region whose species are learned badly. Personalisatio
 
 In `examples/personalization.toml`, the recall on the relays' own species is 0.744 with a shared classifier and 0.854 with local ones, over three seeds.
 
-With a local classifier, 8 versions of the lab's fleet took LABLOCAL CPU seconds against LABPLAIN, and 2 versions of tenfold.toml TENLOCAL against TENPLAIN. These are single runs on four cores of a shared machine.
+With a local classifier, 8 versions of the lab's fleet took 68.5 CPU seconds against 66.6, and 2 versions of tenfold.toml 145.2 against 122.6. These are single runs on four cores of a shared machine.

@@ -15,7 +15,7 @@ The open round was one int64 sum. A median needs every payload, and an acknowled
 | Krum's distances | A float64 Gram matrix, or exact integers | Exact. A matrix product rounds by the CPU's type, and a near tie would then select another relay on another machine. Words are split into 16-bit limbs, for which BLAS is exact. |
 | A variance with a high word | The median of each word, or of the value | Of the value. The words' medians can come from different relays. |
 | Weights | Weighted variants, or none | None, as in the papers. A corrupt relay could otherwise claim a large clip count. |
-| Who checks the norm | The relay, like a non-finite change, or the aggregator | The aggregator, so the upload is paid for. The refusal cannot be derived again from a header: after a later base, the outcome is "superseded". `verify` allows that one change of outcome. |
+| Who checks the norm | Only the aggregator, on the payload, or first the relay, in its header | Both. With the aggregator alone, 6 of 320 seeds violated P5: a relay repeated a refused contribution from an old disk, and was told `stale`, because no header showed the first reason. |
 | The faults' rows | `fault_fired`, or a type of their own | Their own. Many rules excuse a node for the duration of any fault that names it. |
 | P4 while the only relay with contact is refused | Exempt it, or report the gap | Report it, as for a non-finite change. |
 
@@ -32,6 +32,18 @@ The lab's fleet, 8 versions, one seed. One relay of 200 multiplies its change by
 | Trimmed mean | 0.587 | 62.0 |
 | Krum, of 100 | 0.592 | 59.5 |
 
-TENROBUST
+For 2 versions of tenfold.toml, the mean took 123 CPU seconds, the median 245 and Krum 270. The timing allows for a write of 2,000 payloads, so rounds were shortened to 375 s
+and merged 21% fewer clips. The verdict had no violation.
 
-CAMPAIGN
+In `examples/corrupt_relays.toml`, the mean reaches a recall of 0.17 and 0.21 in two seeds, and the three others 0.80 to 0.82.
+
+## Campaigns
+
+320 seeds from 240,000,100, 2,240,000,100, 3,240,000,100 and 4,740,000,000 ran with `checker/`. The six P5 failures above pass since the header declares the excess. These remain:
+
+| Seeds | Failure |
+|---|---|
+| 3240000125, 3240000173, 4740000023 | P4, while a corrupt relay is refused. They pass without that fault. |
+| 4740000021 | P4 by 6 s, in `verify` alone. It passes without the profile's settings, and fails without its corrupt relay too. |
+| 3240000113 | Rule 5 by 6 s, also without these settings |
+| 240000207 | Training diverges after 59 versions. |

@@ -30,7 +30,7 @@ CPU seconds on four cores of a shared machine. The seasons have 128 clips for ea
 | Job | Plain | Seasons | Batteries | Both |
 |---|---|---|---|---|
 | The lab's fleet, 8 versions, two alternating runs | 58.4, 56.2 | 54.6, 57.9 | 59.1, 59.6 | 59.9, 58.3 |
-| tenfold.toml, 2 versions, one run | TENPLAIN | | | TENBOTH |
+| tenfold.toml, 2 versions, one run | 122.6 | | | 156.5 |
 
 With batteries that never run out, the digest is the plain job's.
 

@@ -143,15 +143,6 @@ def _describe_outcome(row: events.ContributionRow) -> str:
     return f"{name} at {format_time(row.time_us)}"
 
 
-def _is_norm_forgotten(first: events.ContributionRow, second: events.ContributionRow) -> bool:
-    """Only a payload shows its norm. Once a later base replaces that refusal, it is superseded."""
-    return (
-        isinstance(first, events.ContributionRefused)
-        and first.reason == events.NORM_LIMIT
-        and isinstance(second, events.ContributionSuperseded)
-    )
-
-
 def _check_sequence(
     window: Window, check: Check, key: PayloadKey, rows: list[events.ContributionRow]
 ) -> None:
@@ -182,10 +173,8 @@ def _check_sequence(
                 f"{key[0]} has two outcomes without a crash of its relay between them: "
                 f"{_describe_outcome(first)} and {_describe_outcome(second)}"
             )
-        elif (
-            not isinstance(first, undecided_types)
-            and not _is_norm_forgotten(first, second)
-            and (astuple(first)[1:] != astuple(second)[1:] or type(first) is not type(second))
+        elif not isinstance(first, undecided_types) and (
+            astuple(first)[1:] != astuple(second)[1:] or type(first) is not type(second)
         ):
             check.add_violation(
                 f"{key[0]} has two different outcomes: "
@@ -204,6 +193,8 @@ def _check_sequence(
 class _ReasonChecker:
     def __init__(self, window: Window) -> None:
         self._window, self._records = window, window.records
+        phases = window.records.scenario.list_phases()
+        self._norm_limits = [phase.strategy.max_update_norm for phase in phases]
         self._sent_by_id: defaultdict[str, list[events.ContributionSent]] = defaultdict(list)
         # By relay: the times at which it first sent a higher base, and those bases.
         self._rising_bases: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
@@ -221,25 +212,23 @@ class _ReasonChecker:
             get_payload_key(row): row.norm for row in self._window.get_rows(events.NormMeasured)
         }
 
-    def check_merged_norms(self, check: Check) -> None:
-        scenario = self._records.scenario
-        phases = scenario.list_phases() if self._norms else []
-        for key, norm in self._norms.items():
-            if (version := self._window.merged_versions.get(key)) is not None:
-                limit = phases[scenario.find_phase_index(version - 1)].strategy.max_update_norm
-                if limit and norm > limit:
-                    check.add_violation(
-                        f"{key[0]} is merged in version {version}, but its norm {norm:g} exceeds "
-                        f"strategy.max_update_norm = {limit:g}"
-                    )
+    def _get_norm_limit(self, base_version: int) -> float | None:
+        return self._norm_limits[self._records.scenario.find_phase_index(base_version)]
 
-    def _find_norm_objection(self, key: PayloadKey) -> str | None:
-        limits = [phase.strategy.max_update_norm for phase in self._records.scenario.list_phases()]
-        if not any(limits):
-            return "strategy.max_update_norm is absent"
-        if key not in self._norms:  # It may have been sent before the fork that added the limit.
-            return "its relay had measured no norm" if all(limits) else None
-        norm, limit = self._norms[key], min(filter(None, limits))
+    def check_merged_norms(self, check: Check) -> None:
+        for key, sent in self._window.sent_contributions.items() if any(self._norm_limits) else ():
+            version, norm = self._window.merged_versions.get(key), self._norms.get(key, 0)
+            limit = self._get_norm_limit(sent.base_version)
+            if version is not None and limit and norm > limit:
+                check.add_violation(
+                    f"{key[0]} is merged in version {version}, but its norm {norm:g} exceeds "
+                    f"strategy.max_update_norm = {limit:g}"
+                )
+
+    def _find_norm_objection(self, key: PayloadKey, base_version: int) -> str | None:
+        norm, limit = self._norms.get(key), self._get_norm_limit(base_version)
+        if norm is None or limit is None:
+            return "strategy.max_update_norm was absent, or its relay had measured no norm"
         return None if norm > limit else f"its norm {norm:g} is within the limit {limit:g}"
 
     def has_sent_later_base(self, row: events.ContributionRow) -> bool:
@@ -311,7 +300,7 @@ class _ReasonChecker:
                 if not sizes - {self._window.count_payload_bytes(key)}:
                     return "its relay had uploaded no payload of a wrong size"
             case events.NORM_LIMIT:
-                return self._find_norm_objection(key)
+                return self._find_norm_objection(key, row.base_version)
             case "zero_weight":
                 if sent.clip_count > 0:
                     return f"its clip_count is {sent.clip_count}"

@@ -10,7 +10,7 @@ import math
 import operator
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from types import SimpleNamespace
 from typing import Any, NamedTuple, Protocol
 
@@ -87,7 +87,7 @@ class Origin(NamedTuple):
 
 @dataclass(frozen=True)
 class Update:
-    """A relay's encoded change of the model. With a `defect`, the payload holds zeros."""
+    """A relay's encoded change of the model. With a `defect` other than NORM_LIMIT, it holds zeros."""
 
     payload: bytes
     defect: str | None
@@ -339,6 +339,13 @@ class Merger:
             return "out_of_range"
         limit = self._settings.max_update_norm
         return NORM_LIMIT if limit and self._compute_norm(values) > limit else None
+
+    def flag_large_update(self, update: Update) -> Update:
+        """A header declares the excess, so that any later aggregator gives the same reason."""
+        limit = self._settings.max_update_norm
+        if limit and not update.defect and self.measure_norm(update.payload) > limit:
+            return replace(update, defect=NORM_LIMIT)
+        return update
 
     def measure_norm(self, payload: Buffer) -> float:
         """Return the L2 norm of the parameters' change."""

@@ -254,4 +254,4 @@ def compute_round(
     if learner.trial:
         del relay_round  # Its witnesses now serve the trial.
         learner.trial.repeat_if_due()
-    return update
+    return learner.merger.get_phase(plan.base_version).flag_large_update(update)

@@ -136,7 +136,7 @@ class Ledger:
             if payload is None:
                 return False
             weight = self._compute_weight(header)
-            merger = self._merger.get_phase(self.get_latest().number)
+            merger = self._merger.get_phase(header.base_version)
             reason = "zero_weight" if weight <= 0 else merger.check_payload(payload)
             if reason is None:
                 self._merger.add_payload(self._sum, payload, weight)
