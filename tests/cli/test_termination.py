@@ -1,6 +1,8 @@
 """SIGTERM and SIGHUP save a checkpoint, which no interval would have."""
 
 import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -48,3 +50,20 @@ def test_job_continues_from_the_checkpoint_of_its_termination(
         expected.summary["final_digest"],
         [],
     )
+
+
+def test_signal_in_a_class_statement_is_an_interruption(tmp_path):
+    script = """
+import os, signal, sys, time
+from orbitsplit.cli import main
+
+class Descriptor:
+    def __set_name__(self, owner, name):
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(60)
+
+sys.modules["orbitsplit.experiment.status"] = module = type(sys)("status")
+module.read_status = lambda path: type("Owner", (), {"attribute": Descriptor()})
+main.main()
+"""
+    assert subprocess.run([sys.executable, "-c", script, "status", tmp_path]).returncode == 130

@@ -90,6 +90,11 @@ def test_sigterm_publishes_a_checkpoint_from_which_any_command_continues(study, 
     assert job["version"] >= 3 and job["waiting_for"] == "a command; none is running"
     [checkpoint_path] = study.list_checkpoints()
     assert int(checkpoint_path.stem) > 0
+    # A former holder that wakes can leave a later checkpoint without its increments.
+    epoch_directory = checkpoint_path.parents[3]
+    stale_directory = shutil.copytree(epoch_directory, epoch_directory.with_name("000000000-stale"))
+    for path in list(stale_directory.glob("checkpoint/checkpoints/copy/*")):
+        path.rename(path.with_stem("9" * 15)) if path.suffix else path.unlink()
     version_count = job["version"] + 20
     study.write_sweep([1], version_count, STRATEGY_SETTINGS + NO_CHECKPOINTS + external)
     (study.directory / "strategy.py").write_text(

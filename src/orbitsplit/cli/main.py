@@ -376,3 +376,8 @@ def main() -> None:
         _exit_with_error(error, ExitStatus.CLUSTER_UNAVAILABLE)
     except (JobError, OSError) as error:
         _exit_with_error(error, ExitStatus.FAILURE)
+    except Exception as error:
+        # An import wraps an interruption in a class statement or in a native module.
+        if isinstance(error.__cause__ or error.__context__, KeyboardInterrupt):
+            sys.exit(128 + signal.SIGINT)
+        raise

@@ -233,6 +233,18 @@ class CheckpointCopy:
                 (self._directory / name).unlink()
 
 
+def has_all_increments(run_directory: Path) -> bool:
+    """Return whether it has a copy with every file. Its writer may replace that meanwhile."""
+    while path := _find_state_path(run_directory):
+        with contextlib.suppress(*_DAMAGE_ERRORS):
+            saved = msgspec.msgpack.decode(path.read_bytes(), type=_SavedState)
+            if set(os.listdir(path.parent)).issuperset(saved.increment_names):
+                return True
+        if _find_state_path(run_directory) == path:
+            break
+    return False
+
+
 def count_copied_versions(run_directory: Path) -> int:
     """Return the number of versions in the checkpoint's copy, or 0 if it is absent or damaged."""
     if path := _find_state_path(run_directory):

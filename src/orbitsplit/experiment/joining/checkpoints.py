@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import InputError, is_caused_by_storage
-from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy
+from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy, has_all_increments
 from orbitsplit.experiment.continuation.decision import Continuation, Request, decide_continuation
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.joining.journal import Journal
@@ -52,7 +52,9 @@ def _has_checkpoint(epoch_directory: Path) -> bool:
 
 
 def can_continue_from(job: ScheduledJob, directory: Path) -> bool:
-    """Return whether that checkpoint has the job's settings and files."""
+    """Return whether that checkpoint is whole, and has the job's settings and files."""
+    if not has_all_increments(directory):  # A former holder has written it while it was deleted.
+        return False
     try:
         inputs = read_json(directory / layout.INPUTS_FILE, dict[str, str])
         files = read_stored_files(directory, inputs)
@@ -114,6 +116,8 @@ class CheckpointPublisher:
         """Add what the job has saved since the last call, if that attempt `is_current` once it is read."""
 
         def copy_side_files() -> bool:
+            if self._stamps:  # If a successor has deleted its files, this publisher is outdated.
+                self.directory.stat()
             self.directory.mkdir(exist_ok=True)
             names = (*_SIDE_NAMES, *_DESCRIPTION_NAMES)
             _copy_changed_files(self._job_directory, self.directory, names, self._stamps)
