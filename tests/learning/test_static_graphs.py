@@ -221,6 +221,8 @@ STATIC_BODIES = [
     "y = self.conv(x); return y * ((y > 0) & (x < 0.5)).view(len(x), -1).view(x.shape)",
     "y = self.conv(x); mask = (y > 0).long(); return y.gather(1, mask).clamp_(0.1) * y.std(1, True, True)",
     "y = self.conv(x); return F.interpolate(y.masked_fill(x > 0, 2).abs(), None, 2.0, 'bilinear')",
+    "y = self.conv(x); return y.std(3) + y.var(-1, False) * y.std() + y.var((0, 2, 3), keepdim=True)[..., 0]",
+    "y = self.conv(x); return y.mean(2) + (y * 0).std(2) + (y * 0 + 0.5)[..., :4, :].std(2)",
     "return Reversal.apply(self.conv(x)) + x",
     "y = self.conv(x); return Swish.apply(Swish.apply(y), self.gain) * y",
     "y = Swish.apply(self.conv(x)); Swish.apply(x); return y + Swish.apply(x.detach())",

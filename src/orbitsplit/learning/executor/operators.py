@@ -284,6 +284,28 @@ def _reduce_axes(
 TRANSLATORS |= {name: functools.partial(_reduce_axes, name == "mean") for name in ("sum", "mean")}
 
 
+@_translate("var")
+def _compute_variance(
+    graph: Graph, shapes: Shapes, inputs: View, axes: Any, correction: Any, *_: Any
+) -> Outputs:
+    rank, count = len(inputs.shape), inputs.value_count // math.prod(shapes[0])
+    divisor = count - (1 if correction is None else correction)
+    _require(rank and divisor > 0)
+    axes = {axis % rank for axis in axes} if axes else range(rank)
+    centered = apply_affine(graph, inputs, 1.0, sum_axes(graph, inputs, axes, -1 / count))
+    squares = apply_affine(graph, centered, centered, 0.0)
+    return graph.reshape_view(sum_axes(graph, squares, axes, 1 / divisor), shapes[0])
+
+
+@_translate("std")
+def _compute_deviation(graph: Graph, shapes: Shapes, *arguments: Any) -> Outputs:
+    """As in PyTorch, a deviation of 0 passes on no gradient. The clamp does that."""
+    variance = _compute_variance(graph, shapes, *arguments)
+    assert isinstance(variance, View)
+    variance = apply_activation(graph, variance, Activation(Function.CLAMP, (0, math.inf)))
+    return apply_activation(graph, variance, Activation(Function.ROOT))
+
+
 def _apply_softmax(
     is_safe: bool, graph: Graph, shapes: Shapes, inputs: View, axis: int, _: Any
 ) -> Outputs:

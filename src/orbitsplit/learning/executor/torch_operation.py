@@ -22,7 +22,7 @@ from orbitsplit.learning.models.torch_stage import (
 
 # Like pointwise operators, these accept any strides, and compute the same values for all.
 _STRIDED_PREFIXES = (
-    *("_to_copy", "amax", "amin", "var", "std", "linalg_vector_norm", "logsumexp"),
+    *("_to_copy", "amax", "amin", "var_mean", "std_mean", "linalg_vector_norm", "logsumexp"),
     *("upsample_", "softplus", "masked_fill"),
 )
 
