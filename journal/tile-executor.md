@@ -92,7 +92,7 @@ In PyTorch's default layout such a half ran at 0.75 times the pool. Its submodul
 | MobileNetV3 with an assertion after each block | 1.36 |
 | ResNet-8 with a custom autograd function as its activation | 0.82 |
 
-The last misses the target of 1. Recording the function's `backward` too would make it static, but its inputs are visible only through the profile function. Not built, and neither are writes through views.
+The last misses the target of 1. Recording the function's `backward` too would make it static, but its inputs are visible only through the profile function. That and writes through views were [built later](executor-coverage.md).
 A probe operator that tested for checkpointing was counted by the checkpoint itself, so the test uses a private function of PyTorch. A release without that runs such halves wholly in PyTorch.
 
 ## Accuracy
