@@ -21,6 +21,9 @@ Once `sweep.json` has had a command's jobs, each restart requires that file, wit
 
 Keeping the parsed sweep for the restart would have covered only the second case.
 
+A stored job whose verification failed in a system call, as in a directory without write permission, restarted the command without end: it published the unchanged job as it left,
+and that reset the count of attempts. Only a new result or verdict resets it now, and a denied permission exits with 1 at once.
+
 ## Test
 
 `tests/joining/test_restarts.py`.

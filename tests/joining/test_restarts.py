@@ -76,3 +76,19 @@ def test_job_directory_on_another_file_system_is_refused(study):
         with pytest.raises(InputError, match="another file system"):
             study.run_sweep()
         assert study.run_sweep(join=False).verdict.passed
+
+
+def test_job_that_may_not_be_verified_is_no_reason_to_requeue(study):
+    study.write_sweep([1], 1, SHORT_LEASE)
+    study.run_sweep(verify=False)
+    (study.output / "jobs/seed-1").chmod(0o555)
+    prefix = "exec setpriv --bounding-set=-dac_override" if os.geteuid() == 0 else "exec"
+    assert "Permission denied" in study.start_command(shell_prefix=prefix).expect_exit(1).stderr
+
+
+def test_restarts_end_if_a_stored_job_stays_unreadable(study):
+    study.write_sweep([1], 1, SHORT_LEASE)
+    study.run_sweep(verify=False)
+    (path := study.output / "jobs/seed-1/events.log").unlink()
+    path.mkdir()
+    assert "8 attempts have failed" in study.start_command().expect_exit(75).stderr

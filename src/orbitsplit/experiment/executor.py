@@ -117,6 +117,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     is_preempted: bool = False
     is_infeasible: bool = False  # For invalid input: it raised `InfeasibleError`.
     is_system_error: bool = False  # For a failed task: a system call failed, such as a write.
+    error_number: int | None = None  # of that call
     is_disk_full: bool = (
         False  # The cause of its failure or refusal, or of its job's failed summary.
     )

@@ -156,7 +156,8 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
     except JobError as error:
         return _convert_error(task, error)
     except OSError as error:
-        return msgspec.structs.replace(_convert_error(task, error), is_system_error=True)
+        failure = _convert_error(task, error)
+        return msgspec.structs.replace(failure, is_system_error=True, error_number=error.errno)
 
 
 def _convert_error(task: Task, error: Exception, outcome: TaskOutcome = "failed") -> TaskResult:

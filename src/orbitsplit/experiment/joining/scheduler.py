@@ -1,6 +1,7 @@
 """The scheduler of one joined command. It runs the jobs whose leases it holds on its local disk."""
 
 import contextlib
+import errno
 import hashlib
 import logging
 import math
@@ -65,7 +66,7 @@ class JoinedScheduler(Scheduler):
     pool_exchange: PoolExchange
     originals: dict[str, ScheduledJob]  # by the name of each job that copies another
     generation: Generation = field(init=False)
-    has_published: bool = False
+    has_published: bool = False  # anything that the output directory did not have
     _held: dict[str, HeldJob] = field(default_factory=dict)
     _accepted_results: dict[str, Published] = field(default_factory=dict)
     _unsaved_verdicts: dict[str, "Verdict"] = field(default_factory=dict)  # of failed verifications
@@ -253,7 +254,9 @@ class JoinedScheduler(Scheduler):
 
     def _end_verification(self, job: ScheduledJob, result: TaskResult) -> None:
         if result.is_system_error or result.is_disk_full:
-            raise OSError(f"job {job.name} cannot be verified: {result.reason}")
+            message = f"job {job.name} cannot be verified: {result.reason}"
+            is_denied = result.error_number in (errno.EACCES, errno.EPERM)  # No restart helps.
+            raise JobError(message) if is_denied else OSError(message)
         super()._end_verification(job, result)
 
     def _update_held_job(self, held: HeldJob) -> None:
@@ -329,7 +332,7 @@ class JoinedScheduler(Scheduler):
         digest = _hash_verdict(job.directory) if has_verdict else ""
         result = Published(lease.command_id, job.name, lease.epoch, digest, failure)
         if self._journal.append_entry(result):
-            self.has_published = True
+            self.has_published |= held.is_staged or bool(digest or failure)
             if job.verdict and not (digest or failure):
                 self._unsaved_verdicts[job.name] = job.verdict
             self._drop_job(held)
