@@ -269,8 +269,8 @@ def test_job_that_has_no_verdict_is_not_verified_without_end(study):
 def test_broken_machines_fail_no_job_while_a_working_one_is_busy(study, version_gate):
     source = format_strategy("import os", "(1 / int(os.environ['DIVISOR']))")
     write_files(study.directory, {"strategy.py": source})
-    study.write_sweep([1, 2], 2, STRATEGY_SETTINGS)
-    core = min(os.sched_getaffinity(0))  # On it, the working command has room for one job.
+    study.write_sweep([1, 2, 3], 2, STRATEGY_SETTINGS)
+    core = min(os.sched_getaffinity(0))  # On it, the working command has room for two jobs.
     commands = [
         study.start_command(
             environment=version_gate.environment | {"DIVISOR": "1"},
