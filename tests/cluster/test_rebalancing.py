@@ -59,13 +59,13 @@ def test_job_with_a_target_is_expected_to_end_soon(estimate_times_s):
     assert estimate_times_s([(1, 1, 1), (10, 10, 1)], ["stop.target_macro_recall=0.5"])[1] == 5
 
 
-def choose_workers(times_s, core_counts=(8, 8), destinations=(0, 1)):
+def choose_workers(times_s, core_counts=(8, 8), destinations=(0, 1), speeds=None):
     """Return the moved job's remaining time and its new worker."""
     running = {
         worker: [
             Mock(
                 task=JOB,
-                remaining_time=Mock(time_s=time_s, used_time_s=0),
+                remaining_time=Mock(time_s=time_s, used_time_s=0, speed=10),
                 list_attempts=lambda: [0],
             )
             for time_s in own_times_s
@@ -73,7 +73,7 @@ def choose_workers(times_s, core_counts=(8, 8), destinations=(0, 1)):
         for worker, own_times_s in enumerate(times_s)
     }
     machines = dict(enumerate(MACHINE._replace(core_count=count) for count in core_counts))
-    move = choose_move(running, machines, lambda _: destinations)
+    move = choose_move(running, machines, speeds or {}, lambda _: destinations)
     return move and (move[0].remaining_time.time_s, move[1])
 
 
@@ -83,6 +83,9 @@ def choose_workers(times_s, core_counts=(8, 8), destinations=(0, 1)):
         ([[100, 100], []], {}, (100, 1)),
         ([[50, 50], [400, 300, 20]], {}, (300, 0)),
         ([[100], []], {}, None),
+        ([[100], []], {"speeds": {(1, SIZE): 25}}, (100, 1)),
+        ([[100], []], {"speeds": {(1, SIZE): 15}}, None),
+        ([[100], []], {"speeds": {(1, None): 25}}, None),
         ([[100, 100], [100]], {}, None),
         ([[100, 5], []], {}, None),
         ([[100, 100], [math.inf]], {}, None),

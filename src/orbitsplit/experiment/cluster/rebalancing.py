@@ -9,33 +9,44 @@ from collections.abc import Callable, Mapping, Sequence
 
 from orbitsplit.experiment.capacity import Resources, can_fit_jobs
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
-from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.executor import JobSize, Task
 
 MIN_GAIN_S = 10.0
 # Of the source's remaining time, which is an estimate, and of the job's time so far: its records
 # cross the network, and are verified again from their start.
 MIN_GAIN_FRACTION = 0.1
 MIN_SOURCE_FRACTION = 0.7  # of the sweep's remaining time. An earlier worker does not delay it.
+# A worker counts as faster only by this factor. Alone on a machine, any job seems a third slower.
+SPEED_FACTOR = 2.0
+
+Speeds = dict[
+    tuple[str, JobSize | None], float
+]  # the last one of a job of that size on each worker
 
 
-def group_jobs(jobs: Sequence[RemoteJob], workers: Sequence[str]) -> dict[str, list[RemoteJob]]:
-    """Return the jobs that each of `workers` computes, and update their estimates."""
+def group_jobs(
+    jobs: Sequence[RemoteJob], workers: Sequence[str], speeds: Speeds
+) -> dict[str, list[RemoteJob]]:
+    """Return the jobs that each of `workers` computes, and update their estimates and `speeds`."""
     running: dict[str, list[RemoteJob]] = {worker: [] for worker in workers}
     for job in jobs:
         for worker in running.keys() & job.list_computing_workers():
             running[worker].append(job)
-    for own_jobs in running.values():
+    for worker, own_jobs in running.items():
         for job in own_jobs:
             job.remaining_time.update_estimate(len(own_jobs))
+            if job.remaining_time.speed and len(job.list_attempts()) == 1:
+                speeds[worker, job.task.size] = job.remaining_time.speed
     return running
 
 
 def choose_move(
     running: Mapping[str, Sequence[RemoteJob]],
     machines: Mapping[str, Resources],
+    speeds: Speeds,
     list_destinations: Callable[[Task], list[str]],
 ) -> tuple[RemoteJob, str] | None:
-    """Return the job and its new worker. It is taken to be no faster there than where it is."""
+    """Return the job and its new worker."""
     totals_s = {
         worker: total_s
         for worker, jobs in running.items()
@@ -45,6 +56,12 @@ def choose_move(
 
     def compute_gain_s(job: RemoteJob, source: str, destination: str) -> float:
         slowdown = max(machines[source].core_count / machines[destination].core_count, 1.0)
+        if (
+            0
+            < SPEED_FACTOR * job.remaining_time.speed
+            <= speeds.get((destination, job.task.size), 0)
+        ):
+            slowdown = 1 / SPEED_FACTOR
         time_s = job.remaining_time.time_s
         gain_s = min(time_s, totals_s[source] - totals_s[destination] - slowdown * time_s)
         scale_s = max(totals_s[source], job.remaining_time.used_time_s)

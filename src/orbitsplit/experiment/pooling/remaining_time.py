@@ -25,7 +25,12 @@ class RemainingTime:
         self._extrapolated_s = math.inf  # A new attempt keeps it until it has been measured.
         self.used_time_s = 0.0  # by the current attempt
         self._first = self._last = (math.inf, math.inf)  # a wall time, and the fraction then done
-        self._first_used_s = 0.0
+        self.speed = 0.0  # simulated seconds for each of `used_time_s`; 0 until it is measured
+        self._first_used_s = self._first_simulated_s = 0.0
+
+    def reset_measurement(self) -> None:
+        """The job has left its machine, but status.json is still that of the former attempt."""
+        self.speed, self._last = 0.0, (math.inf, math.inf)
 
     def update_estimate(self, job_count: int) -> None:
         """`job_count` jobs have shared the machine since the last call."""
@@ -34,14 +39,15 @@ class RemainingTime:
         except OSError:  # The job reports the loss of its directory.
             return
         status = Run(self._directory).status or {}
-        wall_time_s = status.get("wall_time_s", 0.0)
+        wall_time_s, simulated_s = status.get("wall_time_s", 0.0), status.get("time_s", 0.0)
         fraction = max(
             status.get("version", 0) / (stop.max_versions or math.inf),
-            status.get("time_s", 0.0) / (stop.max_time_s or math.inf),
+            simulated_s / (stop.max_time_s or math.inf),
         )
         if wall_time_s < self._last[0] or fraction < self._last[1] or not self._last[1]:
             self._first = wall_time_s, fraction  # An attempt has begun.
             self.used_time_s = self._first_used_s = wall_time_s / job_count
+            self.speed, self._first_simulated_s = 0.0, simulated_s
         else:
             self.used_time_s += (wall_time_s - self._last[0]) / job_count
         self._last = wall_time_s, fraction
@@ -50,6 +56,7 @@ class RemainingTime:
         elif fraction > self._first[1] and wall_time_s - self._first[0] >= MIN_MEASUREMENT_TIME_S:
             measured_s = self.used_time_s - self._first_used_s
             self._extrapolated_s = (1 - fraction) * measured_s / (fraction - self._first[1])
+            self.speed = (simulated_s - self._first_simulated_s) / measured_s
         self.time_s = self._extrapolated_s
         if stop.has_target() or stop.plateau_versions:
             self.time_s = min(self.time_s, TARGET_TIME_FRACTION * self.used_time_s)
