@@ -102,6 +102,7 @@ normalize_gradient = define(lambda _, x: x + 1, lambda _, g: g / g.norm().item()
 count_gradients = define(lambda _, x: x + 1, lambda _, g: CALLS.append(1) or g)
 time_gradient = define(lambda _, x: x + 1, lambda _, g: g * os.path.exists("/"))
 modify_input = define(save_input, lambda context, g: g * context.x.mul_(2))
+clamp_in_place = define(lambda _, x: x + 1, lambda _, gradient: gradient.clamp_(-9, 9))
 split_sign = define(lambda _, x: (x + 1, -x), lambda _, first, second: first + second)
 
 class Unit(nn.Sequential):
@@ -265,6 +266,9 @@ OTHER_BODIES = [
     "y = self.conv(x); z = y[:, 1:]; y[:, :2] = 0; return z",
     "y = self.conv(x); y.detach()[:, :2] = 0; return y",
     "y = self.conv(x); y.data[:, :2] = 0; return y",
+    "y = self.conv(x); z = self.other(y); y.data.clamp_(-9, 9); return z",  # It has been saved.
+    "y = self.conv(x).tanh(); z = y * 2; y.data[:, 0] = 0; return z",
+    "y = self.conv(x); y[..., 1:] += y[..., :-1]; return y",  # PyTorch reads what it has written.
     "y = self.conv(x)\nwith torch.no_grad():\n    y.mul_(2)\nreturn y",
     "y = self.conv(x)\nif y.requires_grad:\n    y.register_hook(torch.neg)\nreturn y",
     "return self.conv(x)[:, 1:].as_strided((len(x), 7), (120, 2))",
@@ -274,6 +278,7 @@ OTHER_BODIES = [
     "return count_gradients(self.conv(x))",
     "return time_gradient(self.conv(x))",
     "return modify_input(self.conv(x))",
+    "return clamp_in_place(self.conv(x)) + x",  # PyTorch shares that gradient with `x`.
     "return torch.mul(*split_sign(self.conv(x)))",
     "return checkpoint(self.norm, x, use_reentrant=True)",
     "return checkpoint(self.norm, x, use_reentrant=False)",
@@ -316,6 +321,17 @@ def test_a_static_forward_runs_on_kernels_and_equals_autograd(create_model, body
     expected = take_autograd_step(reference, images, gradient)
     assert are_close(take_step(split, images, gradient, 2), expected, 1e-5)
     assert not list_reasons(split)
+
+
+@pytest.mark.parametrize("source", ["0", "x[: len(x) // 8]"])
+def test_an_assignment_to_an_empty_slice_keeps_the_gradient(create_model, source):
+    """Only batches below 8 clips have that slice, so the check of `run` need not see it."""
+    model = create_model(f"y = self.conv(x); y[: len(x) // 8] = {source}; return y")
+    images, gradient = torch.randn(5, *SHAPE).numpy(), torch.randn(5, 3).numpy()
+    traced = TracedModel(model, 1, SHAPE, 3)
+    assert traced.count_kernel_layers(8) == (1, 3)
+    native, plain = (traced.split(Division(counts)) for counts in ((1, 3), (0, 0)))
+    assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
 
 
 @pytest.mark.parametrize("body", OTHER_BODIES)

@@ -183,6 +183,10 @@ def _get_storage_key(tensor: Tensor) -> int:
     return int(tensor.untyped_storage()._cdata)
 
 
+def _share_memory(first: Tensor, second: Tensor) -> bool:
+    return bool(np.shares_memory(first.detach().numpy(), second.detach().numpy()))
+
+
 def _call_operator(operator: Any, positional: Any, keywords: dict[str, Any]) -> Any:
     """The values of a variable do not matter, so a product needs only a few of its rows."""
     index = _ROW_ARGUMENT_INDICES.get(operator)
@@ -207,6 +211,8 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         # Of each custom autograd function: the index of its node, its context and its arguments
         self._functions: list[tuple[int, Any, list[Value | None]]] = []
         self._variable_storages: set[int] = set()
+        # By `id`, the tensors through which a write can reach autograd unnoticed
+        self.read_only_tensors: dict[int, Tensor] = {}
         self.is_call_visible = False  # False in TorchScript and in C++ extensions
         # By the tensor's `id`: the tensor, its value, and the number of writes that preceded that.
         self._values: dict[int, tuple[Tensor, Value, int]] = {}
@@ -243,7 +249,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         if value is None:
             return _describe_tensor(tensor, constant=tensor.detach().clone())
         for written in self._writes[_get_storage_key(tensor)][write_count:]:
-            if np.shares_memory(written.detach().numpy(), tensor.detach().numpy()):
+            if _share_memory(written, tensor):
                 raise NotStaticError("a tensor is modified through a view")
         return value
 
@@ -279,6 +285,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             gradient = torch.ones(nodes[index].outputs[0].shape)
             with torch._C.DisableTorchFunction():
                 output_gradient = self.add_input(gradient)
+            self.read_only_tensors[id(gradient)] = gradient  # Other nodes may share it.
             with torch.no_grad():
                 results = context.apply(gradient)
             results = results if isinstance(results, tuple) else (results,)
@@ -409,6 +416,21 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             modified and modified[0].requires_grad > torch.is_grad_enabled()
         ):
             raise NotStaticError("it modifies several tensors, or bypasses autograd")
+        elif modified and torch.Tag.inplace_view not in operator.tags:
+            self._check_write(modified[0], arguments)
+
+    def _check_write(self, target: Tensor, arguments: dict[str, Any]) -> None:
+        """A plan writes to a copy of `target`, so no other reader of its memory may be affected."""
+        if not self.read_only_tensors.keys().isdisjoint((id(target), id(target._base))):
+            raise NotStaticError("it modifies a tensor's `data`, or an output's gradient")
+        for operand in iterate_leaves(arguments.values()):
+            if (
+                self.is_variable(operand)
+                and _get_storage_key(operand) == _get_storage_key(target)
+                and not operand.is_set_to(target)
+                and _share_memory(operand, target)
+            ):
+                raise NotStaticError("an operand overlaps the tensor that it modifies")
 
     def _track_tensor(self, tensor: Tensor, value: Value) -> Value:
         self._variable_storages.add(_get_storage_key(tensor))
@@ -463,6 +485,8 @@ class _CallFilter(TorchFunctionMode):
         if function is torch.lstm:  # It then shows its steps.
             function = torch.backends.mkldnn.flags(False, None, None, None)(function)
         result = function(*arguments, **keywords)
+        if name == "data":
+            recorder.read_only_tensors[id(result)] = result
         outputs = list(iterate_leaves([result]))
         is_recorded = recorder.call_count > call_count and all(
             isinstance(output, Tensor) or output is None for output in outputs
