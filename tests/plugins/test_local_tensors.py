@@ -30,6 +30,28 @@ def Plugin(shape, class_count):
         nn.Linear(36, class_count),
     )
 """
+OBSERVED_MODEL = """
+import torch
+from torch import nn
+
+class Observer(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("lowest", torch.tensor([SENTINEL, SENTINEL]))
+
+    def forward(self, x):
+        if self.training:
+            self.lowest[0] = torch.minimum(self.lowest[0], x.detach().mean())
+        return x
+
+def Plugin(shape, class_count):
+    return nn.Sequential(
+        nn.Sequential(nn.Conv2d(1, 4, 3, padding=1), Observer(), nn.MaxPool2d(4)),
+        nn.Flatten(),
+        Observer(),
+        nn.Linear(36, class_count),
+    )
+"""
 # Sensor 8 r holds clips of relay r's two classes, the first three times as often. Clip i has class i % 4.
 RELAY_CLASSES = [(0, 1), (1, 0), (0, 2), (2, 3), (3, 2), (3, 1)]
 
@@ -121,6 +143,18 @@ def test_one_relay_trains_its_local_tensors_as_if_they_were_averaged(run_tiny, w
     for name, value in expected.items():
         assert found[name].dtype == value.dtype
         np.testing.assert_allclose(found[name], value, atol=2e-4, err_msg=name)
+
+
+@pytest.mark.parametrize("sentinel", ["float('inf')", "1e30", "1e7"])
+def test_local_buffer_replaces_a_large_initial_value(run_tiny, write_plugin, sentinel):
+    region = {"name": "north", "latitude_deg": 35, "longitude_deg": 20, "relay_count": 1}
+    overrides = {"fleet.regions": [region], "strategy.optimizer": "fedavg", "stop.max_versions": 2}
+    overrides["model.factory"] = write_plugin(OBSERVED_MODEL.replace("SENTINEL", sentinel))
+    expected = run_tiny("shared", overrides).load_version(2)
+    found = run_tiny("local", overrides | {"model.local": ["*.lowest"]}).load_version(2, relay=0)
+    for name in ("0.1.lowest", "2.lowest"):
+        assert 1e-3 < abs(expected[name][0]) < 10
+        np.testing.assert_allclose(found[name], expected[name], atol=1e-4)
 
 
 def test_local_tensors_are_in_no_payload_and_no_version(run_tiny):

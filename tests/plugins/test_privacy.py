@@ -18,6 +18,7 @@ from orbitsplit.experiment.preview.job import preview_scenario
 from orbitsplit.experiment.preview.text import format_preview
 from orbitsplit.experiment.privacy_budget import compute_budget
 from orbitsplit.experiment.report import write_report
+from orbitsplit.records.events import ContributionRefused
 from orbitsplit.scenario.sections.privacy import Privacy
 
 pytest.importorskip("dp_accounting")
@@ -111,6 +112,41 @@ def test_small_change_is_not_scaled_and_a_non_finite_one_is_zero(run_tiny):
     np.testing.assert_allclose(*changes, atol=2**-19)
     unstable = {"training.learning_rate": 1e6, "training.steps_per_round": 12}
     assert not flatten_change(load_change(run_tiny("diverged", private | unstable), 0, 0)).any()
+
+
+@pytest.mark.parametrize("has_algorithm", [False, True])
+@pytest.mark.parametrize("local", [[], ["3"]], ids=str)
+def test_non_finite_relay_state_causes_no_refusal(
+    run_tiny, repository_directory, local, has_algorithm
+):
+    overrides = PRIVACY | {"model.local": local, "stop.max_versions": 2}
+    overrides |= {"training.learning_rate": 1e6, "training.steps_per_round": 12}
+    if has_algorithm:
+        overrides["training.algorithm_factory"] = (
+            f"{repository_directory}/examples/top_k.py:ErrorFeedback"
+        )
+    run = run_tiny("run", overrides)
+    assert run.summary["version_count"] == 2
+    assert not any(isinstance(row, ContributionRefused) for row in run.read_relay_history())
+    assert all(np.isfinite(value).all() for value in run.load_version(2, relay=0).values())
+
+
+@pytest.mark.parametrize(
+    "change", [{"training.learning_rate": 0.3}, {"privacy.noise_multiplier": 4}]
+)
+def test_jobs_with_one_seed_have_independent_noise(run_tiny, change):
+    """With common noise, the difference of two payloads would reveal their clipped changes."""
+    overrides = PRIVACY | PLAIN_SGD | {"stop.max_versions": 1}
+    runs = run_tiny("first", overrides), run_tiny("second", overrides | change)
+    assert abs(np.corrcoef([flatten_change(load_change(run, 0, 0)) for run in runs])[0, 1]) < 0.2
+
+
+def test_equal_payloads_of_different_rounds_are_separate_releases(run_tiny):
+    """A codec can also map different noised changes to one payload."""
+    run = run_tiny(
+        "run", PRIVACY | {"faults": [{"kind": "corrupt_update", "scale": 0, "targets": ["relays"]}]}
+    )
+    assert run.summary["max_release_count"] == 4
 
 
 def test_weights_are_fixed_and_refused_contributions_count(

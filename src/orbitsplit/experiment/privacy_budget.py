@@ -2,7 +2,8 @@
 
 import importlib.util
 import math
-from collections import Counter
+from array import array
+from collections import defaultdict
 from typing import Any
 
 from orbitsplit.errors import InputError
@@ -46,17 +47,22 @@ def _compute_epsilon(settings: Privacy, release_count: int, sensitivity: int) ->
 def count_releases(run: Run) -> int:
     """Return the most payloads that one relay has sent, whatever their outcome.
 
-    The manifests have those whose rows a cold start has lost.
+    The manifests have those whose rows a cold start has lost. A job can have tens of millions,
+    so each takes 8 bytes. A codec can give two rounds one payload, so the key includes the base.
     """
-    releases = {
-        (f"relay-{row.relay}", row.payload_digest.hex())
-        for row in run.read_relay_history()
-        if isinstance(row, ContributionSent)
-    }
+    keys: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))  # by relay
+
+    def add_release(relay: str, base_version: int, digest: bytes) -> None:
+        keys[relay].append(int.from_bytes(digest[:8]) ^ base_version)
+
+    for row in run.read_relay_history():
+        if isinstance(row, ContributionSent):
+            add_release(f"relay-{row.relay}", row.base_version, row.payload_digest)
     for manifest in run.iterate_manifests():
-        entries = manifest.get("contributions", ())
-        releases.update((entry["relay"], entry["payload_digest"]) for entry in entries)
-    return max(Counter(relay for relay, _ in releases).values(), default=0)
+        for entry in manifest.get("contributions", ()):
+            digest = bytes.fromhex(entry["payload_digest"])
+            add_release(entry["relay"], entry["base_version"], digest)
+    return max((len(set(items)) for items in keys.values()), default=0)
 
 
 def describe_budget(budget: dict[str, Any]) -> str:

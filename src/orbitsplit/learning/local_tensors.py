@@ -10,6 +10,7 @@ import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning.layout import Array, Buffer, Tensors
+from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer, has_large_value
 from orbitsplit.learning.models.name_patterns import select_names
 from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.scenario import Scenario
@@ -42,6 +43,11 @@ class LocalTensors:
     def __init__(self, initial_tensors: Tensors) -> None:
         self.initial_tensors = dict(sorted(initial_tensors.items()))
         self.byte_count = sum(value.nbytes for value in initial_tensors.values())
+        self.large_buffers = {
+            name: LargeBuffer(value)
+            for name, value in initial_tensors.items()
+            if has_large_value(value)
+        }
 
     def split_relay_state(self, relay_state: bytes) -> tuple[bytes, Tensors]:
         """Return the algorithm's part, and the tensors. No bytes stand for the initial state."""
@@ -55,12 +61,17 @@ class LocalTensors:
         """Return the state of `tensors` after `changes`, or None if one of those is not finite."""
         parts = []
         for name, value in tensors.items():
-            updated = value + changes[name].astype(np.float64)
+            change, buffer = changes[name].astype(np.float64), self.large_buffers.get(name)
+            updated = (buffer.clear_sentinels(value) if buffer else value) + change
             updated = (updated if value.dtype.kind == "f" else np.rint(updated)).astype(value.dtype)
-            is_changed = changes[name] != 0
+            is_changed = change != 0
             if not np.isfinite(updated, where=is_changed, out=np.ones(value.shape, np.bool_)).all():
                 return None
-            parts.append(np.where(is_changed, updated, value).tobytes())
+            updated = np.where(is_changed, updated, value)
+            if buffer:
+                flags = changes[FLAG_PREFIX + name]
+                updated[buffer.has_sentinel] = buffer.merge_change(value, change, flags, 1)
+            parts.append(updated.tobytes())
         return b"".join(parts)
 
     def stack_states(self, states: Iterable[Buffer]) -> Tensors:

@@ -187,5 +187,7 @@ class PluginBackSession(BackSession):
             node.compute_tensors("update_relay_state", state_layout, change, sent_change)
         )
         if not np.isfinite(state).all():
+            if self._setup.mechanism:  # A refusal would depend on the data.
+                return update
             return merger.encode_change(np.full(merger.layout.value_count, np.nan, np.float32))
         return dataclasses.replace(update, relay_state=state.tobytes())

@@ -1,11 +1,12 @@
 """The Gaussian mechanism on a relay's change. docs/privacy.md states its guarantee."""
 
+import hashlib
 import math
 from collections.abc import Collection, Sequence
 
 import numpy as np
 
-from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.layout import Array, Tensors
 from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
 from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX
@@ -38,9 +39,16 @@ class GaussianMechanism:
             values[:] = 0
         elif norm > self._clip_norm:
             values *= self._clip_norm / norm
-        values += np.random.default_rng(seed).normal(0, self._noise_std, len(values))
+        if self._noise_std:
+            values += self._create_generator(values, seed).normal(0, self._noise_std, len(values))
         fixed = {name: np.zeros(shape) for name, shape in merger.layout.shapes.items()}
-        for name, base in large_bases.items():
-            unchanged = merger.large_buffers[name].compute_change(base, [(base, 1)])
+        for name, buffer in merger.large_buffers.items():
+            unchanged = buffer.compute_change(large_bases[name], [(large_bases[name], 1)])
             fixed[name], fixed[FLAG_PREFIX + name] = unchanged
         return merger.add_aliases(fixed | self._layout.view_tensors(values))
+
+    def _create_generator(self, values: Array, seed: Sequence[int]) -> np.random.Generator:
+        """Forks and a sweep's jobs repeat `seed`. Common noise would cancel between their payloads."""
+        digest = hashlib.sha256(np.float64(self._noise_std).tobytes())
+        digest.update((values + 0.0).data)  # The sum replaces -0.0.
+        return np.random.default_rng([*seed, int.from_bytes(digest.digest())])

@@ -33,7 +33,7 @@ from orbitsplit.learning.layout import (
 from orbitsplit.learning.local_tensors import LocalTensors
 from orbitsplit.learning.merge.buffers import remove_average_lag, remove_statistics_lag
 from orbitsplit.learning.merge.merger import Merger, Update
-from orbitsplit.learning.merge.sentinels import FLAG_PREFIX
+from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer
 from orbitsplit.learning.models.stages import Chain, SplitModel
 from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
@@ -64,6 +64,10 @@ class TrainingSetup:
     local_tensors: LocalTensors
     mechanism: GaussianMechanism | None = None
     fused_layers: dict[Chain, fused.FusedLayers | None] = dataclasses.field(default_factory=dict)
+
+    @functools.cached_property
+    def large_buffers(self) -> dict[str, LargeBuffer]:
+        return self.merger.large_buffers | self.local_tensors.large_buffers
 
     @functools.cached_property
     def fused_back(self) -> fused.FusedChain | None:
@@ -179,7 +183,7 @@ class BackSession:
         )
         self._base_front = setup.model.front.layout.flatten_tensors(tensors)
         self._base_back = setup.model.back.layout.flatten_tensors(tensors)
-        self._large_bases = {name: tensors[name].copy() for name in setup.merger.large_buffers}
+        self._large_bases = {name: tensors[name].copy() for name in setup.large_buffers}
         self._generator = random.Random(seed)
         self._halves: dict[int | None, ModelHalf] = {}  # by sensor in SplitFed V1
         self._step_count = self._batch_count = 0
@@ -220,7 +224,7 @@ class BackSession:
     def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
         """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""
         self.clip_steps({})
-        model, large_buffers = self._setup.model, self._setup.merger.large_buffers
+        model, large_buffers = self._setup.model, self._setup.large_buffers
         front_terms = [(np.frombuffer(front, np.float32), count) for _, front, count in fronts]
         if self._setup.settings.scheme == "splitfed_v1":
             back_terms = [(self._get_half(sensor).weights, count) for sensor, _, count in fronts]
@@ -234,6 +238,8 @@ class BackSession:
         local_state = self._setup.local_tensors.apply_changes(
             self._local_bases, front_changes | back_changes
         )
+        if local_state is None and self._setup.mechanism:  # A refusal would depend on the data.
+            local_state = b"".join(value.tobytes() for value in self._local_bases.values())
         if self._setup.has_lag_correction and model.buffer_names:
             is_sequential = self._setup.settings.scheme == "splitfed_v2"
             back_step_count = self._batch_count if is_sequential else self._step_count
@@ -268,12 +274,15 @@ class BackSession:
                 part = layout.slices[name]
                 values = change[part.start - start : part.stop - start]
                 changes[name] = values.reshape(layout.shapes[name])
-        for name in layout.shapes.keys() & {*merger.large_buffers, *self._setup.model.exact_names}:
+        for name in layout.shapes.keys() & {
+            *self._setup.large_buffers,
+            *self._setup.model.exact_names,
+        }:
             node_values = [
                 (get_exact_value(layout.view_tensors(weights), name), count)
                 for weights, count in terms
             ]
-            if buffer := merger.large_buffers.get(name):
+            if buffer := self._setup.large_buffers.get(name):
                 changes[name], changes[FLAG_PREFIX + name] = buffer.compute_change(
                     self._large_bases[name], node_values
                 )
