@@ -15,6 +15,7 @@ from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.report import write_report
 from orbitsplit.learning import relay_models
+from orbitsplit.records.layout import DIVERGENCE_FILE
 from orbitsplit.verify import verify_run
 
 HEAD = {"model.local": ["3"]}
@@ -248,6 +249,22 @@ def test_resume_and_fork_keep_the_local_tensors(tmp_path, checkpoint_times_s):
     )
     with pytest.raises(InputError, match="other settings"):
         run_job("refused", {"model.local": []}, fork=reference.path, at_version=2)
+
+
+def test_cold_start_keeps_the_local_tensors_of_the_open_round(tmp_path, write_plugin):
+    """It publishes version 2 again, and then commits contributions that it has not seen."""
+    overrides = {"model.factory": write_plugin(BATCH_NORM_MODEL), "model.local": ["1.1"]}
+    overrides |= {"faults": [], "mobility.mobile_fraction": 0, "stop.max_versions": 4}
+    run_until_killed(directory := tmp_path / "run", 1300, overrides=overrides)
+    (directory / DIVERGENCE_FILE).parent.mkdir(exist_ok=True)
+    (directory / DIVERGENCE_FILE).write_text("a test")
+    run = orbitsplit.run_job(
+        SCENARIO_PATH, directory, overrides=overrides, process_limit=1, report=False, resume=True
+    )
+    assert run.summary["cold_start_count"] == 1
+    for relay in range(6):
+        counts = [run.load_version(number, relay)["1.1.num_batches_tracked"] for number in range(5)]
+        assert counts == [0, 2, 4, 6, 8]
 
 
 def test_sweep_and_many_processes_give_the_same_local_tensors(

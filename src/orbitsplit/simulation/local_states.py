@@ -9,7 +9,9 @@ class LocalStates:
     def __init__(self, max_staleness: int) -> None:
         self._max_staleness = max_staleness
         self._pending: dict[tuple[int, int, bytes], bytes] = {}  # by relay, base version and digest
-        self._stored: dict[int, bytes] = {}  # by relay that has restarted since its last inclusion
+        self._stored: dict[
+            int, bytes
+        ] = {}  # by relay, from its restart until a merge of a pending one
 
     def record_state(self, observation: LocalStateObserved) -> None:
         if observation.contribution:
@@ -21,6 +23,7 @@ class LocalStates:
         """Return those of the relays of `version`, and forget what no later one can merge.
 
         A cold start loses the states of acknowledged contributions, but their relays have stored them.
+        It also publishes the latest version again, which must leave those for the open round.
         """
         if not (self._pending or self._stored):
             return {}
@@ -28,11 +31,10 @@ class LocalStates:
         for entry in sorted(
             decode_manifest(version.manifest), key=lambda entry: entry.base_version
         ):
-            key, stored = (
-                (entry.relay, entry.base_version, entry.payload_digest),
-                self._stored.pop(entry.relay, None),
-            )
-            if state := self._pending.pop(key, stored):
+            key = entry.relay, entry.base_version, entry.payload_digest
+            if key in self._pending:
+                self._stored.pop(entry.relay, None)
+            if state := self._pending.pop(key, self._stored.get(entry.relay)):
                 states[entry.relay] = state
         min_base = version.info.number - self._max_staleness
         self._pending = {key: state for key, state in self._pending.items() if key[1] >= min_base}
