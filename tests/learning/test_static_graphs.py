@@ -5,6 +5,7 @@ The split model is taken without the check that `run` makes, whose fallback woul
 
 import copy
 import cProfile
+import math
 import pickle
 import signal
 import subprocess
@@ -14,7 +15,9 @@ import time
 import pytest
 import torch
 from tests.learning.test_generated_models import (
+    Block,
     are_close,
+    create_stage,
     list_reasons,
     list_torch_operators,
     split_model,
@@ -332,6 +335,14 @@ def test_an_assignment_to_an_empty_slice_keeps_the_gradient(create_model, source
     assert traced.count_kernel_layers(8) == (1, 3)
     native, plain = (traced.split(Division(counts)) for counts in ((1, 3), (0, 0)))
     assert are_close(*(take_step(split, images, gradient, 1) for split in (native, plain)), 1e-5)
+
+
+@pytest.mark.parametrize("axes", [(1, 2, 3), (2, 3), (3,)])
+def test_a_constant_clip_has_a_deviation_of_exactly_zero(axes):
+    stage = create_stage(Block(lambda _, inputs: inputs.std(axes, keepdim=True)), SHAPE)
+    clips = torch.linspace(-20, 20, 64)[:, None].repeat(1, math.prod(SHAPE)).numpy()
+    assert stage.has_plan(len(clips), False)
+    assert not stage.evaluate(clips, {}).any()
 
 
 @pytest.mark.parametrize("body", OTHER_BODIES)

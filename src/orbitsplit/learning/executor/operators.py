@@ -292,7 +292,10 @@ def _compute_variance(
     divisor = count - (1 if correction is None else correction)
     _require(rank and divisor > 0)
     axes = {axis % rank for axis in axes} if axes else range(rank)
-    centered = apply_affine(graph, inputs, 1.0, sum_axes(graph, inputs, axes, -1 / count))
+    # The mean of equal values may round. After this shift their variance is 0, as in PyTorch.
+    first = functools.reduce(lambda view, axis: view.slice_axis(axis, 0, 1), axes, inputs)
+    shifted = apply_affine(graph, first._replace(needs_gradient=False), -1.0, inputs)
+    centered = apply_affine(graph, shifted, 1.0, sum_axes(graph, shifted, axes, -1 / count))
     squares = apply_affine(graph, centered, centered, 0.0)
     return graph.reshape_view(sum_axes(graph, squares, axes, 1 / divisor), shapes[0])
 
