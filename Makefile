@@ -26,7 +26,7 @@ benchmark: install
 	$(BIN)/python benchmarks/run_benchmark.py $(BENCHMARK_ARGUMENTS)
 
 docs: install
-	$(BIN)/python -m orbitsplit.scenario.reference docs/scenario.md
+	$(BIN)/python -m orbitsplit.scenario.reference docs/reference/scenario.md
 
 install: $(INSTALLED)
 

@@ -1,4 +1,4 @@
-"""Rule 5's bound, and the disturbances that start it again, as docs/ground.md lists them."""
+"""Rule 5's bound, and the disturbances that start it again, as docs/reference/ground.md lists them."""
 
 import math
 from collections import defaultdict

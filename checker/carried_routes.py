@@ -1,4 +1,4 @@
-"""U and D of docs/ground.md, by Dijkstra's algorithm over the contacts, in continuous time.
+"""U and D of docs/reference/ground.md, by Dijkstra's algorithm over the contacts, in continuous time.
 
 Each hop also has the W / 64 that the documented grid can add to it.
 """

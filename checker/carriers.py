@@ -1,4 +1,4 @@
-"""P4 and F2 in a job with carriers, as docs/ground.md states them."""
+"""P4 and F2 in a job with carriers, as docs/reference/ground.md states them."""
 
 import bisect
 import math

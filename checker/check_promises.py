@@ -94,7 +94,7 @@ class RunRecords:
         self.info = json.loads((directory / "run.json").read_text())
         self.scenario["links"].setdefault("slot_ms", min(self.info.get("slot_ms", 500), 500))
         self.is_onboard = self.scenario["fleet"].get("relay_site") == "satellite"
-        if self.is_onboard:  # docs/satellite-clients.md
+        if self.is_onboard:  # docs/reference/satellite-clients.md
             links = self.scenario["links"]
             links["satellite_uplink_kbit_s"] = links["satellite_downlink_kbit_s"] = LOCAL_KBIT_S
             links["impairments"] += [

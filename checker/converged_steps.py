@@ -1,4 +1,4 @@
-"""The rules of `adaptive` for a converged model, from the formulas of docs/learning.md."""
+"""The rules of `adaptive` for a converged model, from the formulas of docs/reference/learning.md."""
 
 import math
 from collections import defaultdict

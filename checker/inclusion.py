@@ -1,4 +1,4 @@
-"""F2's bound on a relay's wait for inclusion, as docs/guarantees.md states it.
+"""F2's bound on a relay's wait for inclusion, as docs/reference/guarantees.md states it.
 
 Where that leaves a choice, such as between parallel contacts, the slower one is taken.
 """

@@ -1,4 +1,4 @@
-"""The median, the trimmed mean and Krum, from the definitions of docs/robustness.md."""
+"""The median, the trimmed mean and Krum, from the definitions of docs/reference/robustness.md."""
 
 from decimal import Decimal
 

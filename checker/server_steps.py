@@ -1,4 +1,4 @@
-"""The server optimisers, from the formulas of docs/learning.md."""
+"""The server optimisers, from the formulas of docs/reference/learning.md."""
 
 import math
 import re

@@ -1,4 +1,4 @@
-"""Calls the user's codec and algorithm from their own files, as docs/extending.md specifies."""
+"""Calls the user's codec and algorithm from their own files, as docs/reference/extending.md specifies."""
 
 import importlib
 import random

@@ -8,7 +8,7 @@ delays of hours, and such a job was refused at its start.
 ## Decision
 
 Five servers run the replica, election, aggregator and archive code unchanged. Satellites and stations only store and forward
-(`protocol/custody/`), and the relay keeps its payload until the core's outcome. [The manual](../docs/ground.md) has the steps.
+(`protocol/custody/`), and the relay keeps its payload until the core's outcome. [The manual](../docs/reference/ground.md) has the steps.
 
 | Option | Assessment |
 |---|---|

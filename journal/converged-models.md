@@ -89,7 +89,7 @@ Every wildlife30 and MNIST run passed with one floor of 4 for all restarts (b903
 
 ## Results
 
-docs/learning.md has the runs of 2,000 versions. Their seeds, 41 to 45, were first run after the last change of the rules for outages and outliers; the synthetic calls also have seed 33, which was tuned to.
+docs/reference/learning.md has the runs of 2,000 versions. Their seeds, 41 to 45, were first run after the last change of the rules for outages and outliers; the synthetic calls also have seed 33, which was tuned to.
 Seed 43 alone lost 0.020, and 0.021 with outages. No fleet above 20 relays has run for 2,000 versions.
 
 | Jobs with the protocol | Versions | Result |

@@ -50,7 +50,7 @@ The built-in model's round takes 31 us a clip, but its job on 5 vCPUs 83 to 100.
 In a job of a frozen MobileNetV3 the workers had 9 of 62 CPU-s. No change to a round can bring such a job, or one whose pool needs less than about 400 us a clip, to twice the pool's rate.
 
 The four held-out models had these steady ratios at 32x32, in two runs: 2.11 and 1.83 (DenseNet), 1.44 and 1.49 (5x5 convolutions), 1.29 and 1.11 (MLP-Mixer), 0.83 and 0.91 (time-delay network).
-The last prompted the kernels for `std`, and then had 1.33 and 1.37. docs/learning.md has the other figures.
+The last prompted the kernels for `std`, and then had 1.33 and 1.37. docs/reference/learning.md has the other figures.
 
 | 8 versions of the built-in model, one run each | Steady us a clip | Against plain | With start-up and verification |
 |---|---|---|---|

@@ -9,7 +9,7 @@ inside any of them.
 
 Each script in `benchmarks/campaigns/` starts jobs through the command line, injects faults only
 from outside, and takes `verify`'s verdict. CI runs the same scripts on the tiny fleet, so the small and the
-full versions cannot drift apart. `docs/guarantees.md` has the current figures.
+full versions cannot drift apart. `docs/reference/guarantees.md` has the current figures.
 
 ## What each found
 

@@ -12,7 +12,7 @@ format 3 diverged at version 3 under format 4, and made a cold start anyway.
 ## Decision
 
 A job is converted when it is first continued (`experiment/migration/`), and then makes a cold start. Only `verify/earlier_*.py` has earlier formulas.
-[The manual](../docs/earlier-formats.md) has the contract. The alternatives below were rejected by reasoning, and not built.
+[The manual](../docs/reference/earlier-formats.md) has the contract. The alternatives below were rejected by reasoning, and not built.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -5,7 +5,7 @@
 The kernels were tuned on the lab model. Two targets were unmeasured: 2x a plain PyTorch pool for
 other shapes of the built-in model, and 0.8x for a user's model. The first run of
 `benchmarks/model_benchmark.py` gave 0.47 (`strided`), 0.55 (`batch-norm`), 0.56 (`residual`) and
-0.14 (`perceptron`), and the BatchNorm job took 15.4 GiB. docs/learning.md has the current table.
+0.14 (`perceptron`), and the BatchNorm job took 15.4 GiB. docs/reference/learning.md has the current table.
 
 The machine was a shared 32-vCPU AMD EPYC at a load average of 30 to 180. Two identical lab jobs, run
 at once on the same cores, differed by up to 8% in CPU time; runs minutes apart by 40%. Costs are

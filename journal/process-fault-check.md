@@ -32,4 +32,4 @@ so it has no permit then.
 
 `fault_cost.py` compares CPU times, and the machine was too busy. Its figure left the manual; campaign-limits.md
 has the last one. The other limits of that file were met again on a99700c, with fewer seeds:
-docs/guarantees.md has the figures.
+docs/reference/guarantees.md has the figures.

@@ -25,14 +25,14 @@ the limit on descriptors in transit.
 
 | Promise | Source | Judged by |
 |---|---|---|
-| P1 to P5, F1 to F3 | `docs/guarantees.md` | `verify --exact` and the independent checker, on every job |
-| A resume, an extension, or the death of a coordinator, an evaluator or a pool's process changes no result | `docs/checkpoints.md` | The history, manifests and metrics equal those of one undisturbed process |
+| P1 to P5, F1 to F3 | `docs/reference/guarantees.md` | `verify --exact` and the independent checker, on every job |
+| A resume, an extension, or the death of a coordinator, an evaluator or a pool's process changes no result | `docs/reference/checkpoints.md` | The history, manifests and metrics equal those of one undisturbed process |
 | So does placement, and a sweep's result is the seed's own after the death of a standing host | the same | The same, for each job of a sweep |
-| A full file system gives exit status 1 and its message, and the job resumes | `docs/guarantees.md` | A tmpfs that shrinks at a random version, then the same comparison |
+| A full file system gives exit status 1 and its message, and the job resumes | `docs/reference/guarantees.md` | A tmpfs that shrinks at a random version, then the same comparison |
 | Every version survives two lost disks during a job, and a cold start keeps it | the same | `recover` after a kill, without the aggregator's and a replica's disks |
-| A relay's state takes effect with its acknowledgement | `docs/extending.md` | Each payload carries a count of acknowledged rounds, which must equal the relay's earlier merges |
-| A crash restores no charge | `docs/data.md` | No reported level rises, and a depleted sensor sends no step |
-| No process or temporary file outlives a command | `docs/architecture.md` | A private `TMPDIR` |
+| A relay's state takes effect with its acknowledgement | `docs/reference/extending.md` | Each payload carries a count of acknowledged rounds, which must equal the relay's earlier merges |
+| A crash restores no charge | `docs/reference/data.md` | No reported level rises, and a depleted sensor sends no step |
+| No process or temporary file outlives a command | `docs/reference/architecture.md` | A private `TMPDIR` |
 
 Seed 75, at e053509, had 27 cases and 45 jobs with 7,548 merged contributions: 267 SIGKILLs, 155 SIGSTOPs, 40 resumes (26 with a checkpoint), 9 cold starts,
 7 pairs of lost disks and 4 full file systems. Every promise was kept in every job, and all 38 compared results were exact. It takes an hour of CPU time.

@@ -85,7 +85,7 @@ still miss a fault that occurs about once in 50,000 seeds.
 ## Judging every promise
 
 The campaign above drew only fast links and short jobs, and had its own weaker checks. Now each trial writes
-a run directory that `verify` judges, and a seed picks one of eight profiles (`docs/guarantees.md`). That
+a run directory that `verify` judges, and a seed picks one of eight profiles (`docs/reference/guarantees.md`). That
 doubled a seed's cost, to 1.1 s. The independent checker has its own P3 and P4, written from the promises' text.
 
 On the last release's protocol (`55b9764`, with disk changes logged), 134 of seeds 0 to 199 fail:
@@ -109,7 +109,7 @@ Runs on the corrected protocol. A run's seeds were new when it started.
 | `ee1fde4` | 4,000,000 | 68,000 | 141 | 1 | 136 | 0 | 4 |
 | `a99700c` | 5,000,000 | 300,096 | 431 | 1 | 400 | 0 | 30 |
 
-None violated P1, P2, F2 or F3. The goal of no violation is not met. `docs/guarantees.md` has the last run's
+None violated P1, P2, F2 or F3. The goal of no violation is not met. `docs/reference/guarantees.md` has the last run's
 kinds, with a seed for each; it also had one slow takeover. By rule, its P4 misses are 1, 263, 1 and 135.
 Seeds below 70,000, 3,000,000 to 3,005,999 and 4,100,000 to 4,101,599 served for exploration.
 

@@ -44,7 +44,7 @@ The choice is greedy, so a longer range can give a worse schedule, as at 1,500 k
 
 ## Measurements
 
-The lab's fleet with light training, one run each. [The manual](../docs/ground.md#split-constellations) has the times.
+The lab's fleet with light training, one run each. [The manual](../docs/reference/ground.md#split-constellations) has the times.
 
 | Constellation | Relays in none of 20 versions: before, after | Merges |
 |---|---|---|

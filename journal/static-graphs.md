@@ -40,7 +40,7 @@ Whole jobs on 32 vCPUs gain less than that. One run each, before speculation: `r
 advantage shrinks when all vCPUs are loaded. The likely cause is that siblings share the multipliers that limit the kernels, while PyTorch's overheads overlap. It was not measured.
 `residual` spends 71% in the direct matrix product, so it would need Winograd's method without pooling, which is more native code.
 
-`attention` and `event` were written after the interpreter's last change. Their rounds ran at 1.73 and 1.30 times the pool's in one process, and docs/learning.md has their jobs.
+`attention` and `event` were written after the interpreter's last change. Their rounds ran at 1.73 and 1.30 times the pool's in one process, and docs/reference/learning.md has their jobs.
 One job met the target of 1.1 in five of six runs. The sweeps missed theirs of 1.4: they used 660 to 770 us of CPU a clip, where the pool has 910 to 1,070 us of the machine, and were idle for 17% to 28% of
 their 40 to 49 s. Longer sweeps would spread the cold start, and were not measured. One run of `inverted-64x128` and its pool did not end within 110 s, so that case has no figure on 32 vCPUs.
 

@@ -6,7 +6,7 @@
 versions, took 3.2 GB and minutes. That time began at the job's end, and `report` then verified again. The verdicts had to stay
 as strict, also for histories that a broken protocol writes: a row about version 3 may be the last one in a log.
 
-[architecture.md](../docs/architecture.md#verification) describes the result.
+[architecture.md](../docs/reference/architecture.md#verification) describes the result.
 
 ## Options
 

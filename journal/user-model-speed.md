@@ -5,7 +5,7 @@
 The targets are 1.4x a plain PyTorch pool for a sweep of a small model, 1.1x for one job, and 0.8x for ResNet-18.
 On 8 idle vCPUs a sweep of `residual` reached 0.65x, and one job 0.81x. The sweep spent 154 us a clip in the kernel,
 because each job forked 312 hosts from a process with PyTorch, and they then copied its pages.
-docs/learning.md has the current figures. [static-graphs.md](static-graphs.md) and [large-models.md](large-models.md) continue this entry.
+docs/reference/learning.md has the current figures. [static-graphs.md](static-graphs.md) and [large-models.md](large-models.md) continue this entry.
 
 ## Sweeps and small models
 

@@ -1,11 +1,11 @@
-"""The files and methods that docs/architecture.md names exist."""
+"""The files and methods that docs/reference/architecture.md names exist."""
 
 import ast
 import re
 
 
 def test_page_names_only_existing_code(repository_directory):
-    page = (repository_directory / "docs/architecture.md").read_text()
+    page = (repository_directory / "docs/reference/architecture.md").read_text()
     paths = list((repository_directory / "src/orbitsplit").rglob("*.py"))
     methods = {
         f"{definition.name}.{member.name}"

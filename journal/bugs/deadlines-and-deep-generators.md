@@ -23,7 +23,7 @@ one level into installed packages.
 
 A policy has no trial, and lives in the hosts. Each call repeats the first one. The message's text is now built only after a failure, which had formatted the option at every call.
 
-A sample cannot find everything: `docs/extending.md` states what is left.
+A sample cannot find everything: `docs/reference/extending.md` states what is left.
 
 ## Test
 

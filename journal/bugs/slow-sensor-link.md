@@ -18,7 +18,7 @@ At that timeout, the relay extends the step while the link layer shows a transfe
 dead sensor costs no more than before. The sensors are told the round's new end. A transfer continues at the full rate when a slowdown ends.
 A cell still runs at most `max_training_us` ahead of the clock. An explicit `round.step_timeout_s` is not extended.
 
-A nearly dead link must not hold up a relay that has better ones; docs/data.md has the rule. The first attempt waited W for a first reply, and twice as long
+A nearly dead link must not hold up a relay that has better ones; docs/reference/data.md has the rule. The first attempt waited W for a first reply, and twice as long
 after each failure. That broke P4 twice: a relay drew the same dead link again, and one whose links were all slow discarded its first attempts.
 
 ## Test

@@ -26,7 +26,7 @@ Each allowance was added for a real case, and was wider than that case needed.
 | A term that started too late | No excuse | A bug: [first-term-sets-at-once.md](first-term-sets-at-once.md) |
 | W/2 on lossy crosslinks, and 3W on unreliable ones | Only if the handoff arrived before the setting, which is all that F1 asks | A miss of F1 in geometry 1000092148, with 20% failed contacts, of 149 jobs |
 | 3W after a fault | W/2 for each victim, and the time that a satellite is paused, slowed or partitioned | |
-| W/2 after the crash or pause of a replica or the successor | No excuse for up to two, except as docs/guarantees.md lists | Misses of F1 in seeds 23000047, 23000606 and 23000746. They pass with the later protocol, which hands off to a replica, and none of 717 seeds then violates F1. |
+| W/2 after the crash or pause of a replica or the successor | No excuse for up to two, except as docs/reference/guarantees.md lists | Misses of F1 in seeds 23000047, 23000606 and 23000746. They pass with the later protocol, which hands off to a replica, and none of 717 seeds then violates F1. |
 | Any delay without another satellite's pass within four hours | None. A first step made the handoff due at the next rise, which still passed one that was hours late. | A bug: [round-stays-during-long-gap.md](round-stays-during-long-gap.md) |
 | Any slowed or partitioned involved satellite, and any fault of the aggregator within W | Only if the aggregator has no quorum during the last quorum write before the setting | A miss of F1 in seed 31000103 |
 | A takeover within W/2 of the setting | None. The election can prefer a replica that does not set. | |

@@ -136,7 +136,7 @@ for address in addresses:
 def test_documented_commands_serve_only_tls(repository_directory, scenario_path, tmp_path):
     if subprocess.run(["unshare", "--net", "true"], check=False).returncode:
         pytest.skip("needs a network namespace")
-    page = (repository_directory / "docs/cluster.md").read_text()
+    page = (repository_directory / "docs/reference/cluster.md").read_text()
     blocks = re.findall(r"```sh\n(.*?)```", page.partition("### Slurm")[0], re.DOTALL)
     script = "".join(blocks).replace("\\\n", "").replace("/scratch/dask", str(tmp_path / "scratch"))
     script = re.sub(r"(?m)^(pip|scp|ssh) .*$", "", re.sub("HEAD_IP|OWN_IP", "127.0.0.2", script))

@@ -1,4 +1,4 @@
-"""Every operator that computes has FLOPs, by the formulas of docs/learning.md."""
+"""Every operator that computes has FLOPs, by the formulas of docs/reference/learning.md."""
 
 import math
 

@@ -57,12 +57,12 @@ def test_demo_runs_the_full_fleet_on_synthetic_calls(repository_directory):
 
 
 def test_key_reference_is_current(repository_directory):
-    page = (repository_directory / "docs/scenario.md").read_text(encoding="utf-8")
-    assert page == update_reference(page), "docs/scenario.md is outdated; run `make docs`"
+    page = (repository_directory / "docs/reference/scenario.md").read_text(encoding="utf-8")
+    assert page == update_reference(page), "docs/reference/scenario.md is outdated; run `make docs`"
 
 
 def test_documented_sweep_is_valid(repository_directory, write_file):
-    page = (repository_directory / "docs/scenario.md").read_text(encoding="utf-8")
+    page = (repository_directory / "docs/reference/scenario.md").read_text(encoding="utf-8")
     scenario_text, sweep_text = re.findall(r"```toml\n(.*?)```", page, re.DOTALL)
     write_file("field.toml")
     assert load_scenario(write_file("job.toml", scenario_text)).seed == 2

@@ -111,7 +111,7 @@ def check_replica_set(world: World) -> None:
     )
     raise InfeasibleError(
         f"no {REPLICA_COUNT} satellites can reach each other over crosslinks at the start, so no "
-        f"round can be replicated; {remedy}, or add ground stations (docs/ground.md)"
+        f"round can be replicated; {remedy}, or add ground stations (docs/reference/ground.md)"
     )
 
 

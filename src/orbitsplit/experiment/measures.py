@@ -1,4 +1,4 @@
-"""The measures that papers report, computed from a run directory. See docs/reports.md."""
+"""The measures that papers report, computed from a run directory. See docs/reference/reports.md."""
 
 import itertools
 from array import array

@@ -1,4 +1,4 @@
-"""A sweep's `results.csv`: a row per job. docs/reports.md defines its columns."""
+"""A sweep's `results.csv`: a row per job. docs/reference/reports.md defines its columns."""
 
 import time
 from collections.abc import Mapping, Sequence

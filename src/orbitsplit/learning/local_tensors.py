@@ -1,4 +1,4 @@
-"""The tensors of `model.local`, which each relay trains for itself (docs/regions.md).
+"""The tensors of `model.local`, which each relay trains for itself (docs/reference/regions.md).
 
 Versions hold their initial values, as they do for frozen tensors. A relay's own values follow the
 state of the user's algorithm in its relay state, so they are stored and promoted with that.

@@ -1,4 +1,4 @@
-"""The metrics of a model's outputs. docs/detection.md defines them."""
+"""The metrics of a model's outputs. docs/reference/detection.md defines them."""
 
 import math
 from collections.abc import Sequence

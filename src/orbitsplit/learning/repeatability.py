@@ -91,5 +91,5 @@ def describe_changed_result(factory_key: str, computation: str) -> JobError:
     return JobError(
         f"{factory_key}: {computation} gave two results, at the job's start and now. The code "
         "must not depend on the wall time, or on a file or an installed package's state that "
-        "changes; count steps or versions instead (docs/extending.md)"
+        "changes; count steps or versions instead (docs/reference/extending.md)"
     )

@@ -1,4 +1,4 @@
-"""A run's record of when each sensor gets each clip (docs/run-directory.md)."""
+"""A run's record of when each sensor gets each clip (docs/reference/run-directory.md)."""
 
 from pathlib import Path
 from typing import Any, NamedTuple

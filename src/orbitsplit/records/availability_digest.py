@@ -17,7 +17,7 @@ AVAILABILITY_DIGEST_KEY = "availability_sha256"
 
 
 def compute_availability_digest(rows: Iterable[SensorAvailability]) -> str:
-    """docs/run-directory.md defines the hashed bytes."""
+    """docs/reference/run-directory.md defines the hashed bytes."""
     digest = hashlib.sha256()
     for row in rows:
         numbers = array("q", (row.time_us, row.end_us, len(row.relays)))

@@ -1,4 +1,4 @@
-"""Tells which part of a run an earlier release computed, and how (docs/earlier-formats.md)."""
+"""Tells which part of a run an earlier release computed, and how (docs/reference/earlier-formats.md)."""
 
 import sys
 from collections.abc import Mapping

@@ -1,4 +1,4 @@
-"""The names of the files and directories of a run and of a sweep (docs/run-directory.md)."""
+"""The names of the files and directories of a run and of a sweep (docs/reference/run-directory.md)."""
 
 from pathlib import Path
 from typing import TypeVar

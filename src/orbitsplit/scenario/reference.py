@@ -1,4 +1,4 @@
-"""Generates the key reference of docs/scenario.md from the schema; `make docs` runs it."""
+"""Generates the key reference of docs/reference/scenario.md from the schema; `make docs` runs it."""
 
 import sys
 from collections.abc import Iterator

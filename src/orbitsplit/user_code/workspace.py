@@ -1,4 +1,4 @@
-"""A writable copy of a snapshot, in which the factories' code runs (docs/extending.md#your-files).
+"""A writable copy of a snapshot, in which the factories' code runs (docs/reference/extending.md#your-files).
 
 The launcher's file `/PATH` is at `ROOT/PATH`, so all relative paths between the files still hold.
 """

@@ -1,6 +1,6 @@
 """The `adaptive` and `fedmuon` server steps of formats 1 to 4, which no job takes any more.
 
-Stored runs fix every operation and constant here. docs/earlier-formats.md lists the revisions.
+Stored runs fix every operation and constant here. docs/reference/earlier-formats.md lists the revisions.
 """
 
 import functools

@@ -1,4 +1,4 @@
-"""The sensors' bytes and energy, from their own history. docs/reports.md defines them."""
+"""The sensors' bytes and energy, from their own history. docs/reference/reports.md defines them."""
 
 from collections import Counter
 from collections.abc import Callable

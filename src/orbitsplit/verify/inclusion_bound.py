@@ -2,7 +2,7 @@
 
 The bound is `TURN_COUNT` turns and then `ATTEMPT_COUNT` attempts. A turn is the time for one
 transfer at an equal share of the satellites' budgets. An attempt is a fetch, a training and an
-upload and a commit, and lasts at least `count_attempt_versions` commits. docs/guarantees.md gives the reasons.
+upload and a commit, and lasts at least `count_attempt_versions` commits. docs/reference/guarantees.md gives the reasons.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The causes for which F1 accepts a late or failed handoff. docs/guarantees.md lists them."""
+"""The causes for which F1 accepts a late or failed handoff. docs/reference/guarantees.md lists them."""
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, SECOND_US

@@ -14,7 +14,7 @@ from orbitsplit.verify.work import find_cost_end_us
 def compute_quantities(
     records: RunRecords, link_byte_counts: Mapping[str, float]
 ) -> dict[str, Any]:
-    """Return a job's columns of results.csv. docs/reports.md defines them."""
+    """Return a job's columns of results.csv. docs/reference/reports.md defines them."""
     traffic = records.work.traffic
     quantities: dict[str, Any] = {
         f"{tier}_byte_count": round(count)

@@ -1,1 +1,1 @@
-"""`sweep --join`: equal commands share one output directory (docs/joining.md)."""
+"""`sweep --join`: equal commands share one output directory (docs/reference/joining.md)."""

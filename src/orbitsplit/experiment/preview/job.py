@@ -60,7 +60,7 @@ def preview_scenario(
     simulated_s: float | None = None,
     cache_directory: Path | None = None,
 ) -> dict[str, Any]:
-    """Return the JSON values of `orbitsplit plan --json`. docs/reports.md describes them."""
+    """Return the JSON values of `orbitsplit plan --json`. docs/reference/reports.md describes them."""
     machine = machine or measure_machine()
     # Only a simulation reads the plan's hours more than once, and so gains from a cache.
     world = build_world(scenario, cache_directory if simulated_s else None)

@@ -1,4 +1,4 @@
-"""Each region's recall and accuracy on its own species (docs/regions.md)."""
+"""Each region's recall and accuracy on its own species (docs/reference/regions.md)."""
 
 import math
 import statistics

@@ -1,4 +1,4 @@
-"""The arithmetic of a model's half, as docs/learning.md defines it. It does not import PyTorch."""
+"""The arithmetic of a model's half, as docs/reference/learning.md defines it. It does not import PyTorch."""
 
 from typing import NamedTuple
 

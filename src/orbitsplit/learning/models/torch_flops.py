@@ -1,6 +1,6 @@
 """Counts the floating-point operations of the operators that PyTorch executes.
 
-docs/learning.md lists the formulas. `architecture.count_builtin_flops` applies the same ones.
+docs/reference/learning.md lists the formulas. `architecture.count_builtin_flops` applies the same ones.
 """
 
 import contextlib

@@ -1,1 +1,1 @@
-"""The user's algorithm and codecs, as docs/extending.md specifies them."""
+"""The user's algorithm and codecs, as docs/reference/extending.md specifies them."""

@@ -167,7 +167,7 @@ class PluginInstance:
                 "it in a codec's bytes, an algorithm's targets, relay state or broadcast, or a "
                 "strategy's state, or reset it whenever `context` is another object. If it caches "
                 "an nn.Module, create that in __init__, because its constructor draws random values"
-                f"{_ENCODER_HINT if name == 'encode_tensor' else ''} (docs/extending.md)"
+                f"{_ENCODER_HINT if name == 'encode_tensor' else ''} (docs/reference/extending.md)"
             )
         return result
 
@@ -268,7 +268,7 @@ class PluginInstance:
             if matches := difflib.get_close_matches(name, absent_names, 1, similarity):
                 raise InputError(
                     f"{self._description}: nothing calls its method {name}; rename it to "
-                    f"{matches[0]}, or to another method of docs/extending.md, or begin its name "
+                    f"{matches[0]}, or to another method of docs/reference/extending.md, or begin its name "
                     "with an underscore"
                 )
         self._check_generators()

@@ -1,4 +1,4 @@
-"""The Gaussian mechanism on a relay's change. docs/privacy.md states its guarantee."""
+"""The Gaussian mechanism on a relay's change. docs/reference/privacy.md states its guarantee."""
 
 import hashlib
 import math
