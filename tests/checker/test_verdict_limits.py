@@ -53,7 +53,7 @@ def test_relay_has_no_cycle_while_the_log_shows_no_usable_sensor(import_module):
 def test_briefly_eligible_interval_is_found(import_module):
     """A cycle fits only from 1,000 s, in contacts that end at 1,012 s and begin at 2,908 s."""
     run = create_run([(1000, 1012), (2908, 2920)])
-    run.window_s, run.read_planned_passes_s = 640, lambda: [640]
+    run.window_s, run.read_planned_passes_s, run.is_onboard = 640, lambda: [640], False
     run.fleet_events["training_stopped"].append({"time_s": 4000})
     timeliness = import_module("timeliness")
     assert timeliness.Coverage(run).is_eligible(1000.5)

@@ -50,6 +50,8 @@ def create_frames(data):
 def test_a_message_measures_as_much_as_its_encoding(byte_count):
     for message in list_bodies(bytes(byte_count)):
         expected = len(msgspec.msgpack.encode(message)) + m.FRAME_OVERHEAD_BYTES
+        if isinstance(message, m.UploadPart | m.Submission):
+            expected -= 1  # A link carries the header's `entries` only for a partial sum.
         assert m.measure_message(message) == expected
 
 

@@ -136,12 +136,14 @@ def test_figures_and_errors_do_not_depend_on_forking(
 ):
     monkeypatch.setattr(threading, "active_count", lambda: thread_count)
     directory = copy_job(user_names["variants"][0])
-    (directory / "figures/map.pdf").mkdir(parents=True)
-    with pytest.raises(InputError, match=r"cannot write the report.*map\.pdf"):
-        write_report(directory)
+    write_report(directory)
     for name in FIGURE_NAMES:
         path = f"figures/{name}.png"
         assert (directory / path).read_bytes() == (job_report.parent / path).read_bytes()
+    (directory / "figures/map.pdf").unlink()
+    (directory / "figures/map.pdf").mkdir()
+    with pytest.raises(InputError, match=r"cannot write the report.*map\.pdf"):
+        write_report(directory)
 
 
 def test_other_directory_is_an_input_error(tmp_path):
