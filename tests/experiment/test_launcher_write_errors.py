@@ -50,7 +50,7 @@ def test_full_disk_of_the_launcher_is_not_the_loss_of_a_worker(tmp_path, monkeyp
     pytest.importorskip("distributed")
     from orbitsplit.experiment.cluster import remote_job, tasks
 
-    def call_function(worker, should_wait, *arguments):
+    def run_job(worker, attempt_id, should_wait, *arguments):
         attempt.progress.files = {"status.json": b"{}"}
         should_wait()
 
@@ -58,7 +58,7 @@ def test_full_disk_of_the_launcher_is_not_the_loss_of_a_worker(tmp_path, monkeyp
     task = Task(
         kind="job", directory=str(tmp_path), cache_directory=str(tmp_path), hang_timeout_s=1
     )
-    calls = SimpleNamespace(call_function=call_function, send_inputs=lambda *_: ())
+    calls = SimpleNamespace(run_job=run_job, send_inputs=lambda *_: ())
     attempt = remote_job.Attempt("worker")
     request = tasks.JobRequest(task, False, "session", "", None)
     job = remote_job.RemoteJob(request, calls, {attempt.progress.attempt_id: attempt}, None)
