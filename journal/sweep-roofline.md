@@ -61,6 +61,21 @@ With the interpreter's text in a huge page it was 133 to 153. That agrees with [
 
 The versions and link logs of eight lab jobs are unchanged.
 
+## Result
+
+15c6c52e and 1fc995ac, alternately on 32 vCPUs of Zen 3. The later commit also has new features, so no ratio is of these changes alone.
+The first run of 15c6c52e had the most steal time.
+
+| Wall s | 15c6c52e | 1fc995ac | Ratio of the medians | Target |
+|---|---|---|---|---|
+| `week.toml` to 4,800 s | 332, 310, 298 | 122, 112, 113 | 2.7 | 2.5, met |
+| `sweep.toml` | 68.3, 48.1, 50.3 | 61.4, 55.1, 51.0 | 0.91 | 1.25, missed |
+| With `--processes 1` | 75.7, 63.9, 62.7 | 49.4, 46.4, 45.0 | 1.38, or 1.08 against the former default | 1.6, missed |
+
+The week's earlier ratio, 2.4, is from another machine, and the changes above explain at most a few percent of the difference.
+In the two quieter pairs, `sweep.toml` took 123 and 116 us a clip of user time, against 109 and 115. With one process it took 107 and 103, against 96 and 95.
+So a clean job needs more CPU than in that release. Compressed logs and predicted rounds are the known additions; the difference was not bisected.
+
 ## No gain
 
 | Option | With | Without |
