@@ -9,7 +9,6 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.launcher import PathLike
 from orbitsplit.experiment.migration.settings import apply_kept_defaults
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.result_table import format_rows
@@ -98,7 +97,7 @@ def has_sweep_record(directory: Path) -> bool:
 
 
 def load_jobs(
-    sweep: Sweep | PathLike,
+    sweep: Sweep | str | os.PathLike[str],
     overrides: Overrides,
     directory: Path,
     record: SweepRecord,
