@@ -154,8 +154,7 @@ def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
 
 def has_wait_bound(run):
     admission = run.scenario["admission"]
-    has_plug_in = admission.get("factory") or run.scenario["round"].get("commit_factory")
-    return admission["policy"] == "longest_unserved" and not has_plug_in
+    return admission["policy"] == "longest_unserved" and not admission.get("factory")
 
 
 def check_inclusion_waits(run):

@@ -53,6 +53,23 @@ def test_slow_relay_is_included_although_rotations_are_frequent(tmp_path, rule):
     assert count_inclusions(run_job(scenario, 36 * WINDOW_S), 3) >= 2
 
 
+@pytest.mark.parametrize("has_deadline", [True, False])
+def test_slow_relay_is_included_although_a_plugin_commits_each_contribution(tmp_path, has_deadline):
+    (tmp_path / "rule.py").write_text(
+        "class Immediate:\n    def get_close_time(self, open_round):\n        return 0\n"
+    )
+    regions = create_regions(fast=3, slow=1)
+    regions[1]["sensor_kbit_s"] = 0.2
+    settings = {
+        "fleet.regions": regions,
+        "round.commit_factory": f"{tmp_path}/rule.py:Immediate",
+        "round.commit_deadline": has_deadline,
+        "round.max_staleness_versions": 2,
+    }
+    scenario = create_ring_scenario(tmp_path, relay_count=4, overrides=settings)
+    assert count_inclusions(run_job(scenario, 20 * WINDOW_S), 3) >= 2
+
+
 @pytest.mark.parametrize("period_s", [60, WINDOW_S])
 def test_idle_relays_gain_no_turn_from_rolled_back_disks(tmp_path, period_s):
     scenario = create_idle_scenario(tmp_path)

@@ -173,13 +173,32 @@ def test_exceeded_antenna_count_is_reported(tmp_path, monkeypatch, is_planted):
         create_trial(scenario, 600).run()
 
 
-def test_relay_that_is_always_stale_is_reported(tmp_path):
-    sensors = tmp_path / "sensors.csv"
+def create_stale_settings(directory):
+    """Every result of relay 0 is stale."""
+    sensors = directory / "sensors.csv"
     sensors.write_text("sensor,sensor_step_s\n0,100\n1,100\n2,100\n")
-    settings = {
+    return {
         "sensors.path": str(sensors),
         "round.max_staleness_versions": 0,
         "round.step_timeout_s": 200,
     }
+
+
+@pytest.mark.parametrize("has_plugin", [False, True])
+def test_relay_that_is_always_stale_is_reported(tmp_path, has_plugin):
+    settings = create_stale_settings(tmp_path)
+    if has_plugin:
+        (tmp_path / "rule.py").write_text(
+            "class Immediate:\n    def get_close_time(self, open_round):\n        return 0\n"
+        )
+        settings["round.commit_factory"] = f"{tmp_path}/rule.py:Immediate"
     with pytest.raises(ViolationError, match="F2: relay-0 had contact, but was in no version"):
         run_trial(tmp_path, settings, "ring")
+
+
+def test_relay_in_no_version_leaves_f2_partial_if_its_bound_outlasts_the_job(tmp_path):
+    scenario = create_ground_scenario(tmp_path, "ring", create_stale_settings(tmp_path))
+    create_trial(scenario, 8 * WINDOW_S).run(tmp_path / "run")
+    check = verify_run(tmp_path / "run").get_check("F2")
+    assert check.result == "partial"
+    assert "relay-0" in check.omissions[0]

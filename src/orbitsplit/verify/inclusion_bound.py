@@ -30,12 +30,7 @@ SAMPLES_PER_PASS_WINDOW = 16
 
 
 def has_inclusion_bound(scenario: Scenario) -> bool:
-    """Return whether the admission policy is the default one. Any other may starve a relay.
-
-    So may the user's commit rule, which honours no reservation.
-    """
-    if scenario.round.commit_factory:
-        return False
+    """Return whether the admission policy is the default one. Any other may starve a relay."""
     return scenario.admission.policy == "longest_unserved" and not scenario.admission.factory
 
 

@@ -69,7 +69,7 @@ def check_inclusion_waits(records: RunRecords, check: Check) -> None:
         if has_inclusion_bound(phase):
             _WaitChecker(records, contacts, phase).check_period(period, check)
         else:
-            check.notes.append("no wait has a bound under this admission policy or commit rule")
+            check.notes.append("no wait has a bound under this admission policy")
 
 
 def iterate_wait_edges_us(records: RunRecords, period: Interval) -> Iterator[IntArray]:

@@ -1,8 +1,8 @@
 """The user's commit rule: what it is shown, and the time that it returns.
 
-It only chooses when an open round closes. The ledger still decides every contribution, and the
-schedule still closes the round for P4, so no return value can break a promise. Its argument is a
-function of the record, the plan and the clock, so a new aggregator asks it again.
+It only chooses when an open round closes. The ledger still decides every contribution, the schedule
+still closes the round for P4, and a reservation still delays it for F2. Its argument is a function of
+the record, the plan and the clock, so a new aggregator asks it again.
 """
 
 from dataclasses import dataclass, field

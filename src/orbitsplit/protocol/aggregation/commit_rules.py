@@ -5,7 +5,7 @@ that P4 allows. A submission that the open round cannot take is queued for the n
 is not in the record: nothing in it is acknowledged, so its gateway repeats it to a new aggregator.
 
 Under `buffer`, a round keeps a slot for each reservation that is due (`reservations.py`), and gives
-it to the queue one tick before its scheduled close.
+it to the queue one tick before its scheduled close. The user's rule closes no such round earlier.
 
 With `round.commit_deadline = false`, the schedule closes a round only in the drain, or when every
 relay has trained on the latest version and refusals have left the round incomplete.
@@ -73,7 +73,8 @@ class CommitRule:
             close_s = environment.policies.commit_rule.get_priority(self._describe_round())
             self._chosen_close_us = to_microseconds(min(max(close_s, 0), to_seconds(NEVER_US)))
             self._chosen_for = state
-        return min(self._chosen_close_us, NEVER_US)
+        due = ledger.reservations.list_due(state[0], self._context.now_us, environment.timing)
+        return min(max(self._chosen_close_us, self._get_timeout_us() if due else 0), NEVER_US)
 
     def _describe_round(self) -> OpenRound:
         environment, now_us, ledger = self._context.environment, self._context.now_us, self._ledger

@@ -28,10 +28,14 @@ class CarriedInclusion:
         self._commits_us = np.array([*sorted(records.commit_times_us.values()), np.inf])
 
     def check_waits(self, check: Check) -> None:
-        records, fractions = self._records, [0.0]
+        records, fractions, unjudged_relays = self._records, [0.0], list[int]()
         if not all(map(has_inclusion_bound, records.scenario.list_phases())):
-            check.notes.append("no wait has a bound under this admission policy or commit rule")
+            check.notes.append("no wait has a bound under this admission policy")
             return
+        relays = range(records.node_table.relay_count)
+        absent_relays = set(filter(records.availability.has_opportunity, relays)).difference(
+            relay for relay, _, _ in records.iterate_inclusions(records.latest_version)
+        )
         for relay, edges_us in enumerate(iterate_wait_edges_us(records, (0, records.stop_us))):
             sensors = records.availability.select_relay(relay, assumes_sensors=False)
             starts_us, ends_us = edges_us[:-1].astype(np.float64), edges_us[1:]
@@ -46,7 +50,14 @@ class CarriedInclusion:
                         describe_wait(relay, start_us, end_us, int(deadlines_us[index])),
                         records.interruptions.has_relay_gap(relay, start_us, end_us),
                     )
+            if relay in absent_relays and (ends_us <= deadlines_us).all():
+                unjudged_relays.append(relay)
             fractions.append(((ends_us - starts_us) / (deadlines_us - starts_us)).max(initial=0))
+        if unjudged_relays:
+            check.omissions.append(
+                f"the inclusion of {len(unjudged_relays):,} relays that are in no version, such as "
+                f"relay-{unjudged_relays[0]}, because training stopped before their bound"
+            )
         check.notes.append(f"waits for inclusion used at most {max(fractions):.0%} of their bound")
         check.measures["max_bound_fraction"] = float(max(fractions))
 
