@@ -55,12 +55,12 @@ class Restarts:
         issued_s = arrival_s + self.run.info["round_duration_s"] + self.run.window_s
         return Bound(start_s, arrival_s, issued_s, self.routes.compute_download_s(relay, issued_s))
 
-    def list_bounds(self, relay, ready_s, end_s, is_refused):
+    def list_bounds(self, relay, ready_s, end_s, is_header):
         """Return the first bound and its restarts, until one holds or nothing starts it again."""
         bounds, used = [self.compute_bound(relay, ready_s)], set()
         while (bound := bounds[-1]).deadline_s < end_s:
             found = [
-                *self.iterate_route_disturbances(relay, ready_s, bound, is_refused),
+                *self.iterate_route_disturbances(relay, ready_s, bound, is_header),
                 *self.iterate_core_disturbances(ready_s, bound.deadline_s),
             ]
             found.sort(key=itemgetter(1), reverse=True)
@@ -103,9 +103,9 @@ class Restarts:
                     if peer == destination and a <= last_s + self.run.window_s / 16 and first_s < b:
                         yield cause, first_s
 
-    def iterate_route_disturbances(self, relay, ready_s, bound, is_refused):
+    def iterate_route_disturbances(self, relay, ready_s, bound, is_header):
         yield from self.iterate_fetch_disturbances(relay, ready_s, bound.deadline_s)
-        for node, first_s, last_s in self.list_holders(relay, ready_s, bound, is_refused):
+        for node, first_s, last_s in self.list_holders(relay, ready_s, bound, is_header):
             for fault in self.faults:
                 is_lost = fault["kind"] == "crash" and node in fault["nodes"]
                 if is_lost and first_s <= fault["time_s"] <= last_s:
@@ -132,15 +132,15 @@ class Restarts:
                     if a <= planned_s and bound.issued_s < b:
                         yield cause, bound.arrival_s
 
-    def list_holders(self, relay, ready_s, bound, is_refused):
+    def list_holders(self, relay, ready_s, bound, is_header):
         """Return each node that may have held the payload, and from when until when."""
         end_s, margin_s = bound.deadline_s, self.run.window_s / 16
         uploads = [row for row in self.transfers["upload"] if ready_s <= row[3] and row[2] <= end_s]
         sent_s = [
             row[3] + margin_s for row in uploads if row[0] == relay and bound.start_s <= row[3]
         ]
-        holders = {(relay, ready_s, end_s if is_refused else max(sent_s, default=end_s))}
-        for peer, spans in self.plan.links[relay].items() if is_refused else ():
+        holders = {(relay, ready_s, end_s if is_header else max(sent_s, default=end_s))}
+        for peer, spans in self.plan.links[relay].items() if is_header else ():
             holders |= {
                 (peer, max(a, ready_s), end_s) for a, b, *_ in spans if ready_s < b and a <= end_s
             }
@@ -150,7 +150,7 @@ class Restarts:
                 next((row for row in later if row[1]), None)  # It stores the upload.
                 empty_s = next((time_s for time_s, count in later if not count), math.inf)
                 empty_s = last_s if node.startswith("server") else empty_s
-                until_s = end_s if is_refused else min(empty_s + margin_s, end_s)
+                until_s = end_s if is_header else min(empty_s + margin_s, end_s)
                 if not any(
                     name == node and a <= first_s and until_s <= b for name, a, b in holders
                 ):

@@ -30,7 +30,7 @@ class Wait(NamedTuple):
     base_version: int
     ready_s: float
     end_s: float  # of the wait for the outcome and for a later version
-    is_refused: bool
+    is_header: bool
     free_s: float  # when it has both
     adopted_s: float
 
@@ -80,8 +80,12 @@ class Fleet:
         adopted_s = min((r["time_s"] for r in rows if r["version"] >= version), default=math.inf)
         needed_s = min(adopted_s, self.stop_s) if version in self.commit_times_s else 0
         end_s = min(max(outcome["time_s"], needed_s), self.run.summary["simulated_time_s"])
-        is_refused, free_s = "reason" in outcome, max(outcome["time_s"], adopted_s)
-        return Wait(result["base_version"], result["time_s"], end_s, is_refused, free_s, adopted_s)
+        is_header, free_s = "reason" in outcome, max(outcome["time_s"], adopted_s)
+        if outcome.get("reason") == "stale":  # Only a restarted relay sends its header alone.
+            restarts = self.list_own_faults(result["client"], ["crash"])
+            restarts += self.run.fleet_events["cold_started"]
+            is_header = any(row["time_s"] <= outcome["time_s"] for row in restarts)
+        return Wait(result["base_version"], result["time_s"], end_s, is_header, free_s, adopted_s)
 
     def compute_write_s(self):
         """Return a quorum write across the widest group of the core's nodes at the start."""
@@ -125,7 +129,7 @@ class Fleet:
                 bound = restarts.compute_bound(relay, wait.ready_s)
                 bound = bound._replace(deadline_s=min(bound.deadline_s, end_s))
                 if any(
-                    restarts.iterate_route_disturbances(relay, wait.ready_s, bound, wait.is_refused)
+                    restarts.iterate_route_disturbances(relay, wait.ready_s, bound, wait.is_header)
                 ):
                     return False
         return True
@@ -201,7 +205,7 @@ def check_outcomes(run):
             run.counts["waits"] += 1
             if wait.end_s - wait.ready_s > run.info["round_duration_s"] + run.window_s:
                 *_, bound = fleet.restarts.list_bounds(
-                    relay, wait.ready_s, wait.end_s, wait.is_refused
+                    relay, wait.ready_s, wait.end_s, wait.is_header
                 )
                 if bound.deadline_s < wait.end_s:
                     yield (
@@ -272,7 +276,7 @@ def check_inclusion_waits(run):
             for wait in fleet.waits[relay]:
                 if wait.ready_s < end_s and start_s < wait.end_s:
                     bounds = fleet.restarts.list_bounds(
-                        relay, wait.ready_s, wait.end_s, wait.is_refused
+                        relay, wait.ready_s, wait.end_s, wait.is_header
                     )
                     added_s += [bound.start_s for bound in bounds[:-1]]
             time_s, count = start_s, 0

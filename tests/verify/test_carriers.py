@@ -202,3 +202,21 @@ def test_relay_in_no_version_leaves_f2_partial_if_its_bound_outlasts_the_job(tmp
     check = verify_run(tmp_path / "run").get_check("F2")
     assert check.result == "partial"
     assert "relay-0" in check.omissions[0]
+
+
+def test_crash_of_a_satellite_without_the_payload_excuses_no_late_stale_refusal(
+    tmp_path, monkeypatch
+):
+    """The result of 213 s is due at 535 s. Satellite 2 has set over the relays at 360 s."""
+    receive_status = CarriedRelay._receive_status
+
+    def drop_status(relay, *arguments):
+        if relay._relay or not 100 * SECOND_US < relay._context.now_us < 590 * SECOND_US:
+            receive_status(relay, *arguments)
+
+    monkeypatch.setattr(CarriedRelay, "_receive_status", drop_status)
+    settings = create_stale_settings(tmp_path) | create_fault(
+        "crash", "satellite-2", 450, duration_s=1
+    )
+    with pytest.raises(ViolationError, match=r"rule 5: relay-0\.v0 was ready at 213 s"):
+        run_trial(tmp_path, settings, "ring")

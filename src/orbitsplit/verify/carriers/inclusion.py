@@ -86,7 +86,7 @@ class CarriedInclusion:
             for wait in self._waits.get(relay, ())
             if wait.ready_us < end_us and start_us < (last_us := find_wait_end_us(records, wait))
             for attempt in self._attempts.list_attempts(
-                relay, wait.ready_us, last_us, wait.is_rejected
+                relay, wait.ready_us, last_us, wait.is_header
             )[:-1]
         ] + [
             fault.time_us

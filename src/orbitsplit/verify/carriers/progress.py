@@ -187,7 +187,7 @@ class CarriedProgress:
         """Return whether a disturbance struck the relay's fetch, or work that it had outstanding."""
         attempts, disturbances = self._attempts, self._attempts.disturbances
         return bool(disturbances.list_download_disturbances(relay, start_us, end_us)) or any(
-            disturbances.list_route_disturbances(attempt, wait.is_rejected)
+            disturbances.list_route_disturbances(attempt, wait.is_header)
             for wait in self._waits.get(relay, ())
             if wait.ready_us <= end_us and start_us <= find_wait_end_us(self._records, wait)
             for attempt in [attempts.create_attempt(relay, wait.ready_us).end_at(end_us)]

@@ -31,7 +31,7 @@ def check_outcomes(
         *_, deadlines_us = attempts.compute_times_us(relay, ready_us)
         for index in np.flatnonzero(deadlines_us < ends_us).tolist():
             wait, end_us = own[index], ends_us[index]
-            *earlier, last = attempts.list_attempts(relay, wait.ready_us, end_us, wait.is_rejected)
+            *earlier, last = attempts.list_attempts(relay, wait.ready_us, end_us, wait.is_header)
             deadline_us = deadlines_us[index] = last.deadline_us
             restart_count += bool(earlier)
             if deadline_us < end_us:

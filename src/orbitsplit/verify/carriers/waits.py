@@ -25,7 +25,7 @@ class Wait(NamedTuple):
     base_version: int
     ready_us: int
     outcome_us: int
-    is_rejected: bool  # so the core may have needed only its header
+    is_header: bool  # The core may have needed only its header.
     next_version: int  # the lowest that the relay can train on next
     adopted_us: int  # that version or a later one
     next_result_us: int
@@ -62,8 +62,8 @@ class RelayTimes:
             adopted_us, ends_us = np.append(adopted_us, NEVER_US), np.append(ends_us, NEVER_US)
             results = results[np.argsort(results[:, 1], kind="stable")]
             waits[relay] = [
-                Wait(base, ready_us, outcome_us, bool(is_rejected), version, *later_us)
-                for (base, ready_us, outcome_us, is_rejected, version), *later_us in zip(
+                Wait(base, ready_us, outcome_us, bool(is_header), version, *later_us)
+                for (base, ready_us, outcome_us, is_header, version), *later_us in zip(
                     results.tolist(),
                     adopted_us[np.searchsorted(versions, results[:, 4])].tolist(),
                     ends_us[np.searchsorted(ends_us, results[:, 1], "right")].tolist(),
@@ -93,8 +93,12 @@ def _iterate_results(window: Window) -> Iterator[tuple[int, ...]]:
         if window.records.scenario.round.commit_rule == "all":
             next_version = getattr(first, "version", next_version)
         outcome_us = first.time_us if first else NEVER_US
-        is_rejected = not isinstance(first, events.ContributionAcknowledged | None)
-        yield row.relay, row.base_version, row.time_us, outcome_us, is_rejected, next_version
+        is_header = not isinstance(first, events.ContributionAcknowledged | None)
+        if isinstance(first, events.ContributionRefused) and first.reason == "stale":
+            # A status shows that, unless the relay has forgotten an outcome of a later base.
+            node = window.records.node_table.get_relay_node(row.relay)
+            is_header = window.records.faults.has_crashed(node, 0, first.time_us)
+        yield row.relay, row.base_version, row.time_us, outcome_us, is_header, next_version
 
 
 def _create_table(rows: list[tuple[int, ...]], column_count: int) -> IntArray:
