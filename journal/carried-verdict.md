@@ -66,6 +66,8 @@ In the other only `verify` found an eligible interval, which was not traced; it 
 
 ## What remains loose
 
-- Refused work counts every satellite that its relay saw as a holder, so a crash of any of them starts its bound again.
+- Work that is refused by its header counts every satellite that its relay saw as a holder, so a crash of any of them starts its bound again.
+  Stale work did too, which hid a planted delay of a refusal. A status implies that refusal, so it now counts only after a restart of its relay.
 - With buffers of 1 MB or slow station links, 200 relays' median wait uses 5 to 7% of its bound, and four attempts outlast a job of 11 hours.
+  F2 was `kept` for a relay in no version then, and for one without any route. It is now `partial`.
 - U and D lead to the real aggregator, so a satellite aggregator in a poor position lengthens them.

@@ -47,6 +47,6 @@ FedSpace's learned utility needs the training loss, which the aggregator does no
 ## Checks
 
 The examples are compared with plain PyTorch from version 0. Each satellite holds one clip many times, so that its batches do not depend on the sampler.
-The formulas of FedSat and FedSpace were written from memory of the papers, of which only the abstracts could be opened. One third-party FedSat subtracts the satellite's base instead of its previous local model, which does not unroll FedAvg.
+The formulas of FedSat and FedSpace were written from memory of the papers, of which only the abstracts could be opened. A third-party Chinese translation of the FedSat paper, found later, has the same update as its equation 7, and does not say what a satellite's first previous model is. FedSpace remains unchecked, and the manual says so. One third-party FedSat subtracts the satellite's base instead of its previous local model, which does not unroll FedAvg.
 
 90 random jobs, with each commit rule, with and without the deadline, on board or in regions, and with losses and faults of carriers and servers, all finished without a violation.

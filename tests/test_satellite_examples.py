@@ -1,4 +1,4 @@
-"""The examples in examples/satellites/, against each paper's formula in plain PyTorch."""
+"""The examples in examples/satellites/, against the manual's formulas in plain PyTorch."""
 
 import math
 

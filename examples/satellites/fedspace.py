@@ -1,8 +1,8 @@
 """A commit rule after FedSpace (So et al., 2022): a random search over schedules of commits.
 
 Frequent commits make contributions stale, and rare ones leave satellites idle. The search replays
-the planned passes under each candidate schedule, and takes the first commit of the best one. The
-paper learns its utility from training runs; `compute_utility` is a fixed formula in its place.
+the planned passes under each candidate schedule, and takes the first commit of the best one.
+Only that trade-off is known to be the paper's. The search and `compute_utility` are this example's.
 """
 
 import bisect

@@ -83,7 +83,10 @@ def test_p4_holds_on_a_random_geometry(seed, tmp_path):
     ],
 )
 def test_geometry_with_a_known_miss_commits_in_time(seed, tmp_path):
-    assert run_geometry(draw_overrides(seed), tmp_path) == KEPT
+    result = run_geometry(draw_overrides(seed), tmp_path)
+    if result["refusal"] or any(not problem.startswith("P4") for problem in result["problems"]):
+        pytest.fail(f"only a miss of P4 is known: {result}")
+    assert result == KEPT
 
 
 @pytest.mark.parametrize(("seed", "kbit_s"), [(54, 15.92), (158, 13.69)])

@@ -15,7 +15,7 @@ from tests.protocol.harness import (
     run_job,
 )
 from tests.seeded import contact_plans
-from tests.seeded.promises import select_rows
+from tests.seeded.promises import ViolationError, select_rows
 from tests.seeded.scenarios import FIRST_GROUND_SEED
 from tests.seeded.trial import Trial
 
@@ -295,6 +295,21 @@ def test_later_version_replaces_a_partial_one_if_it_fits_the_pass(world, rest_s,
 
 def test_buffers_of_one_payload_starve_no_relay():
     Trial(FIRST_GROUND_SEED + 1939).run()
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known miss of P4")
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(3647004026, id="upload_waits_for_a_buffer_of_one_payload"),
+        pytest.param(3797004019, id="outcome_with_such_buffers_and_failed_contacts"),
+        pytest.param(3297004006, id="delivery_with_failed_contacts"),
+        pytest.param(3797004052, id="delivery_on_lossy_links_with_lost_disks"),
+        pytest.param(3147004038, id="training_after_both_invited_sensors_moved"),
+    ],
+)
+def test_carriers_meet_every_deadline(seed):
+    Trial(seed).run()
 
 
 def test_statuses_leave_a_slow_link_to_the_version():
