@@ -74,7 +74,18 @@ The first run of 15c6c52e had the most steal time.
 
 The week's earlier ratio, 2.4, is from another machine, and the changes above explain at most a few percent of the difference.
 In the two quieter pairs, `sweep.toml` took 123 and 116 us a clip of user time, against 109 and 115. With one process it took 107 and 103, against 96 and 95.
-So a clean job needs more CPU than in that release. Compressed logs and predicted rounds are the known additions; the difference was not bisected.
+So a clean job needs more CPU than in that release. Both ran four lab jobs with `--processes 1` at once on the same four vCPUs, with sampled stacks. In one such pair:
+
+| CPU s | 15c6c52e | Now |
+|---|---|---|
+| Training | 45.8 | 45.4 |
+| Sockets: such jobs now share a pool of workers, and a result crosses two | 0.1 | 2.1 |
+| Compressing the logs, packing their steps, and decompressing them | 0 | 1.8 |
+| Starting rounds, with their prediction | 1.2 | 2.5 |
+| Hashes and disks | 5.4 | 3.6 |
+| All | 75.2 | 81.4 |
+
+The other 3 s are spread over dozens of files. So no single change returns the difference.
 
 ## No gain
 
