@@ -177,6 +177,16 @@ def test_memory_holds_a_bounded_number_of_blocks(build_world):
     assert len(plan.blocks._blocks) == RETAINED_BLOCK_COUNT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier hour's row has the end")
+def test_real_contacts_omit_a_crosslink_that_fails_at_a_full_hour(build_world):
+    plan, time_us = build_world({"links.contact_failure_fraction": 0.2})[2], 2 * BLOCK_US + 1
+    for row in list_contacts(plan, real=True):
+        if row.start_us <= time_us < row.end_us:
+            assert time_us < plan.get_real_end_us(
+                plan.get_contact(row.source, row.destination, time_us)
+            )
+
+
 def test_contact_failures_are_symmetric_and_seeded(build_world):
     overrides = {"links.contact_failure_fraction": 0.2, "links.contact_early_end_fraction": 0.5}
     plan, other_plan = (build_world(overrides | {"world_seed": 1, "seed": s})[2] for s in (1, 2))

@@ -303,7 +303,6 @@ def test_buffers_of_one_payload_starve_no_relay():
     [
         pytest.param(3647004026, id="upload_waits_for_a_buffer_of_one_payload"),
         pytest.param(3797004019, id="outcome_with_such_buffers_and_failed_contacts"),
-        pytest.param(3297004006, id="delivery_with_failed_contacts"),
         pytest.param(3797004052, id="delivery_on_lossy_links_with_lost_disks"),
         pytest.param(3147004038, id="training_after_both_invited_sensors_moved"),
     ],

@@ -5,6 +5,7 @@ import contextlib
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ground_scenario, create_trial
 from tests.seeded.promises import ViolationError
+from tests.seeded.trial import Trial
 
 from orbitsplit.contacts.stations import AntennaSchedule
 from orbitsplit.protocol.custody.buffer import Buffer
@@ -220,3 +221,8 @@ def test_crash_of_a_satellite_without_the_payload_excuses_no_late_stale_refusal(
     )
     with pytest.raises(ViolationError, match=r"rule 5: relay-0\.v0 was ready at 213 s"):
         run_trial(tmp_path, settings, "ring")
+
+
+@pytest.mark.parametrize("seed", [3297004006, 3147002006])
+def test_crosslink_that_fails_at_a_full_hour_is_no_route(seed):
+    Trial(seed).run(compares_checkers=True)
