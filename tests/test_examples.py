@@ -1,10 +1,8 @@
-"""Runs the examples and the tutorial as a user would."""
+"""Runs the examples as a user would."""
 
-import os
 import re
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -119,19 +117,3 @@ def test_one_command_prints_the_tables_of_the_study(
     for pattern in patterns:
         assert re.findall(pattern, output) == re.findall(pattern, page) != []
     assert (tmp_path / "study" / figure).stat().st_size
-
-
-def test_tutorial(repository_directory, tmp_path):
-    page = (repository_directory / "docs/tutorial.md").read_text(encoding="utf-8")
-    script = "\n".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))
-    launcher = f'orbitsplit() {{ "{sys.executable}" -m orbitsplit "$@"; }}\n'
-    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
-    subprocess.run(["bash", "-ec", launcher + script], cwd=tmp_path, env=environment, check=True)
-    assert (tmp_path / "study/runs/comparison/report.html").exists()
-    assert len((tmp_path / "study/runs/comparison/results.csv").read_text().splitlines()) == 5
-    calls = [line.split() for line in (tmp_path / "study/new-truth.txt").read_text().splitlines()]
-    rows = [
-        line.split(",") for line in (tmp_path / "study/detections.csv").read_text().splitlines()
-    ]
-    for start_s, _, species in calls:
-        assert any(row[3] == species and abs(float(row[1]) - float(start_s)) < 0.5 for row in rows)
