@@ -169,3 +169,10 @@ def test_central_job_counts_the_clips_of_a_full_round(run_tiny):
     clip_count = 6 * 2 * 3 * 4  # relays, steps, sensors and clips per batch
     assert [row["clip_count"] for row in run.metrics] == [0] + [clip_count] * 4
     assert run.summary["trained_clip_count"] == run.summary["final_clip_count"] == 4 * clip_count
+
+
+@pytest.mark.parametrize("local_names", [[], ["3"]])
+def test_outcome_has_the_local_recall_only_with_local_tensors(run_tiny, local_names):
+    summary = run_tiny({"model.local": local_names, "stop.max_versions": 1}).summary
+    phrase = f"own models {summary['final_local_macro_recall']:.3f}"
+    assert (phrase in describe_outcome(summary)) == bool(local_names)

@@ -99,6 +99,11 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome = "did not reach the target"
     if summary.get("reason") == "plateau":
         outcome += f"; stopped on a plateau at version {summary['version_count']}"
+    if (
+        summary.get("has_local_tensors")
+        and (recall := summary.get("final_local_macro_recall")) is not None
+    ):
+        outcome += f"; macro recall of the relays' own models {recall:.3f}"
     if (recall := summary.get("final_macro_recall")) is not None:
         outcome += f"; final macro recall {recall:.3f}"
     if (recall := summary.get("final_min_class_recall")) is not None:

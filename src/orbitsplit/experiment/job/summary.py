@@ -275,6 +275,7 @@ def summarize_job(
             for name, value in columns.items()
             if name.startswith(("local_", "region_"))
         },
+        **({"has_local_tensors": True} if world.learner.local_names else {}),
         "final_min_class_recall": float(np.nanmin(evaluation.recalls)) if evaluation else None,
         "class_names": list(world.dataset.class_names),
         "final_class_recalls": [
