@@ -1,0 +1,34 @@
+"""The first commit after a night in which every battery was empty."""
+
+import pytest
+
+import orbitsplit
+
+SETTINGS = {
+    "fleet.sensors_per_relay": 5,
+    "fleet.regions": [
+        {"name": "alps", "latitude_deg": 46.7, "longitude_deg": 10.1, "relay_count": 3}
+    ],
+    "constellation.start_utc": "2027-05-01T00:00:00Z",
+    "constellation.satellite_count": 40,
+    "constellation.plane_count": 5,
+    "constellation.altitude_km": 1200,
+    "links.crosslink_range_km": 7000,
+    "data.synthetic": {"class_count": 4, "train_clips_per_class": 20, "test_clips_per_class": 5},
+    "round.duration_s": 1800,
+    "energy": {"deplete_batteries": True, "battery_wh": 0.02, "idle_mw": 10, "solar_mw": 40},
+    "stop": {"target_macro_recall": 0, "max_time_s": 25200},
+}
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="rule 1 assumes each relay's fastest sensor"
+)
+
+
+@pytest.mark.parametrize("step_time_sigma", [0, pytest.param(0.3, marks=OPEN_BUG)])
+def test_first_commit_at_dawn_meets_its_deadline(tmp_path, step_time_sigma):
+    scenario = orbitsplit.load_scenario(
+        None, SETTINGS | {"sensors.step_time_sigma": step_time_sigma}
+    )
+    run = orbitsplit.run_job(scenario, tmp_path / "run", process_limit=1, report=False)
+    assert run.summary["max_commit_gap_s"] > 4 * 3600
+    assert run.verdict.passed, run.verdict.format_text()
