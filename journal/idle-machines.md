@@ -16,6 +16,8 @@ Each job has its own secret, so a port that another job's pool has reused admits
 bypassed until a pool has joined. In a sweep, the root trains however short its queue is, and a round gets a second copy a second later than otherwise, because no core is free.
 A machine serves up to three jobs, since one requests nothing while it uploads and commits. Those three values were chosen by that reasoning, and not tuned.
 
+The first version of `--join` listened on the machine's own address by default. That sent weights in the clear over a network that the user had not named, so it now takes `--host`.
+
 With `--join`, secrets and addresses pass through a file of each command with mode 0600, and one that another user owns is ignored. Jobs with the user's code get no pools there, because nothing would carry their artifacts back.
 
 ## Moves

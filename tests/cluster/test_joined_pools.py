@@ -125,17 +125,7 @@ def test_encryption_without_a_certificate_is_refused():
         access.read_configured_tls()
 
 
-@pytest.mark.parametrize(
-    ("addresses", "expected"),
-    [
-        (["127.0.0.1", "192.0.2.1"], "192.0.2.1"),
-        (["127.0.0.1", "192.0.2.1", "198.51.100.1"], "127.0.0.1"),
-    ],
-)
-def test_machine_named_on_loopback_uses_only_an_unambiguous_interface(
-    monkeypatch, addresses, expected
-):
-    assert "127.0.0.1" in access._list_interface_addresses()
-    monkeypatch.setattr(socket, "gethostname", lambda: "127.0.1.1")
-    monkeypatch.setattr(access, "_list_interface_addresses", lambda: addresses)
-    assert access.choose_listener_address(None) == expected
+def test_command_listens_on_another_address_only_if_it_is_given(monkeypatch):
+    monkeypatch.setattr(access, "_resolve_own_address", lambda host: "192.0.2.1")
+    assert access.choose_listener_address(None) == "127.0.0.1"
+    assert access.choose_listener_address("node") == "192.0.2.1"

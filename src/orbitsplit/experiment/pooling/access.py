@@ -1,33 +1,22 @@
 """Where the pools of a sweep without a Dask cluster listen, and with which certificates."""
 
-import contextlib
-import fcntl
 import importlib.util
 import ipaddress
 import socket
-import struct
 
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.tls import TlsSettings, convert_dask_security, create_context
 from orbitsplit.errors import InputError
 
 LOOPBACK_ADDRESS = "127.0.0.1"
-_SIOCGIFADDR = 0x8915
-_INTERFACE_REQUEST = struct.Struct("16s4x4s16x")  # `struct ifreq`: a name, and an IPv4 address
 
 
 def choose_listener_address(host: str | None) -> str:
-    """Return the address of `host`, or else of this machine's name or of its only interface."""
-    if host:
-        try:
-            return _resolve_own_address(host)
-        except (OSError, UnicodeError) as error:
-            raise InputError(f"--host {host} is no address of this machine: {error}") from error
-    with contextlib.suppress(OSError, UnicodeError):
-        if not is_loopback(address := _resolve_own_address(socket.gethostname())):
-            return address
-    addresses = [address for address in _list_interface_addresses() if not is_loopback(address)]
-    return addresses[0] if len(addresses) == 1 else LOOPBACK_ADDRESS
+    """Without `host`, no other machine can connect: the connections may lack TLS."""
+    try:
+        return _resolve_own_address(host) if host else LOOPBACK_ADDRESS
+    except (OSError, UnicodeError) as error:
+        raise InputError(f"--host {host} is no address of this machine: {error}") from error
 
 
 def is_loopback(address: str) -> bool:
@@ -63,15 +52,3 @@ def _resolve_own_address(host: str) -> str:
     if ipaddress.ip_address(address).is_unspecified:
         raise OSError("other machines cannot connect to it")
     return address
-
-
-def _list_interface_addresses() -> list[str]:
-    addresses = []
-    with socket.socket() as stream:
-        for _, name in socket.if_nameindex():
-            with contextlib.suppress(OSError):  # It has no IPv4 address.
-                reply = fcntl.ioctl(
-                    stream, _SIOCGIFADDR, _INTERFACE_REQUEST.pack(name.encode(), b"")
-                )
-                addresses.append(socket.inet_ntoa(_INTERFACE_REQUEST.unpack(reply)[1]))
-    return addresses
