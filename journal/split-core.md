@@ -53,4 +53,4 @@ The lab's fleet with light training, one run each. [The manual](../docs/referenc
 | Spire at 2,000 km | 40, 0 | 892 |
 | Spire at 1,000 km | Failed, 0 | 738 |
 
-The last job misses P4 142 times and F1 twice. Its group has no quorum for hours at a time, which is the likely cause. The misses were not traced one by one.
+The last job misses P4 142 times and F1 twice. The gaps in its quorum were the first guess. Most misses came from [the choice of replicas](bugs/passing-satellites-became-replicas.md).

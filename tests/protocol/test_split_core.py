@@ -5,13 +5,21 @@ import re
 
 import numpy as np
 import pytest
-from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
+from tests.protocol.harness import (
+    WINDOW_S,
+    create_context,
+    create_ring_scenario,
+    create_trial,
+    run_job,
+)
 from tests.seeded import contact_plans, split_scenarios
 from tests.seeded.promises import ViolationError, select_rows
 
 from orbitsplit import InputError
 from orbitsplit.contacts.core_schedule import LOOKAHEAD_STEP_COUNT, choose_group
 from orbitsplit.experiment.job_limits import check_new_job
+from orbitsplit.protocol.consensus.peers import PeerMonitor
+from orbitsplit.protocol.network import Network
 from orbitsplit.records import events
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
@@ -128,6 +136,16 @@ def test_jobs_with_full_buffers_survive_faults(tmp_path, fault):
     trial = run_job(create_split_scenario(tmp_path, "stations", settings), 4000)
     assert min(count_merges(trial)) >= 2
     assert trial.world.branch_counts["grant_waits_for_space"]
+
+
+def test_passing_satellite_replaces_no_silent_replica(tmp_path):
+    world = build_world(create_split_scenario(tmp_path, "crosslinks"))
+    context = create_context(world, 0, SECOND_US, {})
+    monitor = PeerMonitor(context, Network(context))
+    for satellite in range(3, 7):
+        monitor.suspect_satellite(satellite)
+    assert 11 in world.plan.find_component(0, SECOND_US)  # for the first window only
+    assert sorted(monitor.fill_domains([0], range(5), 5)) == [0, 1, 2]
 
 
 def test_schedule_depends_on_no_earlier_query_and_no_cache(tmp_path):

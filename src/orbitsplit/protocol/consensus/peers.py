@@ -173,7 +173,7 @@ class PeerMonitor:
 
         If possible, no three are in one chain either, where the loss of two cuts off the third.
         `preferred` satellites go first, and then the nearest that the plan connects now. The hosts
-        of a split core precede all others.
+        of a split core precede all others, which must also be connected W later.
         """
         chosen, plan = list(chosen), self._context.environment.plan
 
@@ -203,6 +203,9 @@ class PeerMonitor:
                 self._context.node,
             ]
             connected = plan.find_component(self._context.node, self._context.now_us)
+            if hosts:  # A satellite that only passes by would take its vote out of reach.
+                later_us = self._context.now_us + self._context.timing.pass_window_us
+                connected = connected & plan.find_component(self._context.node, later_us)
             others = [satellite for satellite in self._by_distance if satellite in connected]
             add_satellites(others, needs_free_domain=True)
             add_satellites([*preferred, *others], needs_free_domain=False)
