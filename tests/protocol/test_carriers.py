@@ -297,7 +297,11 @@ def test_buffers_of_one_payload_starve_no_relay():
     Trial(FIRST_GROUND_SEED + 1939).run()
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known miss of P4")
+def create_known_miss(seed, cause):
+    mark = pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known miss")
+    return pytest.param(seed, id=cause, marks=mark)
+
+
 @pytest.mark.parametrize(
     "seed",
     [
@@ -305,6 +309,15 @@ def test_buffers_of_one_payload_starve_no_relay():
         pytest.param(3797004019, id="outcome_with_such_buffers_and_failed_contacts"),
         pytest.param(3797004052, id="delivery_on_lossy_links_with_lost_disks"),
         pytest.param(3147004038, id="training_after_both_invited_sensors_moved"),
+        pytest.param(3148000041, id="carrier_restarts_with_a_query"),
+        pytest.param(3297002039, id="two_queries_are_lost"),
+        pytest.param(3147002001, id="status_precedes_its_version_at_the_staleness_limit"),
+        create_known_miss(3647002008, "previous_download_fills_the_pass"),
+        create_known_miss(3048001114, "moved_sensors_wait_for_a_slow_download"),
+        create_known_miss(3047000039, "relays_share_a_downlink_of_one_kilobit"),
+        create_known_miss(3399000032, "outage_ends_just_before_the_deadline"),
+        create_known_miss(3147002020, "later_carrier_has_a_full_buffer"),
+        create_known_miss(3149000014, "staleness_limit_below_the_cycle"),
     ],
 )
 def test_carriers_meet_every_deadline(seed):

@@ -1,7 +1,7 @@
 """The bundles that a carrier stores, in memory and on its disk, and the space that it has booked.
 
-A full buffer accepts nothing more, and evicts nothing. A bundle leaves it when the next carrier
-has stored it, or when a status shows that the core has no use for it.
+A bundle leaves the buffer when the next carrier has stored it, or when a status shows that the core
+has no use for it. A full buffer evicts only bundles that its carrier has submitted to the core.
 """
 
 import msgspec
@@ -43,6 +43,7 @@ class Buffer:
         self._bookings: dict[int, tuple[int, int]] = {}  # by relay: the bytes, and their expiry
         self._reader: StatusReader | None = None
         self._summable_keys: set[BundleKey] = set()  # that it has had, until a status decides them
+        self._eviction_times_us: dict[BundleKey, int] = {}  # of the submitted bundles
         for key in sorted(context.device.list_keys()) if context.now_us else ():
             if not key.startswith(BUNDLE_KEY_PREFIX):
                 continue
@@ -80,10 +81,18 @@ class Buffer:
         return True
 
     def make_space(self, relay: int, byte_count: int) -> bool:
-        """Return `has_space`, after any partial sums that it needs."""
+        """Return `has_space`, after any partial sums and evictions that it needs."""
         if not self.has_space(relay, byte_count):
             self.sum_bundles()
+        for key, eviction_us in list(self._eviction_times_us.items()):
+            if eviction_us <= self._context.now_us and not self.has_space(relay, byte_count):
+                self._context.count_branch("submitted_bundle_evicted")
+                self.remove_bundle(key)
         return self.has_space(relay, byte_count)
+
+    def allow_eviction(self, key: BundleKey, eviction_us: int) -> None:
+        """From `eviction_us` on, the core has the bundle of `key`, which is only a spare copy."""
+        self._eviction_times_us.setdefault(key, eviction_us)
 
     def sum_bundles(self) -> None:
         """Replace summable bundles by their sums, in one transaction."""
@@ -112,6 +121,7 @@ class Buffer:
     def remove_bundle(self, key: BundleKey) -> None:
         if bundle := self.bundles.pop(key, None):
             self.byte_count -= len(bundle.data)
+            self._eviction_times_us.pop(key, None)
             self._context.delete_value(_format_key(key))
 
     def apply_status(self, reader: StatusReader) -> None:

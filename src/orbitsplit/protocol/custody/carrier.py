@@ -116,6 +116,8 @@ class SatelliteCarrier(ForwardingCarrier):
         self._gateway = CarrierGateway(
             context, self._buffer, self._distributor, self._forwarder, self._schedule_forwarding
         )
+        if context.now_us:
+            context.set_timer(self._gateway.announce_restart, context.now_us)
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
         if self._context.environment.node_table.is_relay(sender):

@@ -43,6 +43,13 @@ class CarrierGateway:
         self._loss_counts: dict[int, int] = {}  # by node
         self._first_uploads: dict[int, m.ContributionHeader] = {}  # by node, that it has granted
 
+    def announce_restart(self) -> None:
+        """Tell each relay in view to repeat its query."""
+        context, environment = self._context, self._context.environment
+        for relay in range(environment.relays.count):
+            if self._has_downlink(node := environment.node_table.get_relay_node(relay)):
+                context.send(node, m.StatusQuery(None, 0, 0))
+
     def handle_message(self, node: int, message: m.LinkMessage) -> None:
         self._loss_counts.pop(node, None)
         match message:

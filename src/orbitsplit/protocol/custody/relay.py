@@ -26,6 +26,8 @@ class CarriedRelay(Relay):
     def __init__(self, context: NodeContext, is_provisioned: bool) -> None:
         super().__init__(context, is_provisioned)
         self._backoff: Backoff[int] = Backoff(context, context.timing.poll_us)  # of the carriers
+        # By carrier, the first loss since its last reply. It is repeated without a backoff.
+        self._loss_times_us: dict[int, int] = {}
         self._handover: Handover | None = None
         self._is_work_new = is_provisioned  # An earlier incarnation may have uploaded on its base.
         self._oldest_nonce_us = NEVER_US  # unanswered; later ones need a status no sooner
@@ -43,10 +45,15 @@ class CarriedRelay(Relay):
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:
         self._backoff.record_reply(sender)
+        self._loss_times_us.pop(sender, None)
         handover = self._get_handover()
         match message:
             case m.StatusReply():
                 self._receive_status(sender, message)
+            case m.StatusQuery():  # The carrier has restarted, and has lost every request.
+                self._queries.pop(sender, None)
+                if sender == self._source:
+                    self._download_timeout_us = 0
             case m.VersionPart():
                 timeout_us = self._context.now_us + 2 * self._context.timing.tick_us
                 self._download_timeout_us = timeout_us if sender == self._source else 0
@@ -67,7 +74,10 @@ class CarriedRelay(Relay):
         context = self._context
         if isinstance(message, m.CancelRequest):
             return
-        if self._plan.get_contact(context.node, destination, context.now_us):
+        is_first_loss = (
+            self._loss_times_us.setdefault(destination, context.now_us) == context.now_us
+        )
+        if self._plan.get_contact(context.node, destination, context.now_us) and not is_first_loss:
             self._backoff.record_timeout(destination)
         if isinstance(message, m.StatusQuery):
             self._queries.pop(destination, None)
@@ -125,7 +135,11 @@ class CarriedRelay(Relay):
         if reply.confirmed_us >= self._oldest_nonce_us:
             self._oldest_nonce_us, self._nonce_us = NEVER_US, reply.confirmed_us
             answer = (reply.confirmed_us, reply.latest_version, reply.recorded_base_version)
+            held = None if self._is_busy() else self._held
             super().handle_message(satellite, m.BootReply(self._relay, *answer))
+            if held and not (self._held or self._is_busy()):
+                # The later version may be a pass away. Until then, `held` keeps its confirmation.
+                self._held = held
         handover = self._get_handover()
         if handover is None or self._confirmed_us is None:
             return
@@ -139,7 +153,9 @@ class CarriedRelay(Relay):
             upload.announce_contribution(satellite)
             # A prefetched version serves, unless a later one arrives within W/2.
             # On board, the status has come over the link that is now carrying its version.
-            self._offered_version = reply.latest_version if self._plan.is_onboard else reply.version
+            # Work on `oldest_base` would be stale after one more commit.
+            is_awaited = self._plan.is_onboard or reply.version <= oldest_base
+            self._offered_version = reply.latest_version if is_awaited else reply.version
             self._retraining_us = context.now_us + self._plan.pass_window_us // 2
             self._is_work_new = True
             self._receive_outcome(upload, m.OutcomeReply(outcome, 0, 0))
@@ -290,7 +306,7 @@ class CarriedRelay(Relay):
         sent, expiry_us = self._queries.get(satellite, (None, 0))
         if query != sent and query != m.StatusQuery(None, NEVER_US, NEVER_US):
             context.send(satellite, query)
-            # A carrier that restarts has lost the query.
+            # A carrier that restarts has lost the query, and its notice can be lost too.
             expiry_us = min(round_up(now_us + self._plan.pass_window_us, step_us), uplink.end_us)
             self._queries[satellite] = (query, expiry_us)
         return expiry_us if now_us < expiry_us < uplink.end_us else NEVER_US

@@ -64,7 +64,7 @@ class Sink:
     def submit_bundles(self) -> None:
         """Submit each new bundle, and each that a status from W/4 after its submission lacks."""
         context, reader, previous = self._context, self._distributor.reader, self._submissions
-        if self._buffer.bundles and not self._reaches_core():
+        if self._buffer.bundles and not self._reaches_core(context.now_us):
             routes = context.environment.get_routes()
             arrival_us = routes.get_arrival_us(context.node, context.now_us + 1)
             context.set_timer(self.submit_bundles, min(arrival_us, context.now_us + routes.span_us))
@@ -75,6 +75,7 @@ class Sink:
         if not context.environment.node_table.has_ground_core:  # Terrestrial links need no sums.
             self._buffer.sum_bundles()
         self._submissions = {}
+        delivery_us = context.now_us + max(context.timing.tick_us, context.timing.write_us)
         for key, bundle in list(self._buffer.bundles.items()):
             count, submitted_us = self._submissions[key] = previous.get(key, (0, 0))
             if count and submitted_us > overdue_us:
@@ -84,15 +85,17 @@ class Sink:
                 continue
             self._submissions[key] = (count + 1, context.now_us)
             self._buffer.record_copy(bundle)
+            if self._reaches_core(delivery_us):  # The outcome may await another part or round.
+                self._buffer.allow_eviction(key, delivery_us)
             if bundle.data:
                 self._submitter.submit_part(m.UploadPart(bundle.header, bundle.offset, bundle.data))
             else:
                 self._submitter.submit_request(m.Submission(bundle.header))
 
-    def _reaches_core(self) -> bool:
+    def _reaches_core(self, time_us: int) -> bool:
         context = self._context
         return (
             context.environment.node_table.has_ground_core
             or self._submitter.get_aggregator() == context.node
-            or context.environment.get_routes().is_sink(context.node, context.now_us)
+            or context.environment.get_routes().is_sink(context.node, time_us)
         )
