@@ -141,6 +141,11 @@ def test_jobs_with_one_seed_have_independent_noise(run_tiny, change):
     assert abs(np.corrcoef([flatten_change(load_change(run, 0, 0)) for run in runs])[0, 1]) < 0.2
 
 
+def test_noise_outside_the_words_range_names_its_settings(run_tiny):
+    run = run_tiny("run", {"privacy.clip_norm": 1000, "privacy.noise_multiplier": 1000})
+    assert "lower privacy.clip_norm or privacy.noise_multiplier" in run.summary["reason"]
+
+
 def test_equal_payloads_of_different_rounds_are_separate_releases(run_tiny):
     """A codec can also map different noised changes to one payload."""
     run = run_tiny(

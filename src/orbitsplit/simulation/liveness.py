@@ -88,11 +88,14 @@ class LivenessMonitor:
             and self._progress.is_round_empty()
             and not is_stopped
         ):
-            limit = self._world.get_phase(progress.version).scenario.strategy.max_update_norm
+            scenario = self._world.get_phase(progress.version).scenario
+            limit, key = scenario.strategy.max_update_norm, "training.learning_rate"
+            if scenario.privacy.clip_norm:  # No change is then larger than that and its noise.
+                key = "privacy.clip_norm or privacy.noise_multiplier"
             norms = f"a norm above strategy.max_update_norm = {limit:g}, or " if limit else ""
             raise JobError(
                 f"training diverged: all {diverged_count} contributions after version "
-                f"{progress.version} had {norms}non-finite or out-of-range values; lower training.learning_rate, "
+                f"{progress.version} had {norms}non-finite or out-of-range values; lower {key}, "
                 'unless a buffer exceeds its range (docs/reference/learning.md, "The merge")'
             )
         if has_timed_out and not (is_stopped and self._progress.is_round_empty()):
