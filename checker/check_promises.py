@@ -167,6 +167,12 @@ class RunRecords:
         with ThreadPoolExecutor(min(8, os.cpu_count())) as executor:
             return list(executor.map(self.recover_from_disks, satellite_groups))
 
+    @cached_property
+    def durable_frozen_part(self):
+        """Return the frozen and local tensors, which only five disks have, if three copies agree."""
+        copies = Counter(path.read_bytes() for path in self.directory.glob("nodes/*/frozen.bin"))
+        return next((content for content, count in copies.items() if count >= 3), None)
+
     def recover_from_disks(self, satellites):
         with tempfile.TemporaryDirectory() as temporary:
             copy, output = Path(temporary, "run"), Path(temporary, "recovered")
@@ -175,6 +181,10 @@ class RunRecords:
                 shutil.copy(self.directory / name, copy)
             for name in satellites:
                 shutil.copytree(self.directory / "nodes" / name, copy / "nodes" / name)
+            if self.durable_frozen_part and satellites:
+                (copy / "nodes" / satellites[0] / "frozen.bin").write_bytes(
+                    self.durable_frozen_part
+                )
             run_command("recover", copy, "--output", output, check=False)
             found = {path.name: compute_digest(path) for path in output.rglob("*.*")}
         return {

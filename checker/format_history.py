@@ -18,7 +18,12 @@ def get_formula_format(run, version):
 def get_merge_facts(run, version):
     """Return `run.json` as it was for `version`, with the `merge_revision` of its formulas."""
     if get_formula_format(run, version) == CURRENT_FORMAT:
-        return run.info | {"merge_revision": 3}
+        frozen_names = run.info.get("frozen_names", ())  # with the buffers of `model.local`
+        merged = {
+            key: [name for name in run.info.get(key, ()) if name not in frozen_names]
+            for key in ("buffer_names", "fine_buffer_names")
+        }
+        return run.info | merged | {"merge_revision": 3}
     revision = run.scenario["strategy"].get("revision", 1)
     return run.info | run.info.get("earlier_release", {"merge_revision": revision})
 

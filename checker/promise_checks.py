@@ -90,7 +90,7 @@ def check_exactly_once(run):
 
 def check_merge_arithmetic(run):
     """P2, P4, docs: every version equals, bit for bit, the server step on its complete payloads."""
-    optimizer, buffer_names = ServerOptimizer(len(run.relays)), run.info["buffer_names"]
+    optimizer = ServerOptimizer(len(run.relays))
     versions = {0: load_file(run.directory / "versions/000000.safetensors")}
     for manifest in run.manifests[1:]:
         number, entries, sums = manifest["version"], manifest["contributions"], {}
@@ -113,6 +113,7 @@ def check_merge_arithmetic(run):
         changes = payload_format.compute_changes(sums, total_weight)
         if is_robust:
             changes = aggregate_payloads(payload_format, payloads, strategy, facts)
+        buffer_names = facts["buffer_names"]
         buffer_changes = {name: changes.pop(name) for name in buffer_names}
         flags = {name: changes.pop(FLAG_PREFIX + name, None) for name in buffer_names}
         extras = {

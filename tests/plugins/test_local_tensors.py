@@ -158,6 +158,21 @@ def test_local_buffer_replaces_a_large_initial_value(run_tiny, write_plugin, sen
         np.testing.assert_allclose(found[name], expected[name], atol=1e-4)
 
 
+def test_independent_checker_recomputes_versions_with_local_buffers(
+    run_tiny, repository_directory, write_plugin
+):
+    overrides = {"model.factory": write_plugin(BATCH_NORM_MODEL), "model.local": ["1.1"]}
+    run = run_tiny("run", overrides | {"record.payloads": True})
+    command = [
+        sys.executable,
+        repository_directory / "checker/check_promises.py",
+        "--run",
+        run.path,
+    ]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
 def test_local_tensors_are_in_no_payload_and_no_version(run_tiny):
     overrides = {"record.payloads": True}
     shared, local = run_tiny("shared", overrides), run_tiny("local", overrides | HEAD)
