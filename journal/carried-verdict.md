@@ -71,3 +71,11 @@ In the other only `verify` found an eligible interval, which was not traced; it 
 - With buffers of 1 MB or slow station links, 200 relays' median wait uses 5 to 7% of its bound, and four attempts outlast a job of 11 hours.
   F2 was `kept` for a relay in no version then, and for one without any route. It is now `partial`.
 - U and D lead to the real aggregator, so a satellite aggregator in a poor position lengthens them.
+- Rules 1, 2 and 4 drop a relay's cycle or fetch if any disturbance strikes it, however brief. The promises only start U and D again.
+
+## Real faults, with a third checker
+
+A script that shares no code with either checker judged the clients' histories of 35 jobs of 7 to 14 relays, each node in its own process: with servers, with rings with and
+without stations, and with satellites as clients; 23 had partial sums. They had over 1,100 SIGKILLs of nodes, about 500 SIGSTOPs, and 41 kills of the launcher, of which 17 led to a cold start.
+It checked the chain of digests, each acknowledgement against the manifests, each outcome, each version against `payloads/`, and `recover` without two of the five fullest disks.
+It found no violation. None of the 470 stale refusals was merged, or preceded the version that made it true.
