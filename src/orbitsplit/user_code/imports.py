@@ -36,7 +36,7 @@ def list_source_files(source: str, directories: Sequence[str] = ()) -> dict[str,
     They are its own file or top-level package, and the user's modules and packages that their
     `import` statements reach. Installed libraries are not followed.
     """
-    importlib.invalidate_caches()
+    _invalidate_import_caches()
     main_path, search_path = get_main_path(source), build_search_path(source, directories)
     if main_path:
         files = {main_path.name: main_path}
@@ -54,6 +54,13 @@ def list_source_files(source: str, directories: Sequence[str] = ()) -> dict[str,
                 pending += [path for key, path in found.items() if key not in files]
                 files = found | files
     return files
+
+
+def _invalidate_import_caches() -> None:
+    """Python raises KeyError if another thread has just deleted a stale entry of its cache."""
+    while True:
+        with contextlib.suppress(KeyError):
+            return importlib.invalidate_caches()
 
 
 def get_main_path(source: str) -> Path | None:
