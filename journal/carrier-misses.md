@@ -45,7 +45,9 @@ The same new seeds ran before and after, in `tests.seeded`. None violated P1, P2
 | Seeds | Count | With a miss: before, after |
 |---|---|---|
 | Every profile, from 3049, 3149, 3299, 3399, 3549, 3649 and 3799 million on | 300 | 3, 3 |
+| The next seeds of those ranges | 350 | 6, 5 |
 | Split cores with buffers of 1.2 payloads | 161 | 4, 2 |
 
 Any change moves every later event of a trial, so a few seeds begin to miss as others stop. These counts are too small to prove a lower rate.
 The evidence for each rule is its trace.
+These miss and are not traced: 3299000067, 3299000081, 3399000078, 3549000088, 3649000068, 3649001176 and 3799001093.
