@@ -345,7 +345,6 @@ def test_a_constant_clip_has_a_deviation_of_exactly_zero(axes):
     assert not stage.evaluate(clips, {}).any()
 
 
-@pytest.mark.xfail(strict=True, reason="a stage's saved tensors have no version counter")
 def test_a_rare_write_to_a_saved_tensor_fails_as_in_pytorch(create_model):
     model = create_model("y = self.conv(x).tanh()\nif x.max() > 50:\n    y *= 2\nreturn y")
     images, gradient = 1000 * torch.randn(5, *SHAPE).numpy(), torch.randn(5, 3).numpy()

@@ -7,7 +7,6 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from torch import nn
-from torch.autograd.graph import saved_tensors_hooks
 from torch.jit import ScriptModule
 
 from orbitsplit.errors import JobError, format_user_error
@@ -17,6 +16,7 @@ from orbitsplit.learning.models.stages import Batch, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import list_bindings
 from orbitsplit.learning.models.torch_calls import describe_module, get_logits
 from orbitsplit.learning.models.torch_freezing import EvaluationPin
+from orbitsplit.learning.models.torch_saved_tensors import save_aliases
 from orbitsplit.learning.seeding import seed_generators
 
 # A thread pool would not survive a fork, and would make results depend on the core count.
@@ -173,10 +173,8 @@ class TorchStage:
         TorchStage.pass_count += 1
         if self.seeds_forward:
             seed_generators(seed)
-        # Saving aliases pins this session's memory, and exempts it from the version counters,
-        # which another session advances if a layer updates a tensor in place. The input is cloned
-        # because a layer may modify it.
-        with saved_tensors_hooks(torch.Tensor.detach, torch.Tensor.detach):
+        # The input is cloned because a layer may modify it.
+        with save_aliases():
             enclose_pass = (
                 self.enclose_training_pass if torch.is_grad_enabled() else contextlib.nullcontext
             )
