@@ -37,12 +37,12 @@ No recorded version changed, every recorded acknowledgement is in exactly one ve
 | A job with a plug-in on a worker was "only partly checked": no version was recomputed. | `verify` resolved the worker's relative paths against the working directory. | It resolves them against the run's. |
 | A failed spread job had a P3 violation for every version. | Its disks were still on the machines. | That is an omission until the job has finished. |
 | The SCAFFOLD example fell to chance from version 13 on, on one machine too. | Its learning rate, 0.05. At 0.02, one of two seeds diverged by version 40. | The example has 0.01. The fault jobs kept 0.05. |
-| Two of three workers of a spread job lost power at once, which left four old versions on one satellite or none. | It is beyond the promises. The job continued, lost no acknowledgement, and reported P3. | docs/reference/cluster.md had promised that it fails instead. |
+| Two of three workers of a spread job lost power at once, which left four old versions on one satellite or none. | It is beyond the promises. The job continued, lost no acknowledgement, and reported P3. | docs/cluster.md had promised that it fails instead. |
 
 The checker's F2 failed in many jobs, for causes that lie in their scenarios. Under the diverged SCAFFOLD, or FedAvg with few contributions, an exclusive species
 had a recall of 0. With rounds of 38 minutes, scheduled crashes and stale refusals kept one or two relays out of every version.
 
-A partition of 185 s between two workers of a spread job, with a hang timeout of 15 s, cost only wall time. docs/reference/cluster.md had promised a restart after ten timeouts, but the minimum is 600 s.
+A partition of 185 s between two workers of a spread job, with a hang timeout of 15 s, cost only wall time. docs/cluster.md had promised a restart after ten timeouts, but the minimum is 600 s.
 
 ## Can a wrong speculation reach a result?
 

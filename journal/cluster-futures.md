@@ -42,7 +42,7 @@ The former `compact`, with the satellites on one worker and the relays on all, a
 
 ## Results
 
-Seconds a version, without the first. The goals were missed: docs/reference/cluster.md has the ratios. The release ran versions 2 to 3 on one machine and 2 to 4 on
+Seconds a version, without the first. The goals were missed: docs/cluster.md has the ratios. The release ran versions 2 to 3 on one machine and 2 to 4 on
 the cluster, with a ninth machine as its launcher. The others ran versions 2 to 6, with the root among the 8 or 16.
 
 | Scenario | Release, each of 8 machines alone | Release, 8 machines | Each of 7 machines alone | 8 machines | 16 machines | `spread`, on 8 and 16 |

@@ -1,7 +1,7 @@
 # Second copies, checkpoints off the machine, and how many machines a job gets
 
 Figures are from virtual machines of 8 cores with a slow network, unless they say loopback. They are
-single runs unless several are given. docs/reference/cluster.md has the tables.
+single runs unless several are given. docs/cluster.md has the tables.
 
 ## One executor for each worker
 

@@ -4,7 +4,7 @@
 
 The goals were 85% efficiency for a sweep on 16 machines, and one tenfold job 3 times as fast on 8
 machines as on one. The first is met and the second is not. Later work is in cluster-sweeps.md, and the current figures are in
-docs/reference/cluster.md. All machines have 8 virtual cores, and the same work takes up to 1.6 times as long on
+docs/cluster.md. All machines have 8 virtual cores, and the same work takes up to 1.6 times as long on
 one as on another. Figures are single runs unless a count is given.
 
 ## Sweeps

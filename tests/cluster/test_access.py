@@ -136,11 +136,11 @@ for address in addresses:
 def test_documented_commands_serve_only_tls(repository_directory, scenario_path, tmp_path):
     if subprocess.run(["unshare", "--net", "true"], check=False).returncode:
         pytest.skip("needs a network namespace")
-    page = (repository_directory / "docs/reference/cluster.md").read_text()
+    page = (repository_directory / "docs/cluster.md").read_text()
     blocks = re.findall(r"```sh\n(.*?)```", page.partition("### Slurm")[0], re.DOTALL)
     script = "".join(blocks).replace("\\\n", "").replace("/scratch/dask", str(tmp_path / "scratch"))
     script = re.sub(r"(?m)^(pip|scp|ssh) .*$", "", re.sub("HEAD_IP|OWN_IP", "127.0.0.2", script))
-    script = re.sub(r"(?m)^(dask [^#\n]*|done).*$", r"\1 &", script)
+    script = re.sub(r"(?m)^(dask scheduler [^#\n]*|done).*$", r"\1 &", script)
     assert "--cluster tls://" in script
     (tmp_path / "check.py").write_text(CHECK_LISTENERS)
     (tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\n[grid]\nseed = [1]\n')

@@ -36,7 +36,7 @@ from orbitsplit.scenario import load_scenario
 
 
 class SpanningJob:
-    """It lasts for all attempts of the job. docs/reference/cluster.md has the rules of its placement."""
+    """It lasts for all attempts of the job. docs/cluster.md has the rules of its placement."""
 
     def __init__(
         self, client: SchedulerConnection, workers: WorkerTable, calls: WorkerCalls, task: Task
