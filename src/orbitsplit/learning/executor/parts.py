@@ -24,6 +24,7 @@ from orbitsplit.learning.models.torch_calls import (
     suspend_interception,
 )
 from orbitsplit.learning.models.torch_guard import GuardedStage
+from orbitsplit.learning.models.torch_saved_tensors import is_saving_aliases
 from orbitsplit.learning.models.torch_stage import (
     Layer,
     TorchStage,
@@ -34,9 +35,6 @@ from orbitsplit.learning.models.torch_stage import (
 from orbitsplit.learning.seeding import save_generators, seed_generators
 
 StageFactory = Callable[[Sequence[Layer]], Any]  # of a `GuardedStage`
-
-# An older PyTorch lacks it, and then runs all submodules itself.
-_get_saved_tensor_hooks = getattr(torch._C._autograd, "_top_saved_tensors_default_hooks", None)
 
 
 def find_static_parts(
@@ -188,8 +186,7 @@ def _has_plain_modes(inputs: Tensor) -> bool:
     return (
         torch.is_grad_enabled()
         and not (torch.is_autocast_enabled("cpu") or torch.overrides.has_torch_function((inputs,)))
-        and _get_saved_tensor_hooks is not None
-        and _get_saved_tensor_hooks(True) == (Tensor.detach, Tensor.detach)  # those of the stage
+        and is_saving_aliases()
     )
 
 

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 import torch
 from torch.autograd.graph import saved_tensors_hooks
 
+_get_hooks = getattr(torch._C._autograd, "_top_saved_tensors_default_hooks", None)
+
 
 class _SavedTensor:
     __slots__ = ("alias", "is_modified", "version")
@@ -40,3 +42,9 @@ def save_aliases() -> Iterator[None]:
     for saved in saved_tensors:
         saved.is_modified = saved.alias._version != saved.version
     saved_tensors.clear()  # The backward pass frees each one after its use.
+
+
+def is_saving_aliases() -> bool:
+    """Return whether the innermost hooks are those of `save_aliases`. An older PyTorch cannot tell."""
+    hooks = _get_hooks(True) if _get_hooks else None
+    return hooks is not None and hooks[1] is _SavedTensor.get_alias
