@@ -28,9 +28,9 @@ from torch import nn
 
 from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
-from orbitsplit.learning.executor import parts
 from orbitsplit.learning.executor.dropout import equals_pytorch
 from orbitsplit.learning.executor.stage import TiledStage
+from orbitsplit.learning.models import torch_saved_tensors
 from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
@@ -373,7 +373,7 @@ def test_a_graph_draws_the_random_numbers_of_pytorch(create_model, body):
     assert not list_reasons(native)
 
 
-@pytest.mark.skipif(not parts._get_saved_tensor_hooks, reason="this PyTorch is too old")
+@pytest.mark.skipif(not torch_saved_tensors._get_hooks, reason="this PyTorch is too old")
 @pytest.mark.parametrize(
     ("body", "call_count"),
     [
