@@ -121,9 +121,8 @@ class JoinedCommand:
         )
         if read_heartbeat(self.directory, is_lock_own=True):
             raise InputError(f"{self.directory} is in use by another launcher")
-        shutil.rmtree(
-            self.directory / layout.CACHE_DIRECTORY, ignore_errors=True
-        )  # of a killed one
+        # A killed launcher leaves its cache behind.
+        shutil.rmtree(self.directory / layout.CACHE_DIRECTORY, ignore_errors=True)
         store = SnapshotStore(
             record.list_stored_directories(self.directory) if self.use_snapshot else None
         )

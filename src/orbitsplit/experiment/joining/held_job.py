@@ -21,7 +21,7 @@ from orbitsplit.experiment.joining.results import (
     stage_result,
 )
 from orbitsplit.experiment.scheduled_job import ScheduledJob
-from orbitsplit.records.layout import find_last_checkpoint
+from orbitsplit.records.layout import JOB_DIRECTORY, find_last_checkpoint
 
 
 class HeldJob:
@@ -32,6 +32,7 @@ class HeldJob:
     ) -> None:
         self._local_directory = local_directory
         self.job = job
+        self.shared_directory = journal.sweep_directory / JOB_DIRECTORY / job.name
         self.is_local = False  # Otherwise it is complete, and at most verified where it is.
         self.is_stopping = False  # It gets no further task.
         self.is_handed_over = False  # It stops once it has saved a checkpoint.

@@ -113,7 +113,7 @@ def install_result(sweep_directory: Path, result: Published) -> None:
         if not previous.is_symlink():  # A link's target is on another disk, and stays as it is.
             previous.mkdir(exist_ok=True)
             (previous / _TOMBSTONE_NAME).touch()
-            _move_user_files(previous, staged)
+            _stage_user_files(previous, staged)
         _rename_once(staged, target)
         if has_entry(staged):
             raise OSError(errno.EEXIST, f"cannot replace it by {staged}", str(target))
@@ -160,7 +160,7 @@ def _rename_once(source: Path, target: Path) -> None:
             raise
 
 
-def _move_user_files(previous: Path, staged: Path) -> None:
+def _stage_user_files(previous: Path, staged: Path) -> None:
     """Those in the target of a symbolic link stay there."""
     for name in set(list_entries(previous).foreign) - {*_SETTING_NAMES, _TOMBSTONE_NAME}:
         parents = Path(name).parents[:-1]

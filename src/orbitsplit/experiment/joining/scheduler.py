@@ -2,9 +2,7 @@
 
 import contextlib
 import errno
-import hashlib
 import logging
-import math
 import shutil
 import time
 import uuid
@@ -14,32 +12,27 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from orbitsplit.backends.build_identity import SOURCE_DIGEST
-from orbitsplit.errors import (
-    DiskFullError,
-    InputError,
-    JobError,
-)
-from orbitsplit.experiment.continuation.received_records import find_result_defect
+from orbitsplit.errors import DiskFullError, InputError, JobError
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.joining.balancer import JobBalancer
 from orbitsplit.experiment.joining.commands import Activity
 from orbitsplit.experiment.joining.final_report import has_final_report, publish_final_report
-from orbitsplit.experiment.joining.generation import Generation, require_pinned_files
+from orbitsplit.experiment.joining.generation import Generation
 from orbitsplit.experiment.joining.held_job import HeldJob
 from orbitsplit.experiment.joining.journal import REPORT_LEASE, Published, Released
 from orbitsplit.experiment.joining.membership import Membership
 from orbitsplit.experiment.joining.outages import OutageMonitor
 from orbitsplit.experiment.joining.pool_exchange import PoolExchange
+from orbitsplit.experiment.joining.publication import JobPublisher, hash_verdict, is_complete
 from orbitsplit.experiment.joining.results import fetch_job, has_entry, remove_superseded_files
-from orbitsplit.experiment.joining.shares import count_claimable_jobs, should_hand_over
 from orbitsplit.experiment.result_table import format_rows
 from orbitsplit.experiment.retries import create_failure_summary
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.experiment.sweep_checks import SweepChecks
 from orbitsplit.records import layout
-from orbitsplit.records.run import COMPLETE_STATUSES, Run
+from orbitsplit.records.run import Run
 from orbitsplit.tables.writer import encode_table
 
 if TYPE_CHECKING:
@@ -48,7 +41,6 @@ if TYPE_CHECKING:
 _logger = logging.getLogger(__name__)
 
 ACTIVITY_INTERVAL_S = 0.5
-START_DELAY_S = 1.0  # after a generation's start, in which the commands of an array arrive
 DELAYS_PER_TIMEOUT = 24  # A retry or a handover waits for that fraction of the lease's timeout.
 TRANSFER_POLL_INTERVAL_S = 0.02
 
@@ -72,9 +64,7 @@ class JoinedScheduler(Scheduler):
     _unsaved_verdicts: dict[str, "Verdict"] = field(default_factory=dict)  # of failed verifications
     _applied_position: object = None  # in the journal, at which the jobs' states were derived
     _claimable_count: int = 0
-    _claim_s: float = 0.0  # the earliest time for one
     _activity_s: float = 0.0
-    _imbalance_s: float = math.inf  # since when
 
     def __post_init__(self) -> None:
         self._journal = self.membership.journal
@@ -86,7 +76,8 @@ class JoinedScheduler(Scheduler):
 
     def begin_generation(self, generation: Generation, is_first: bool) -> None:
         self.generation = generation
-        self._claim_s = time.monotonic() + START_DELAY_S * is_first
+        self._publisher = JobPublisher(self.membership, generation, self._end_lease)
+        self._balancer = JobBalancer(self.membership, self._delay_s, is_first)
         self._apply_journal()
 
     def get_rank(self, job: ScheduledJob) -> tuple[float, int]:
@@ -104,7 +95,7 @@ class JoinedScheduler(Scheduler):
         """Publish each held job's result, or else its last checkpoint. The executor is closed."""
         for task, job in self._active.items():
             with contextlib.suppress(OSError, InputError, JobError):
-                if task.kind == "job" and _is_complete(Run(job.directory).summary):
+                if task.kind == "job" and is_complete(Run(job.directory).summary):
                     self._end_attempt(job, TaskResult(task=task, outcome="completed"))
         self._active.clear()
         for held in self._held.values():
@@ -145,7 +136,7 @@ class JoinedScheduler(Scheduler):
             result and result.verdict_digest and not (report and report.epoch > result.epoch)
         )
         if result and is_recent and job.directory == self._get_shared_directory(job):
-            has_current_verdict = result.verdict_digest == _hash_verdict(job.directory)
+            has_current_verdict = result.verdict_digest == hash_verdict(job.directory)
         super()._accept_summary(job, summary, has_current_verdict)
         if job.state == "verifying" and job.name in self._unsaved_verdicts:
             job.state, job.verdict = "ended", self._unsaved_verdicts[job.name]
@@ -162,7 +153,8 @@ class JoinedScheduler(Scheduler):
                 with self._outages.tolerate_errors(partial(held.delay_transfer, self._delay_s)):
                     self._update_held_job(held)
             self._apply_journal()
-            self._balance_jobs()
+            self._claimable_count = self._balancer.count_claims(self.jobs, self._held)
+            self._balancer.request_handover(self.jobs, self._held)
         if time.monotonic() >= self._activity_s:
             self._activity_s = time.monotonic() + min(ACTIVITY_INTERVAL_S, self._delay_s)
             self.membership.heartbeat.set_activity(self._describe_own_activity())
@@ -264,7 +256,9 @@ class JoinedScheduler(Scheduler):
         is_transferring = held.is_transferring()
         task = next((task for task, other in self._active.items() if other is job), None)
         if not self._journal.state.is_held(held.lease):
-            if is_transferring or (not held.is_stopping and self._claim_again(held)):
+            if is_transferring or (
+                not held.is_stopping and self._publisher.renew_expired_lease(held)
+            ):
                 return
             if task is None:
                 self._drop_job(held)
@@ -276,74 +270,22 @@ class JoinedScheduler(Scheduler):
         if task and task.kind == "job" and held.is_handed_over and is_saved:
             held.is_stopping, held.is_handed_over = True, False
             self.cancel_task(task)
-        if is_transferring or not held.can_transfer():
-            return
-        has_ended = task is None and (job.state == "ended" or held.is_stopping)
-        if has_ended and _is_complete(job.summary):
-            self._publish_result(held)
-        elif job.state != "verifying" and held.has_new_checkpoint():
-            require_pinned_files(self.generation, job)
-            held.start_checkpoint_transfer()
-        elif has_ended and job.summary and job.state == "ended":
-            self._publish_failure(held, str(job.summary.get("reason")))
-        elif has_ended:
-            self._release_job(held)
+        if not is_transferring and held.can_transfer():
+            self._publisher.publish_job(held, has_task=task is not None)
 
-    def _claim_again(self, held: HeldJob) -> bool:
-        """Keep a job whose lease has expired, if it is still free and without a later result."""
-        state, name = self._journal.state, held.job.name
-        result = state.results.get(name)
-        if name in state.leases or (result and result.epoch >= held.lease.epoch):
-            return False
-        if lease := self.membership.claim_lease(name):
-            held.assign_lease(lease)
-            if held.is_local:
-                held.inherit_checkpoint()
-        return lease is not None
-
-    def _publish_result(self, held: HeldJob) -> None:
+    def _end_lease(self, held: HeldJob, result: Published | None) -> None:
         job = held.job
-        if held.is_local and not held.has_result:
-            require_pinned_files(self.generation, job)
-            if not (job.verdict and job.verdict.passed) and (
-                defect := find_result_defect(self._get_shared_directory(job), job.directory)
-            ):
-                self._publish_failure(held, f"its result {defect}", has_records=False)
-                return
-            held.has_result = True
-        if held.is_local and not held.is_staged:
-            held.start_result_transfer()
-            return
-        self._append_result(held, has_verdict=job.verdict is not None)
-
-    def _publish_failure(self, held: HeldJob, reason: str, has_records: bool = True) -> None:
-        """No failure replaces a job's directory."""
-        job = held.job
-        if not self.membership.is_failure_final(job.name):
-            job.restart_reasons.append(f"it failed: {reason}")
-            self._release_job(held, reason)
-        elif has_records and not held.is_staged and not has_entry(self._get_shared_directory(job)):
-            held.start_result_transfer()
-        else:
-            self._append_result(held, held.is_staged and job.verdict is not None, reason)
-
-    def _append_result(self, held: HeldJob, has_verdict: bool, failure: str = "") -> None:
-        job, lease = held.job, held.lease
-        digest = _hash_verdict(job.directory) if has_verdict else ""
-        result = Published(lease.command_id, job.name, lease.epoch, digest, failure)
-        if self._journal.append_entry(result):
-            self.has_published |= held.is_staged or bool(digest or failure)
-            if job.verdict and not (digest or failure):
-                self._unsaved_verdicts[job.name] = job.verdict
+        if result is None:
             self._drop_job(held)
-            self.membership.install_results()
-            remove_superseded_files(self._sweep_directory, result)
-            self._accept_result(job, result)
-
-    def _release_job(self, held: HeldJob, failure: str = "") -> None:
-        lease = held.lease
-        self._journal.append_entry(Released(lease.command_id, lease.job_name, lease.epoch, failure))
+            return
+        is_conclusive = bool(result.verdict_digest or result.failure)
+        self.has_published |= held.is_staged or is_conclusive
+        if job.verdict and not is_conclusive:
+            self._unsaved_verdicts[job.name] = job.verdict
         self._drop_job(held)
+        self.membership.install_results()
+        remove_superseded_files(self._sweep_directory, result)
+        self._accept_result(job, result)
 
     def _drop_job(self, held: HeldJob) -> None:
         job = held.job
@@ -390,28 +332,6 @@ class JoinedScheduler(Scheduler):
             job.state = "ended" if result.failure else job.state  # A claim would run it again.
         self._accepted_results[job.name] = result
 
-    def _balance_jobs(self) -> None:
-        own, others = self.membership.measure_loads(counts_starting=True)
-        open_count = sum(job.state != "ended" or job.name in self._held for job in self.jobs)
-        if time.monotonic() >= self._claim_s:
-            self._claimable_count = count_claimable_jobs(own, others, open_count)
-        if not should_hand_over(*self.membership.measure_loads(counts_starting=False)):
-            self._imbalance_s = math.inf
-            return
-        self._imbalance_s = min(self._imbalance_s, time.monotonic())
-        if any(job.state == "pending" for job in self.jobs) or any(
-            held.is_handed_over or held.is_stopping for held in self._held.values()
-        ):
-            return
-        candidates = [
-            held
-            for held in self._held.values()
-            if held.job.state == "running" and held.job.size and not held.job.size.is_central
-        ]
-        if candidates and time.monotonic() - self._imbalance_s >= self._delay_s:
-            (candidates[-1].job.directory / layout.CHECKPOINT_REQUEST_FILE).touch()
-            candidates[-1].is_handed_over = True
-
     def _describe_own_activity(self) -> Activity:
         jobs = [held.job for held in self._held.values()]
         job = next((job for job in self.jobs if job.size and job.name not in self._held), None)
@@ -447,18 +367,6 @@ class JoinedScheduler(Scheduler):
 
 def _reset_job(job: ScheduledJob, directory: Path) -> None:
     job.directory, job.state, job.summary, job.verdict = directory, "pending", None, None
-
-
-def _is_complete(summary: dict[str, object] | None) -> bool:
-    return summary is not None and summary.get("status") in COMPLETE_STATUSES
-
-
-def _hash_verdict(directory: Path) -> str:
-    """Return no text if the job has none. Another build may judge it differently."""
-    with contextlib.suppress(FileNotFoundError):
-        content = (directory / layout.VERDICT_FILE).read_bytes()
-        return hashlib.sha256(SOURCE_DIGEST.encode() + content).hexdigest()
-    return ""
 
 
 def _describe_job(job: ScheduledJob) -> dict[str, object]:
