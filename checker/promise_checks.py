@@ -8,12 +8,7 @@ import numpy as np
 from durability import check_copies_through_time
 from format_history import get_merge_facts
 from inclusion import check_inclusion_waits
-from merge_formulas import (
-    FLAG_PREFIX,
-    compute_buffer,
-    encode_entry,
-    list_payload_formats,
-)
+from merge_formulas import FLAG_PREFIX, compute_buffer, encode_entry, list_payload_formats
 from robust_merges import aggregate_payloads
 from safetensors.numpy import load_file
 from sensors import check_depletions

@@ -375,9 +375,8 @@ def check_window(run):
     window_s = run.window_s
     median_s = np.median(list_passes_s(run.contacts, run.is_onboard))
     if abs(median_s - window_s) > WINDOW_TOLERANCE * window_s:
-        planned_s = np.median(
-            run.read_planned_passes_s()
-        )  # A short job's passes are a poor sample.
+        # A short job's passes are a poor sample.
+        planned_s = np.median(run.read_planned_passes_s())
         if abs(planned_s - window_s) > WINDOW_TOLERANCE * window_s:
             yield (
                 f"pass_window_s is {window_s}, but the median opened pass lasts {median_s} s, "

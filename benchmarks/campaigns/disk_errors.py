@@ -12,14 +12,7 @@ import random
 import re
 from functools import partial
 
-from harness import (
-    TINY_SCENARIO_PATH,
-    Campaign,
-    Job,
-    create_parser,
-    open_campaign,
-    print_result,
-)
+from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campaign, print_result
 from version_gate import VersionGate
 
 CASES = ("corrupt_live", "corrupt_stopped", "full")

@@ -29,14 +29,7 @@ from pathlib import Path
 from typing import Any
 
 import psutil
-from harness import (
-    TINY_SCENARIO_PATH,
-    Campaign,
-    Job,
-    create_parser,
-    open_campaign,
-    print_result,
-)
+from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campaign, print_result
 from version_gate import VersionGate
 
 import orbitsplit

@@ -67,9 +67,8 @@ class VersionGate:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(exist_ok=True)
         self.limit_path = directory.absolute() / "limit"
-        self.blocked_path = (
-            directory.absolute() / "blocked"
-        )  # exists once a job has reached a limit
+        # It exists once a job has reached a limit.
+        self.blocked_path = directory.absolute() / "blocked"
         search_paths = filter(None, [str(directory.absolute()), os.environ.get("PYTHONPATH")])
         self.environment = {"PYTHONPATH": os.pathsep.join(search_paths)}
         (directory / "sitecustomize.py").write_text(GATE_MODULE)

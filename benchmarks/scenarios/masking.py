@@ -18,7 +18,6 @@ class Masking:
         clip_count, _, band_count, frame_count = clips.shape
         band_masks = draw_masks(clip_count, band_count, self.max_width)[:, None, :, None]
         frame_masks = draw_masks(clip_count, frame_count, self.max_width)[:, None, None, :]
-        gains = 0.1 * torch.randn(
-            clip_count, 1, 1, 1
-        )  # additive, because the clips are logarithmic
+        # The gains are additive, because the clips are logarithmic.
+        gains = 0.1 * torch.randn(clip_count, 1, 1, 1)
         return (clips + gains).masked_fill(band_masks | frame_masks, 0), targets

@@ -17,9 +17,7 @@ from functools import partial
 from typing import BinaryIO, TypeVar
 
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
-from orbitsplit.backends.termination import (
-    defer_termination,
-)
+from orbitsplit.backends.termination import defer_termination
 from orbitsplit.errors import JobError
 from orbitsplit.system_limits import count_cores
 

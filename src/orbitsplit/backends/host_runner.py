@@ -7,11 +7,7 @@ from orbitsplit.backends.workers.clients import RoundClient
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.errors import create_job_error
 from orbitsplit.learning.learner import Update
-from orbitsplit.learning.memory import (
-    MIN_LARGE_VERSION_BYTE_COUNT,
-    HeapLimit,
-    release_free_memory,
-)
+from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, HeapLimit, release_free_memory
 from orbitsplit.protocol.context import Effects
 from orbitsplit.simulation.control import (
     AnyEnvelope,

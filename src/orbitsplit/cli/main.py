@@ -15,9 +15,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NoReturn
 import typer
 
 import orbitsplit
-from orbitsplit.backends.termination import (
-    raise_on_termination,
-)
+from orbitsplit.backends.termination import raise_on_termination
 from orbitsplit.cli.conversions import export_contacts, import_recordings
 from orbitsplit.cli.formatting import FAULT_WARNINGS, describe_outcome, format_status
 from orbitsplit.cli.inference import export_model, print_evaluation, write_detections

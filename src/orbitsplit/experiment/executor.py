@@ -4,10 +4,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
-from orbitsplit.records.machine import (
-    MachineIdentity,
-    Platform,
-)
+from orbitsplit.records.machine import MachineIdentity, Platform
 
 TaskKind = Literal[
     "contacts",
@@ -118,9 +115,8 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     is_infeasible: bool = False  # For invalid input: it raised `InfeasibleError`.
     is_system_error: bool = False  # For a failed task: a system call failed, such as a write.
     error_number: int | None = None  # of that call
-    is_disk_full: bool = (
-        False  # The cause of its failure or refusal, or of its job's failed summary.
-    )
+    # The cause of its failure or refusal, or of its job's failed summary.
+    is_disk_full: bool = False
     is_machine_lost: bool = False  # For a lost job: its worker has left the cluster, or is silent.
     lost_machine_count: int = 0  # For a lost job that is spread: its machines that were lost.
     full_machine: int | None = None  # Likewise: the index of the agent whose disk is full.

@@ -28,9 +28,7 @@ from orbitsplit.backends.job_directories import record_blob_sharing, release_job
 from orbitsplit.backends.processes import become_subreaper, die_with_parent
 from orbitsplit.backends.socket_directory import SocketDirectory, remove_orphaned_socket_directories
 from orbitsplit.backends.step_progress import StepTimes
-from orbitsplit.backends.termination import (
-    defer_termination,
-)
+from orbitsplit.backends.termination import defer_termination
 from orbitsplit.backends.transport import Connection, Poller, RequestStream
 from orbitsplit.errors import format_user_error
 from orbitsplit.experiment.capacity import Resources, count_standing_hosts

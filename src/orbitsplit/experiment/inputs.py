@@ -11,12 +11,7 @@ from typing import Any
 import tomli_w
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.file_digests import (
-    FileStamp,
-    hash_if_readable,
-    hash_input,
-    read_file_stamp,
-)
+from orbitsplit.records.file_digests import FileStamp, hash_if_readable, hash_input, read_file_stamp
 from orbitsplit.records.opened_files import VERSION_KEY, is_opened_key
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.scenario.files import list_code_files, list_data_files

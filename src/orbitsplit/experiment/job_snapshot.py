@@ -166,9 +166,8 @@ class JobSnapshot:
         elif has_same_paths(stored.snapshot, snapshot) and not has_failed:
             has_new_link = not set(snapshot.external).issubset(stored.snapshot.external)
             snapshot = snapshot if has_new_link else stored.snapshot
-            if (
-                not job.has_begun
-            ):  # Only a worker knows its inputs, and `end_attempt` compares them.
+            if not job.has_begun:
+                # Only a worker knows its inputs, and `end_attempt` compares them.
                 entries = snapshot.files.items()
                 snapshot = replace(
                     snapshot,

@@ -33,10 +33,7 @@ from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.experiment.task_runner import require_completion, run_tasks
-from orbitsplit.records.layout import (
-    PLAN_FILE,
-    RUN_FILE,
-)
+from orbitsplit.records.layout import PLAN_FILE, RUN_FILE
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Overrides, Scenario
 from orbitsplit.scenario.exclusions import restore_ignored_keys

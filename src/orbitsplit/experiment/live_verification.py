@@ -15,9 +15,8 @@ from orbitsplit.scenario import Scenario
 
 # A job with fewer rounds, of all relays, is verified within a few seconds after its end.
 MIN_FOLLOWED_ROUND_COUNT = 2**15
-MIN_COUNTED_RELAY_COUNT = (
-    50  # The check of a version's bytes costs as much as that of their rounds.
-)
+# The check of a version's bytes costs as much as that of their rounds.
+MIN_COUNTED_RELAY_COUNT = 50
 POLL_INTERVAL_S = 0.5
 
 

@@ -13,10 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.instruction_sets import (
-    find_limit,
-    limit_environment,
-)
+from orbitsplit.backends.instruction_sets import find_limit, limit_environment
 from orbitsplit.backends.processes import continue_at_pipe_close
 from orbitsplit.backends.socket_directory import remove_orphaned_socket_directories
 from orbitsplit.backends.step_progress import STANDING_HOSTS_GROUP, StepTimes, create_table_file
@@ -43,9 +40,7 @@ from orbitsplit.experiment.fork_server import (
 from orbitsplit.experiment.job.checkpoint_request import request_checkpoints
 from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.layout import STATUS_FILE
-from orbitsplit.records.machine import (
-    Platform,
-)
+from orbitsplit.records.machine import Platform
 from orbitsplit.records.run import Run
 from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, open_standard_streams
 from orbitsplit.user_code.artifacts import remove_orphaned_workspaces

@@ -3,20 +3,13 @@
 from dataclasses import dataclass
 from typing import Any
 
-from orbitsplit.experiment.continuation.decision import (
-    is_rerun_required,
-)
+from orbitsplit.experiment.continuation.decision import is_rerun_required
 from orbitsplit.experiment.continuation.installation import finish_installation
-from orbitsplit.experiment.continuation.rewind import (
-    read_rewind,
-)
+from orbitsplit.experiment.continuation.rewind import read_rewind
 from orbitsplit.experiment.executor import TaskResult
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT
-from orbitsplit.records.layout import (
-    CHECKPOINT_COPY_DIRECTORY,
-    find_last_checkpoint,
-)
+from orbitsplit.records.layout import CHECKPOINT_COPY_DIRECTORY, find_last_checkpoint
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
 
 # For a single job whose machine was lost. In a sweep, a job that destroys its machines would take

@@ -8,10 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.output_directory import (
-    read_json,
-    write_json,
-)
+from orbitsplit.experiment.output_directory import read_json, write_json
 from orbitsplit.records.layout import (
     BACKUP_DIRECTORY,
     CHECKPOINT_DIRECTORY,

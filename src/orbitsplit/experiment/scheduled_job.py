@@ -7,27 +7,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
-from orbitsplit.experiment.continuation.decision import (
-    Continuation,
-)
-from orbitsplit.experiment.continuation.stored_job import (
-    StoredJob,
-)
+from orbitsplit.experiment.continuation.decision import Continuation
+from orbitsplit.experiment.continuation.stored_job import StoredJob
 from orbitsplit.experiment.executor import JobSize, TaskKind
-from orbitsplit.experiment.inputs import (
-    describe_inputs,
-)
+from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.job_snapshot import JobSnapshot
-from orbitsplit.experiment.output_directory import (
-    write_scenario,
-)
-from orbitsplit.records.layout import (
-    INPUTS_FILE,
-)
-from orbitsplit.records.machine import (
-    MachineRecord,
-    Platform,
-)
+from orbitsplit.experiment.output_directory import write_scenario
+from orbitsplit.records.layout import INPUTS_FILE
+from orbitsplit.records.machine import MachineRecord, Platform
 from orbitsplit.scenario import Scenario
 from orbitsplit.user_code.task_workspace import write_plan
 

@@ -9,36 +9,19 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from orbitsplit.backends.termination import (
-    TerminationRequest,
-)
+from orbitsplit.backends.termination import TerminationRequest
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import check_memory, measure_machine
-from orbitsplit.experiment.continuation.decision import (
-    Refusal,
-    Request,
-    decide_continuation,
-)
+from orbitsplit.experiment.continuation.decision import Refusal, Request, decide_continuation
 from orbitsplit.experiment.continuation.installation import finish_installation
-from orbitsplit.experiment.continuation.stored_job import (
-    read_stored_job,
-)
+from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.continuation.transaction import apply_continuation
 from orbitsplit.experiment.executor import Executor, Inspection, JobSize, Task, TaskKind, TaskResult
-from orbitsplit.experiment.heartbeat import (
-    Activity,
-    HeartbeatWriter,
-    get_job_name,
-)
+from orbitsplit.experiment.heartbeat import Activity, HeartbeatWriter, get_job_name
 from orbitsplit.experiment.input_monitor import InputMonitor
 from orbitsplit.experiment.job_order import JobOrder
-from orbitsplit.experiment.output_directory import (
-    is_locked,
-    lock_directory,
-    read_json,
-    write_json,
-)
+from orbitsplit.experiment.output_directory import is_locked, lock_directory, read_json, write_json
 from orbitsplit.experiment.retries import (
     count_attempt,
     create_failure_summary,
@@ -60,15 +43,8 @@ from orbitsplit.experiment.task_runner import (
     run_task,
     run_tasks,
 )
-from orbitsplit.records.layout import (
-    RUN_FILE,
-    SUMMARY_FILE,
-    VERDICT_FILE,
-)
-from orbitsplit.records.machine import (
-    read_machine_record,
-    write_machine_record,
-)
+from orbitsplit.records.layout import RUN_FILE, SUMMARY_FILE, VERDICT_FILE
+from orbitsplit.records.machine import read_machine_record, write_machine_record
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import list_factories
 

@@ -22,10 +22,7 @@ from orbitsplit.experiment.heartbeat import (
     list_job_machines,
     read_heartbeat,
 )
-from orbitsplit.experiment.output_directory import (
-    is_locked,
-    read_json,
-)
+from orbitsplit.experiment.output_directory import is_locked, read_json
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, LEASE_DIRECTORY, SWEEP_FILE
 from orbitsplit.records.run import COMPLETE_STATUSES, Run, load_run

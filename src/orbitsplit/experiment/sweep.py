@@ -7,9 +7,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.capacity import (
-    measure_machine,
-)
+from orbitsplit.experiment.capacity import measure_machine
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor

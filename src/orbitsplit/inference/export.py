@@ -113,9 +113,8 @@ def export_run(
         (directory / "preprocessing.json").write_text(text + "\n", encoding="utf-8")
 
     with stage_output(output_directory, is_directory=True) as directory:
-        classifier.call_function(
-            write_files
-        )  # It also excludes other threads, as the exporter needs.
+        # It also excludes other threads, as the exporter needs.
+        classifier.call_function(write_files)
     return sorted(output_directory.iterdir())
 
 

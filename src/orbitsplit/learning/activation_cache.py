@@ -105,9 +105,8 @@ class ActivationCache:
             return compute()
         if not rows.has_rows(batch).all():
             values = compute()
-            if not self._is_initial(
-                tensors
-            ):  # The evaluation has updated them, as an observer does.
+            if not self._is_initial(tensors):
+                # The evaluation has updated them, as an observer does.
                 return values
             rows.store_rows(batch, values)
         return rows.values[batch].copy()

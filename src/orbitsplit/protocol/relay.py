@@ -261,9 +261,8 @@ class Relay:
         )
         if isinstance(request, m.VersionSubscription) and self._held:
             deadline = RoundDeadline(self._held.info.closed_us, context.timing.pass_window_us)
-            if deadline.is_overdue(
-                context.now_us
-            ):  # The relays of an idle fleet share their slots.
+            if deadline.is_overdue(context.now_us):
+                # The relays of an idle fleet share their slots.
                 retry_us = round_up(retry_us, context.timing.tick_us)
         if not contacts:
             is_waiting = self._lacks_sensors and self._nonce_us is None

@@ -92,9 +92,8 @@ CLUSTER_AGENTS_FILE = "cluster-agents.json"
 INTERRUPTED_DISK_DIRECTORY = "interrupted-disks"  # that a resume took from the workers
 LOCK_FILE = ".orbitsplit-lock"
 LEASE_DIRECTORY = ".orbitsplit-leases"  # what the commands of `sweep --join` share
-EPOCH_DIRECTORY = (
-    f"{LEASE_DIRECTORY}/jobs"  # with a directory for each job, and in it for each lease
-)
+# It has a directory for each job, and in that one for each lease.
+EPOCH_DIRECTORY = f"{LEASE_DIRECTORY}/jobs"
 EPOCH_CHECKPOINT_NAME = "checkpoint"
 CACHE_DIRECTORY = ".orbitsplit-cache"
 TRASH_DIRECTORY = ".orbitsplit-trash"

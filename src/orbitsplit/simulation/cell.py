@@ -59,9 +59,8 @@ class Cell:
         self.has_new_candidates = False
         self.exchange_id = (boot_us, 0)
         self.exchange: Deliveries = []  # handed out, and not yet answered
-        self._schedule: RoundSchedule | None = (
-            None  # while it knows the state of the round's sensors
-        )
+        # It is set while it knows the state of the round's sensors.
+        self._schedule: RoundSchedule | None = None
         self._unconfirmed: RoundSchedule | None = None  # the same, until they have its messages
         self._step_reply: FromSensor | None = None  # whose links were checked when it was sent
         self._has_ended = False  # the round, since `run_events` last returned

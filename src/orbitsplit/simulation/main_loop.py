@@ -341,9 +341,8 @@ class Simulation:
 
     def _record_charges(self, rows: list[ChargeRow]) -> None:
         for row in rows:
-            if isinstance(
-                row, events.SensorsRecharged
-            ):  # A row has one usable period of a battery.
+            if isinstance(row, events.SensorsRecharged):
+                # A row has one usable period of a battery.
                 self._record_availability(self.progress.version)
             self.observer.record_event(row)
             self._availability.record_charges(row)

@@ -43,9 +43,8 @@ _MAX_DENIAL_BYTE_COUNT = 8192
 class WorkspacePlan(msgspec.Struct, kw_only=True):
     snapshot: Snapshot
     stores: list[str]  # directories or ZIP files
-    destination: str = (
-        ""  # of the inputs and artifacts, if they are kept: a run directory or outbox
-    )
+    # The run directory or outbox that receives the inputs and artifacts, if they are kept
+    destination: str = ""
     is_outbox: bool = False
     attempt_number: int = 0
 

@@ -13,9 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbitsplit.records.events import (
-    DEFECTS,
-)
+from orbitsplit.records.events import DEFECTS
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.availability import RelayAvailability
 from orbitsplit.verify.contact_table import ContactTable

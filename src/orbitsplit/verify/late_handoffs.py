@@ -177,9 +177,8 @@ def _find_next_satellite(
     for part in contacts.iterate_parts(term.pass_end_us):
         rows = part.select_uplinks(records.node_table)
         rows = rows.select_rows(rows.destination != term.satellite)
-        if (
-            term.anchor_region < 0 and term.cause != "takeover"
-        ):  # The round has just left that pass.
+        if term.anchor_region < 0 and term.cause != "takeover":
+            # The round has just left that pass.
             predecessor = records.roles.find_aggregator(term.time_us - 1)
             rows = rows.select_rows(
                 (rows.destination != predecessor) | (rows.start_us > term.time_us)

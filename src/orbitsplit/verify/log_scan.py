@@ -101,9 +101,8 @@ class LogScan:
         ]
 
     def _add_ranges(self, located: IntArray, offsets: IntArray) -> None:
-        is_new = np.append(
-            True, (np.diff(located[0]) | np.diff(located[1])) != 0
-        )  # Most rows repeat a neighbour's.
+        # Most rows repeat a neighbour's.
+        is_new = np.append(True, (np.diff(located[0]) | np.diff(located[1])) != 0)
         located = located[:, is_new]
         windows, frames = located[:, np.lexsort(located[::-1])]
         starts, ends = offsets[frames], offsets[frames + 1]

@@ -11,11 +11,7 @@ from collections.abc import Collection, Iterator
 from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
-from orbitsplit.records.events import (
-    DiskChanged,
-    DiskListed,
-    FaultFired,
-)
+from orbitsplit.records.events import DiskChanged, DiskListed, FaultFired
 from orbitsplit.units import compute_transmission_us, to_seconds
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
 from orbitsplit.verify.faults import is_disconnecting

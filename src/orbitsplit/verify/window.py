@@ -11,12 +11,7 @@ import numpy as np
 from orbitsplit.records import events
 from orbitsplit.records.layout import HISTORY_LOG_PATTERN
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.records.row_tables import (
-    RowGroups,
-    RowStore,
-    RowTable,
-    RowType,
-)
+from orbitsplit.records.row_tables import RowGroups, RowStore, RowTable, RowType
 from orbitsplit.records.scheduled_rounds import RESOLVED_TYPES, DriverRow, resolve_schedules
 from orbitsplit.verify.manifests import ManifestEntry
 from orbitsplit.verify.run_index import RunIndex

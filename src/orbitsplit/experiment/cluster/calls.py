@@ -12,11 +12,7 @@ import msgspec
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.data_transfer import is_streamed, send_data
-from orbitsplit.experiment.cluster.inputs import (
-    add_snapshot,
-    read_input,
-    relocate_inputs,
-)
+from orbitsplit.experiment.cluster.inputs import add_snapshot, read_input, relocate_inputs
 from orbitsplit.experiment.cluster.outboxes import OutboxCollector
 from orbitsplit.experiment.cluster.workers import LATE_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.executor import Task
@@ -115,9 +111,8 @@ class WorkerCalls:
                 try:
                     reply: tasks.JobReply = self.call_function(worker, should_wait, *call)
                 except tasks.WORKER_LOSS_ERRORS:
-                    time.sleep(
-                        POLL_INTERVAL_S
-                    )  # Dask cancels the futures before its status changes.
+                    # Dask cancels the futures before its status changes.
+                    time.sleep(POLL_INTERVAL_S)
                     if client_id and client_id == self._client.get_live_id():
                         raise
                 else:

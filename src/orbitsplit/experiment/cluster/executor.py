@@ -12,9 +12,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.capacity import (
-    can_fit_jobs,
-)
+from orbitsplit.experiment.capacity import can_fit_jobs
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.balance import WorkerSpeeds, adjust_machines
 from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
@@ -29,17 +27,11 @@ from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, Ret
 from orbitsplit.experiment.cluster.spanning import SpanningJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
-from orbitsplit.experiment.heartbeat import (
-    Activity,
-    HeartbeatWriter,
-    get_job_name,
-)
+from orbitsplit.experiment.heartbeat import Activity, HeartbeatWriter, get_job_name
 from orbitsplit.experiment.job.checkpoint_request import CHECKPOINT_TIMEOUT_S
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.pooling.allocation import can_use_pools
-from orbitsplit.records.machine import (
-    Platform,
-)
+from orbitsplit.records.machine import Platform
 
 REBALANCE_INTERVAL_S = 0.25
 

@@ -6,11 +6,7 @@ from collections.abc import Sequence
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
-from orbitsplit.experiment.pooling.allocation import (
-    MAX_POOL_COUNT,
-    PoolDemand,
-    choose_job,
-)
+from orbitsplit.experiment.pooling.allocation import MAX_POOL_COUNT, PoolDemand, choose_job
 
 PENDING_JOB_DELAY_S = 5.0  # for which an idle worker starts no pool while a job has yet to start
 

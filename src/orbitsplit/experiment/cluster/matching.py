@@ -8,17 +8,11 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.instruction_sets import (
-    limit_instruction_set,
-)
+from orbitsplit.backends.instruction_sets import limit_instruction_set
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.platform_choice import find_machine_record
-from orbitsplit.records.machine import (
-    MachineIdentity,
-    Platform,
-    rank_instruction_set,
-)
+from orbitsplit.records.machine import MachineIdentity, Platform, rank_instruction_set
 
 _logger = logging.getLogger(__name__)
 

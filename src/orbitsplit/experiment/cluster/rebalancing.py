@@ -19,9 +19,8 @@ MIN_SOURCE_FRACTION = 0.7  # of the sweep's remaining time. An earlier worker do
 # A worker counts as faster only by this factor. Alone on a machine, any job seems a third slower.
 SPEED_FACTOR = 2.0
 
-Speeds = dict[
-    tuple[str, JobSize | None], float
-]  # the last one of a job of that size on each worker
+# The last speed of a job of each size on each worker
+Speeds = dict[tuple[str, JobSize | None], float]
 
 
 def group_jobs(

@@ -32,9 +32,7 @@ from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.archive import Archive, divide_files, pack_files, unpack_files
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess, format_list_name
 from orbitsplit.backends.cluster.tls import TlsSettings, convert_dask_security
-from orbitsplit.backends.instruction_sets import (
-    limit_instruction_set,
-)
+from orbitsplit.backends.instruction_sets import limit_instruction_set
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.cluster import attempt_store
@@ -59,9 +57,7 @@ from orbitsplit.records.layout import (
     WORKSPACE_PLAN_FILE,
     find_last_checkpoint,
 )
-from orbitsplit.records.machine import (
-    Platform,
-)
+from orbitsplit.records.machine import Platform
 from orbitsplit.records.run import Run
 from orbitsplit.user_code.snapshot import encode_json
 from orbitsplit.user_code.task_workspace import decode_plan
@@ -290,9 +286,8 @@ def _run_attempt(
         )
     finally:
         if part_names or attempt_store.has_new_work(directory):
-            with contextlib.suppress(
-                OSError
-            ):  # On a full disk it stays in the session's directory.
+            # On a full disk it stays in the session's directory.
+            with contextlib.suppress(OSError):
                 attempt_store.retain_attempt(directory)
         else:
             attempt_store.delete_attempt(directory)

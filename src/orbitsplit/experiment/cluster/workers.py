@@ -20,9 +20,7 @@ from orbitsplit.experiment.cluster.attempt_store import AttemptState
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.launcher_link import LINK_TOPIC, SessionLinks
 from orbitsplit.experiment.cluster.scratch import ScratchError
-from orbitsplit.experiment.heartbeat import (
-    HeartbeatWriter,
-)
+from orbitsplit.experiment.heartbeat import HeartbeatWriter
 
 STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered, if a job needs them all
 POLL_INTERVAL_S = 1.0

@@ -12,12 +12,7 @@ from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.experiment.migration.disks import find_migration_obstacle
-from orbitsplit.records.layout import (
-    NODE_DIRECTORY,
-    READER_LOG,
-    RUN_FILE,
-    find_record_root,
-)
+from orbitsplit.records.layout import NODE_DIRECTORY, READER_LOG, RUN_FILE, find_record_root
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.probes import read_probe
 from orbitsplit.records.run import Run

@@ -30,9 +30,8 @@ class StoredJob:
 
     inputs: Mapping[str, str] | None = None
     inputs_error: str = ""  # why inputs.json is unreadable
-    has_stale_scenario: bool = (
-        False  # scenario.toml has other limits, paths or [energy] than inputs.json
-    )
+    # scenario.toml has other limits, paths or [energy] than inputs.json
+    has_stale_scenario: bool = False
     has_begun: bool = False  # it has records from which a replay can start
     version_count: int = 0  # with version 0 and the drain
     summary: dict[str, Any] | None = None  # only that of a complete job

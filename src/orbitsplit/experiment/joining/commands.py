@@ -25,9 +25,8 @@ ACTIVITY_FILE = "activity.json"
 MAX_HEARTBEAT_INTERVAL_S = 1.0
 HEARTBEATS_PER_TIMEOUT = 10
 SILENT_HEARTBEAT_COUNT = 4  # A command that has missed so many gets no share of the jobs.
-STALL_TIMEOUT_FACTOR = (
-    10  # times the lease's timeout. The fetch of a large job blocks the loop too.
-)
+# A multiple of the lease's timeout. The fetch of a large job blocks the loop too.
+STALL_TIMEOUT_FACTOR = 10
 READ_INTERVAL_S = 0.02  # for each command that is watched, which bounds the load on a file server
 
 

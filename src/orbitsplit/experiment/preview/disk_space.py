@@ -92,9 +92,8 @@ def estimate_node_disk_bytes(size: JobSize, version_count: int) -> int:
 def _estimate_record_bytes(world: World, size: JobSize, workload: Workload) -> float:
     """Return the bytes of the manifests, the sums, the logs, the payloads and the contacts."""
     model_bytes = size.version_byte_count
-    payload_bytes: float = (
-        4 * model_bytes if world.scenario.record.payloads else 0
-    )  # float64, twice
+    # A payload is stored twice, as float64.
+    payload_bytes: float = 4 * model_bytes if world.scenario.record.payloads else 0
     payload_bytes += count_kept_payload_bytes(world.learner, 1) * PACKED_COPIES_PER_PAYLOAD
     contribution_bytes = (
         MANIFEST_BYTES_PER_CONTRIBUTION + LOG_BYTES_PER_CONTRIBUTION + payload_bytes

@@ -10,23 +10,13 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.central_reference import CentralReference, add_class_recalls, is_central
-from orbitsplit.experiment.measures import (
-    STATION_TIERS,
-    TIER_LABELS,
-    get_end_time_s,
-)
+from orbitsplit.experiment.measures import STATION_TIERS, TIER_LABELS, get_end_time_s
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.report.charts import HOUR_S
 from orbitsplit.experiment.report.curves import build_job_curves
 from orbitsplit.experiment.report.event_tables import build_event_tables
 from orbitsplit.experiment.report.notices import list_job_notices
-from orbitsplit.experiment.report.page import (
-    Cell,
-    Page,
-    format_cost,
-    format_number,
-    format_recall,
-)
+from orbitsplit.experiment.report.page import Cell, Page, format_cost, format_number, format_recall
 from orbitsplit.experiment.report.region_metrics import (
     build_job_region_table,
     describe_local_tensors,

@@ -20,10 +20,7 @@ from orbitsplit.experiment.report.charts import (
     draw_forks,
     get_color,
 )
-from orbitsplit.experiment.report.legends import (
-    add_legend,
-    fit_label,
-)
+from orbitsplit.experiment.report.legends import add_legend, fit_label
 from orbitsplit.experiment.report.targets import Target
 
 MAX_SHOWN_SPECIES_COUNT = 60

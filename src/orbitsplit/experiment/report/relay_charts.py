@@ -6,19 +6,8 @@ import numpy as np
 from matplotlib.collections import PolyCollection
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 
-from orbitsplit.experiment.report.charts import (
-    BLUE,
-    GRAY,
-    GREEN,
-    RED,
-    Chart,
-    create_figure,
-)
-from orbitsplit.experiment.report.legends import (
-    add_legend,
-    list_region_colors,
-    list_region_entries,
-)
+from orbitsplit.experiment.report.charts import BLUE, GRAY, GREEN, RED, Chart, create_figure
+from orbitsplit.experiment.report.legends import add_legend, list_region_colors, list_region_entries
 
 MAX_SEPARATED_BAR_COUNT = 80  # The gaps between more bars alias into stripes.
 

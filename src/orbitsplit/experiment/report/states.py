@@ -2,9 +2,7 @@
 
 from typing import Any
 
-from orbitsplit.experiment.heartbeat import (
-    is_job_live,
-)
+from orbitsplit.experiment.heartbeat import is_job_live
 from orbitsplit.experiment.report.page import Cell
 from orbitsplit.experiment.training_period import correct_summary
 from orbitsplit.records.run import Run

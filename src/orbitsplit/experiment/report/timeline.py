@@ -22,9 +22,7 @@ from orbitsplit.experiment.report.charts import (
     draw_forks,
     shorten_label,
 )
-from orbitsplit.experiment.report.legends import (
-    add_legend,
-)
+from orbitsplit.experiment.report.legends import add_legend
 from orbitsplit.experiment.report.timeline_entries import TimelineEntry
 
 MAX_REGION_COUNT = 12

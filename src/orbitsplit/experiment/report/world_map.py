@@ -21,11 +21,7 @@ from orbitsplit.experiment.report.charts import (
     create_figure,
     shorten_label,
 )
-from orbitsplit.experiment.report.legends import (
-    add_legend,
-    list_region_colors,
-    list_region_entries,
-)
+from orbitsplit.experiment.report.legends import add_legend, list_region_colors, list_region_entries
 from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, FloatArray, IntArray, wrap_longitude
 from orbitsplit.orbits.constellation import build_orbits
 from orbitsplit.records.run import Run

@@ -182,7 +182,8 @@ class _Lowering:
             raise NotImplementedError(f"{node.operator} updates {names[0]}")
         if node.operator == aten.as_strided_scatter.default and any(
             view.needs_gradient for view in views.values()
-        ):  # PyTorch's derivative of that operator omits the values outside the slice.
+        ):
+            # PyTorch's derivative of that operator omits the values outside the slice.
             raise NotImplementedError("it assigns to an empty slice")
         views = {value: view for value, view in views.items() if value.constant is None}
         operation = TorchOperation(self.graph, node, views, self._order, self._layouts)

@@ -4,13 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbitsplit.learning.executor.calls import (
-    LANE_COUNT,
-    Call,
-    Instruction,
-    Kernel,
-    list_buffers,
-)
+from orbitsplit.learning.executor.calls import LANE_COUNT, Call, Instruction, Kernel, list_buffers
 from orbitsplit.learning.executor.convolution import Geometry, convolve_images
 from orbitsplit.learning.executor.graph import Graph
 from orbitsplit.learning.executor.pointwise import apply_affine

@@ -42,11 +42,7 @@ from orbitsplit.learning.merge.fixed_point import FixedPointFormat
 from orbitsplit.learning.merge.robust import aggregate_words
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer, has_large_value
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
-from orbitsplit.learning.plugins.algorithm import (
-    EXTRAS_PREFIX,
-    describe_shapes,
-    load_algorithm,
-)
+from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX, describe_shapes, load_algorithm
 from orbitsplit.learning.plugins.codecs import PluginPayloadCodec
 from orbitsplit.learning.plugins.instances import HiddenStateError, find_plugin
 from orbitsplit.learning.plugins.strategies import PluginStrategy, list_strategy_methods

@@ -108,9 +108,8 @@ class _ModelCheck:
         self._plain_model = traced.split(Division())
         self._source = StepSource(self._plain_model, training, images, class_count)
         self._custom_layers = traced.list_custom_layers()
-        self._pools_batches = (
-            training.scheme == "central"
-        )  # Its front gets over `batch_size` clips.
+        # Its front gets over `batch_size` clips.
+        self._pools_batches = training.scheme == "central"
 
     def load_findings(self, seed: int, create_module: Callable[[], nn.Module]) -> _Findings:
         """Compute them, unless another task has. Either way, the model is left in the same state."""
@@ -238,9 +237,8 @@ class _ModelCheck:
         frozen_names = tuple(
             name for name in candidates if name in names and reference.is_constant(name)
         )
-        with contextlib.suppress(
-            Exception
-        ):  # The plain division's check reports a model's own error.
+        # The plain division's check reports a model's own error.
+        with contextlib.suppress(Exception):
             division = self._traced.propose_division(self._batch_size)
             division = division._replace(frozen_names=frozen_names)
             if division.uses_kernels and not reference.find_difference(

@@ -30,12 +30,7 @@ from orbitsplit.learning.models.torch_division import HalfDivider, has_trained_l
 from orbitsplit.learning.models.torch_freezing import freeze_modules
 from orbitsplit.learning.models.torch_guard import GuardedStage
 from orbitsplit.learning.models.torch_precision import create_converted_module
-from orbitsplit.learning.models.torch_stage import (
-    Layer,
-    TorchStage,
-    has_custom_mode,
-    is_custom,
-)
+from orbitsplit.learning.models.torch_stage import Layer, TorchStage, has_custom_mode, is_custom
 from orbitsplit.learning.process_settings import seed_late_import
 from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators

@@ -127,9 +127,8 @@ class StateSnapshot:
         self._add_entries(describe, module._buffers, module._non_persistent_buffers_set)
         self._pending.append((layer, type(module)))
         self._pending += [(describe(name), child) for name, child in module.named_children()]
-        if isinstance(
-            module, torch.jit._script.RecursiveScriptModule
-        ):  # Its attributes are in C++.
+        if isinstance(module, torch.jit._script.RecursiveScriptModule):
+            # Its attributes are in C++.
             # `torch.jit.freeze` returns a module without `_concrete_type`.
             kind: Any = torch._C.ConcreteModuleType.from_jit_type(module._c._type())
             names = [

@@ -67,9 +67,8 @@ class TorchStage:
         # other stages continue the stream, so it is independent of the division into stages too.
         self.seeds_forward = self.seeds_backward = True
         self.model, self.layers = model, list(layers)
-        self.enclose_training_pass: Callable[[int], Any] = (
-            contextlib.nullcontext
-        )  # given the clip count
+        # Its argument is the clip count.
+        self.enclose_training_pass: Callable[[int], Any] = contextlib.nullcontext
         self._inner_modules = [inner for layer in layers for inner in layer.module.modules()]
         self.input_shape, self._output_shape = layers[0].input_shape, layers[-1].output_shape
         self.bindings = list_bindings([layer[:2] for layer in layers], initial_tensors)

@@ -99,9 +99,8 @@ class _Pass(EagerDispatchMode):  # type: ignore[no-untyped-call]
         self._state_names = collections.defaultdict(list)  # by storage
         for name, tensor in model.state_dict().items():
             self._state_names[identify_storage(tensor)].append(name)
-            self._tensors.append(
-                tensor
-            )  # The pass may replace it, and reuse its storage's address.
+            # The pass may replace it, and reuse its storage's address.
+            self._tensors.append(tensor)
         handlers = [
             (module, functools.partial(self._record_call, name))
             for name, module in model.named_modules()

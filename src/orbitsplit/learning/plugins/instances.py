@@ -23,11 +23,7 @@ from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.plugins.recordings import Recording, copy_argument, get_earlier_round_count
 from orbitsplit.learning.plugins.witness_pool import WitnessPool, create_plugin
-from orbitsplit.learning.plugins.witnesses import (
-    Witness,
-    is_same_result,
-    iterate_state,
-)
+from orbitsplit.learning.plugins.witnesses import Witness, is_same_result, iterate_state
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.scenario import Scenario
 from orbitsplit.user_code.factories import Factory, find_factory

@@ -35,9 +35,8 @@ class BufferLayout:
         label_byte_count, norm_byte_count = learner.label_byte_count, learner.norm_byte_count
         start = round_up(label_byte_count + _NORM.size + 1, BUFFER_ALIGNMENT)
         self.header_byte_count = start
-        self.gradient_flag_index = (
-            start - 1
-        )  # of a byte that the relay clears if it has no gradient
+        # The relay clears this byte if it has no gradient.
+        self.gradient_flag_index = start - 1
         self.has_norm = norm_byte_count > 0
         self.labels = slice(0, label_byte_count)
         self.activations = slice(start, start + learner.activation_byte_count - norm_byte_count)

@@ -7,10 +7,7 @@ from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.archive.inventory import DigestSet, Inventory
 from orbitsplit.protocol.archive.layout import compute_scrub_period_us, get_shard_index
 from orbitsplit.protocol.archive.repair import Repair
-from orbitsplit.protocol.consensus.record import (
-    compute_digest,
-    find_merged_outcome,
-)
+from orbitsplit.protocol.consensus.record import compute_digest, find_merged_outcome
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.network import Network

@@ -326,9 +326,8 @@ class Election:
         rank = others.index(member) if member in others else len(others)
         rank -= sum(other.satellite in slow for other in others[:rank])
         if record.term.satellite == member.satellite:
-            rank = (
-                2 * REPLICA_COUNT
-            )  # also after the voters of a joint record that it did not store
+            # It also ranks after the voters of a joint record that it did not store.
+            rank = 2 * REPLICA_COUNT
         elif member.satellite in slow:
             rank += len(others)
         self._context.set_timer(self._handle_timeout, time_us + rank * timing.rank_delay_us)

@@ -96,9 +96,8 @@ class Succession:
         self.successor: RegionPass | None = None
         self._candidates: list[int] = []  # the successor is first
         self._handoff_us = NEVER_US
-        self._hosts: set[int] = (
-            set()
-        )  # of a split core, that could hold the round at the last check
+        # The satellites of a split core that could hold the round at the last check
+        self._hosts: set[int] = set()
         self._search_us = 0  # A split core can find no successor for hours, and waits until then.
         self._offered_us: int | None = None
         self.resend_us = 0  # of an offer that may have been lost

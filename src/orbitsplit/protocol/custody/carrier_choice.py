@@ -40,9 +40,8 @@ class Choice(NamedTuple):
     uplink: Contact | None  # None: no pass that is open now meets the deadline
     deadline_us: int
     retry_us: int  # when to choose again
-    alternative_us: int = (
-        0  # No other pass arrives earlier, so a carrier need not defer until then.
-    )
+    # No other pass arrives earlier, so a carrier need not defer until then.
+    alternative_us: int = 0
 
 
 def choose_carrier(

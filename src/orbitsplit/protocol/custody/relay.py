@@ -90,9 +90,8 @@ class CarriedRelay(Relay):
     def finish_training(self, result: TrainingResult | None, lacks_sensors: bool = False) -> None:
         context = self._context
         self._retraining_us = context.now_us + RETRAINING_TICK_COUNT * context.timing.tick_us
-        if (
-            result
-        ):  # The reply to an earlier attempt's nonce would only discard a prefetched version.
+        if result:
+            # The reply to an earlier attempt's nonce would only discard a prefetched version.
             self._oldest_nonce_us = NEVER_US
         super().finish_training(result, lacks_sensors)
 

@@ -89,9 +89,8 @@ class StatusReader:
     def __init__(self, status: RoundStatus, max_staleness: int) -> None:
         self.status = status
         self._max_staleness = max_staleness
-        self._outcomes: dict[int, Outcome] | None = (
-            None  # by relay; most statuses only pass through
-        )
+        # By relay. It is built on demand, because most statuses only pass through.
+        self._outcomes: dict[int, Outcome] | None = None
 
     def get_recorded_base(self, relay: int) -> int:
         recorded = self._get_recorded(relay)

@@ -335,9 +335,8 @@ class Trainer:
         )
         current.step_counts.update(dict.fromkeys(sensors, tag.step + 1))
         for sensor, step_limit in current.step_limits.items():
-            if (
-                step_limit == tag.step + 1 and sensor not in finishing
-            ):  # Its next activations are refused as late.
+            if step_limit == tag.step + 1 and sensor not in finishing:
+                # Its next activations are refused as late.
                 current.departed.add(sensor)
         remaining = {
             sensor: received[sensor] for sensor in sensors if sensor not in current.departed

@@ -4,11 +4,7 @@ from orbitsplit.verify.carriers.attempts import Attempts
 from orbitsplit.verify.carriers.inclusion import CarriedInclusion
 from orbitsplit.verify.carriers.progress import CarriedProgress
 from orbitsplit.verify.carriers.relay_progress import check_outcomes, check_trainings
-from orbitsplit.verify.carriers.resources import (
-    check_antennas,
-    check_buffers,
-    report_merge_rates,
-)
+from orbitsplit.verify.carriers.resources import check_antennas, check_buffers, report_merge_rates
 from orbitsplit.verify.carriers.rule_results import RuleResults
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
