@@ -1,4 +1,4 @@
-"""The rules of `adaptive` for a converged model, from the formulas of docs/reference/learning.md."""
+"""The rules of `adaptive` for a converged model, from the formulas of docs/reference/merge.md."""
 
 import math
 from collections import defaultdict

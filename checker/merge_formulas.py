@@ -1,4 +1,4 @@
-"""The words of a payload and the merge of buffers, from the formulas of docs/reference/learning.md."""
+"""The words of a payload and the merge of buffers, from the formulas of docs/reference/merge.md."""
 
 import hashlib
 import math

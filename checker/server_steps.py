@@ -1,4 +1,4 @@
-"""The server optimisers, from the formulas of docs/reference/learning.md."""
+"""The server optimisers, from the formulas of docs/reference/merge.md."""
 
 import math
 import re

@@ -94,7 +94,7 @@ def test_commands_of_the_guide_give_their_results(guide, study_directory):
 
 
 def test_links_of_the_documents_resolve(repository_directory):
-    patterns = ("*.md", "docs/**/*.md", "checker/*.md")
+    patterns = ("*.md", "docs/**/*.md", "checker/*.md", "journal/README.md")
     pages = [page for pattern in patterns for page in repository_directory.glob(pattern)]
     broken_links = []
     for page in pages:

@@ -1,4 +1,4 @@
-"""The built-in strategies against the formulas of docs/reference/learning.md."""
+"""The built-in strategies against the formulas of docs/reference/merge.md."""
 
 import numpy as np
 import pytest

@@ -96,7 +96,7 @@ class LivenessMonitor:
             raise JobError(
                 f"training diverged: all {diverged_count} contributions after version "
                 f"{progress.version} had {norms}non-finite or out-of-range values; lower {key}, "
-                'unless a buffer exceeds its range (docs/reference/learning.md, "The merge")'
+                "unless a buffer exceeds its range (docs/reference/merge.md)"
             )
         if has_timed_out and not (is_stopped and self._progress.is_round_empty()):
             cause = f"the round was waiting for {self.describe_wait(now_us, is_stopped)}"

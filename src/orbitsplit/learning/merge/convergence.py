@@ -2,7 +2,7 @@
 
 A normalised step ignores the size of the mean change. These rules damp it where the change is no
 evidence, and raise it for new data. They have no effect until the schedule's divisor exceeds
-`CONVERGED_DIVISOR`. docs/reference/learning.md has the formulas, journal/converged-models.md the measurements.
+`CONVERGED_DIVISOR`. docs/reference/merge.md has the formulas, journal/converged-models.md the measurements.
 """
 
 import math

@@ -2,7 +2,7 @@
 
 A contribution is a vector of int32 values and its weight is an integer, so the open round is an
 int64 sum that does not depend on arrival order. Tensors are concatenated in name order.
-docs/reference/learning.md specifies the arithmetic.
+docs/reference/merge.md specifies the arithmetic.
 """
 
 import copy
