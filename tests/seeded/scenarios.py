@@ -10,7 +10,7 @@ from tests.seeded.season_scenarios import draw_season_settings
 
 from orbitsplit.scenario import Scenario, load_scenario
 
-# Profile: its share of every 200 seeds. docs/reference/guarantees.md describes them.
+# Profile: its share of every 200 seeds. docs/reference/testing.md describes them.
 PROFILE_SHARES = {
     "within_budget": 30,
     "disks_survive": 30,
