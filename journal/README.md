@@ -113,6 +113,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [A sweep's start, order and end](sweep-schedule.md)
 - [Speed of the commands on inputs that nobody tuned to](command-speed.md)
 - [Switches that are off by default](switches.md)
+- [Past figures of speed and size](performance-figures.md)
 
 ## Commands, inputs and reports
 
