@@ -54,3 +54,11 @@ The lab's fleet with light training, one run each. [The manual](../docs/referenc
 | Spire at 1,000 km | Failed, 0 | 738 |
 
 The last job misses P4 142 times and F1 twice. The gaps in its quorum were the first guess. Most misses came from [the choice of replicas](bugs/passing-satellites-became-replicas.md).
+
+## Two losses in a ring
+
+In seed 3649500172, two replicas of a ring of ten crash for 1,800 s. They separate one survivor from the other two, and the next term begins 12 s after their return.
+The verdict exempts that partition; the campaign's stricter rule on takeovers reports it.
+
+No choice of replicas or quorums avoids this. A usable quorum lies in an arc of the ring, and any two quorums intersect. Take a minimal such arc:
+every other one contains one of its two ends, so the loss of those two satellites leaves no quorum. Only crosslinks between planes, or consensus through carriers, would help.

@@ -17,7 +17,7 @@ from tests.protocol.harness import (
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.consensus.election import Election
 from orbitsplit.protocol.consensus.peers import PeerMonitor
-from orbitsplit.protocol.consensus.record import Member, Term
+from orbitsplit.protocol.consensus.record import Archive, Holder, Member, Shard, Term
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.consensus.transfer import BlobAssembler, split_blobs
@@ -79,6 +79,32 @@ def test_replica_stores_a_record_only_with_its_last_part(world, write):
     for part in parts[:-1]:
         assert replica.handle_part(part).position < write.record.get_position()
     assert replica.handle_part(parts[-1]).position == write.record.get_position()
+
+
+def create_archive(version_count):
+    holders = tuple(Holder(satellite, 0, version_count) for satellite in (2, 3, 4))
+    return Archive(32, 1, (Shard(holders, ()),))
+
+
+@pytest.mark.parametrize(
+    ("earlier_count", "later_count", "is_kept"),
+    [
+        pytest.param(1, 0, True, id="holders_have_lost_it"),
+        pytest.param(1, 1, False, id="holders_have_it"),
+        pytest.param(0, 0, False, id="commit_is_unproven"),
+    ],
+)
+def test_replica_archives_a_version_that_the_holders_have_lost(
+    world, write, earlier_count, later_count, is_kept
+):
+    archived, (info,) = [], write.record.round.versions
+    replica = Replica(create_context(world, 1), (), archived.append)
+    earlier = replace(write.record, archive=create_archive(earlier_count))
+    replica.handle_write(m.Write(earlier, write.blobs))
+    state = replace(earlier.round, versions=(replace(info, number=5),))
+    later = replace(earlier, sequence=9, round=state, archive=create_archive(later_count))
+    assert replica.handle_write(m.Write(later, write.blobs)).position == later.get_position()
+    assert [version.info for version in archived] == [info] * is_kept
 
 
 def test_replica_drops_an_incomplete_record_when_it_votes(world, write):

@@ -14,6 +14,7 @@ from tests.protocol.harness import (
 )
 from tests.seeded import contact_plans, split_scenarios
 from tests.seeded.promises import ViolationError, select_rows
+from tests.seeded.trial import Trial
 
 from orbitsplit import InputError
 from orbitsplit.contacts.core_schedule import LOOKAHEAD_STEP_COUNT, choose_group
@@ -156,3 +157,22 @@ def test_schedule_depends_on_no_earlier_query_and_no_cache(tmp_path):
         other = pickle.loads(pickle.dumps(build_world(scenario, directory).plan, 5)).core_schedule
         assert [other.list_hosts(time_us) for time_us in reversed(times_us)] == expected[::-1]
     assert list((tmp_path / "cache").glob("contacts-*/core-*.bin"))
+
+
+def test_returning_replica_supplies_a_version_that_all_holders_lost():
+    trial = Trial(3649500044)
+    trial.run(compares_checkers=True)
+    assert trial.world.branch_counts["replica_keeps_missing_version"]
+
+
+def test_ring_that_two_losses_split_elects_when_a_quorum_is_connected_again():
+    """Satellites 0 and 2 separate replica 1 from 8 and 9, so no term may begin without them."""
+    trial = Trial(3649500172)
+    with pytest.raises(ViolationError) as error:
+        trial.run(compares_checkers=True)
+    assert [text.partition(":")[0] for text in error.value.args] == ["takeover"]
+    crash = select_rows(trial.events, events.FaultFired)[0]
+    replicas = select_rows(trial.events, events.ReplicasChanged)[0].satellites
+    assert (crash.nodes, replicas) == ([0, 2], [0, 1, 2, 8, 9])
+    term = select_rows(trial.events, events.TermStarted)[1]
+    assert 0 < term.time_us - crash.end_us < trial.world.timing.pass_window_us // 2

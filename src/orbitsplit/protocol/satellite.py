@@ -37,7 +37,7 @@ class Satellite:
         self._context = context
         self._network = Network(context)
         self._holder = ArchiveHolder(context, self._network, self._get_recorded_version)
-        self._replica = Replica(context, self._holder.archived_digests)
+        self._replica = Replica(context, self._holder.archived_digests, self._holder.store_version)
         self._election = Election(context, self._network, self._replica, self._become_aggregator)
         self._submitter = Submitter(context, self._network)
         self._gateway = self._create_gateway()

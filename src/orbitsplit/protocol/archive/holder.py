@@ -55,7 +55,7 @@ class ArchiveHolder:
                 self._send_versions(source, message.numbers)
             case m.ArchiveCopy():
                 self._context.count_branch("archive_repair")
-                self._store_version(message.version)
+                self.store_version(message.version)
                 is_complete = self._repair.handle_copy(source, message.version.info.number)
                 if is_complete and self._repair.poll:
                     self._report_status(self._repair.aggregator, self._repair.poll)
@@ -79,7 +79,7 @@ class ArchiveHolder:
                 get_shard_index(archive, poll.latest.info.number) in self._shard_indices,
                 "a version was pushed to a satellite that does not hold its shard",
             )
-            self._store_version(poll.latest)
+            self.store_version(poll.latest)
         missing = [
             number
             for index in self._shard_indices
@@ -131,7 +131,7 @@ class ArchiveHolder:
         self._record_check(number, is_intact=version is not None)
         return version
 
-    def _store_version(self, version: StoredVersion) -> None:
+    def store_version(self, version: StoredVersion) -> None:
         context, info = self._context, version.info
         check_invariant(
             read_archived_info(context.read, info.number) in (None, info),

@@ -55,6 +55,15 @@ def get_shard_index(archive: Archive, number: int) -> int:
     return number // archive.stripe_length % archive.max_shard_count
 
 
+def is_archived(archive: Archive, number: int) -> bool:
+    """Return whether a holder has reported version `number` and the earlier ones of its shard."""
+    if not archive.stripe_length or (index := get_shard_index(archive, number)) >= len(
+        archive.shards
+    ):
+        return False
+    return any(holder.version_count > number for holder in archive.shards[index].holders)
+
+
 def iterate_shard_versions(archive: Archive, shard_index: int, start: int = 0) -> Iterator[int]:
     """Yield the version numbers of a shard from `start` on, in ascending order, without end."""
     cycle_length = archive.max_shard_count * archive.stripe_length

@@ -5,8 +5,9 @@ which counts in no quorum until a membership change readmits it. The disk matter
 start and for `recover`. The same holds for a record that this replica has only witnessed.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 
+from orbitsplit.protocol.archive.layout import is_archived
 from orbitsplit.protocol.consensus.record import (
     NO_POSITION,
     NO_TERM,
@@ -33,14 +34,29 @@ from orbitsplit.protocol.messages import (
     Write,
 )
 from orbitsplit.protocol.observations import CorruptionDetected
-from orbitsplit.protocol.stored import format_blob_key, read_blob, read_record
+from orbitsplit.protocol.stored import (
+    StoredVersion,
+    format_blob_key,
+    read_blob,
+    read_record,
+    read_version,
+)
 
 
 class Replica:
-    def __init__(self, context: NodeContext, archived_digests: Container[bytes] = ()) -> None:
-        """`archived_digests` is a live view of the blobs that this disk's archive names."""
+    def __init__(
+        self,
+        context: NodeContext,
+        archived_digests: Container[bytes] = (),
+        archive_version: Callable[[StoredVersion], None] | None = None,
+    ) -> None:
+        """`archived_digests` is a live view of the blobs of this disk's archive.
+
+        `archive_version` adds a version to that archive.
+        """
         self._context = context
         self._archived_digests = archived_digests
+        self._archive_version = archive_version
         self.member = Member(context.node, context.incarnation)
         self.record: Record | None = None  # what this incarnation stored
         self._disk_record = read_record(context.read)
@@ -247,6 +263,7 @@ class Replica:
         for digest in record.list_blob_digests():
             if digest in received:
                 context.store_value(format_blob_key(digest), received[digest])
+        self._archive_missing_versions(record)
         self._delete_unused_blobs(record)
         context.store_value(RECORD_KEY, prefix_digest(encode(record)))
         self.record = self._disk_record = record
@@ -264,6 +281,24 @@ class Replica:
         if self.record and digest in self.record.list_blob_digests():
             return self._context.has_value(format_blob_key(digest))
         return read_blob(self._context.read, digest) is not None
+
+    def _archive_missing_versions(self, record: Record) -> None:
+        """Keep each version of the disk's record that the holders have lost since, for their repair.
+
+        A version that a holder has reported is committed. Any other may have been replaced.
+        """
+        previous, context = self._disk_record, self._context
+        if previous is None or self._archive_version is None:
+            return
+        for info in previous.round.versions:
+            if (
+                info not in record.round.versions
+                and is_archived(previous.archive, info.number)
+                and not is_archived(record.archive, info.number)
+                and (version := read_version(context.read, info))
+            ):
+                context.count_branch("replica_keeps_missing_version")
+                self._archive_version(version)
 
     def _delete_unused_blobs(self, record: Record) -> None:
         if self._disk_record is None:
