@@ -95,6 +95,30 @@ def test_front_is_judged_on_the_pooled_batch_of_central_training(create_layer_le
     assert not create_layer_learner(f"Function(lambda x: {layer})", settings).activation_cache
 
 
+@pytest.mark.parametrize(
+    ("layer", "batch_size"),
+    [
+        ("x - x.mean((0, 2, 3), keepdim=True)", 1),
+        ("x.clamp(min=x.max() - 3)", 1),
+        ("x / len(x)", 4),
+        ("x * 2 if len(x) > 16 else x", 4),
+    ],
+)
+def test_larger_blocks_change_no_payload(
+    create_layer_learner, train_version, monkeypatch, layer, batch_size
+):
+    settings = {"model.frozen": ["0"], "training.batch_size": batch_size}
+    settings |= {"training.steps_per_round": 200 // batch_size**2}  # so that a version draws most clips
+
+    def compute_payload():
+        learner = create_layer_learner(f"Function(lambda x: {layer})", settings)
+        return bytes(train_version(learner)[1].payload)
+
+    payload = compute_payload()
+    monkeypatch.setattr(activation_cache, "MAX_BYTE_COUNT", 0)
+    assert payload == compute_payload()
+
+
 def test_augmented_clips_are_not_cached(create_learner, train_version, write_factory, monkeypatch):
     source = """
         class create:

@@ -13,11 +13,13 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.data.clip_array import Images
+from orbitsplit.errors import JobError
 from orbitsplit.learning.layout import Array, FloatArray, Tensors
 from orbitsplit.learning.models.stages import Batch, Chain, SplitModel, concatenate_batch
 
 MAX_BYTE_COUNT = 1 << 30  # of one job on one machine
 DENSE_BLOCK_SIZE = 64  # An evaluation needs the memory of as many clips.
+BLOCK_TOLERANCE = 1e-5  # of the norm. PyTorch may round a clip differently at another position.
 _MAX_CLIP_COUNT = 1 << 24  # Float32 holds each smaller index.
 
 
@@ -92,10 +94,28 @@ class ActivationCache:
             return None
         # One version would then compute most of the small blocks anyway.
         is_dense = version_clip_count * batch_size >= len(self._train_images)
-        block_size = max(batch_size, DENSE_BLOCK_SIZE) if is_dense else batch_size
+        is_dense = is_dense and batch_size < DENSE_BLOCK_SIZE
+        is_dense = is_dense and self._store_dense_block(self._train_images, rows, batch_size)
+        block_size = DENSE_BLOCK_SIZE if is_dense else batch_size
         stage = _CachedStage(self._front, self._train_images, rows, block_size, self._is_initial)
         indices = np.arange(len(self._train_images), dtype=np.float32).reshape(-1, 1, 1, 1)
         return Chain([stage], self._tensors, self._tensors, frozen_stage_count=1), indices
+
+    @np.errstate(all="ignore")
+    def _store_dense_block(self, images: Images, rows: _SharedRows, batch_size: int) -> bool:
+        """Store the first one, unless the front treats it unlike a batch. Return whether it did."""
+        clips = np.arange(DENSE_BLOCK_SIZE) % len(images)
+        try:
+            batch, block = (
+                self._front.forward(images[each], self._tensors, 0)[0]
+                for each in (clips[:batch_size], clips)
+            )
+        except JobError:
+            return False
+        error = np.linalg.norm(block[:batch_size] - batch)
+        if is_equal := bool(error <= BLOCK_TOLERANCE * np.linalg.norm(batch)):
+            rows.store_rows(slice(0, DENSE_BLOCK_SIZE), block)
+        return is_equal
 
     def evaluate_front(
         self, images: Images, batch: slice, tensors: Tensors, compute: Callable[[], FloatArray]

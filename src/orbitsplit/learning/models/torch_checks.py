@@ -16,6 +16,7 @@ from torch import nn
 
 from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError, JobError, format_user_error
+from orbitsplit.learning.activation_cache import BLOCK_TOLERANCE
 from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
@@ -37,7 +38,6 @@ from orbitsplit.learning.seeding import digest_generators, seed_generators
 from orbitsplit.scenario.sections.learning import Model, Training
 
 _OUTLIER_SCALE = 1000  # of the other clips of a batch, so that any coupling shows
-_CACHE_TOLERANCE = 1e-5  # of the norm. PyTorch may round a clip differently at another position.
 _MIN_EXACT_INTEGER = 2**23  # A smaller count of steps stays within float32's integers in any job.
 
 
@@ -108,8 +108,6 @@ class _ModelCheck:
         self._plain_model = traced.split(Division())
         self._source = StepSource(self._plain_model, training, images, class_count)
         self._custom_layers = traced.list_custom_layers()
-        # Its front gets over `batch_size` clips.
-        self._pools_batches = training.scheme == "central"
 
     def load_findings(self, seed: int, create_module: Callable[[], nn.Module]) -> _Findings:
         """Compute them, unless another task has. Either way, the model is left in the same state."""
@@ -119,7 +117,6 @@ class _ModelCheck:
         structure = (
             self._settings,
             self._source.describe_sizes(),
-            self._pools_batches,
             [(name, type(each).__qualname__) for name, each in module.named_modules()],
             [(name, each.shape, each.dtype.str) for name, each in model.initial_tensors.items()],
             model.buffer_names,
@@ -208,8 +205,9 @@ class _ModelCheck:
         initial = {name: value.astype(np.float32) for name, value in model.initial_tensors.items()}
         tensors = initial | {name: initial[name].copy() for name in model.front.layout.slices}
         # Each half of the batch also runs beside other clips, since a layer may undo their scale.
+        # Those batches are longer, as are the cache's blocks and those of central training.
         kept_count = (len(clips) + 1) // 2
-        other_count = len(clips) - kept_count + self._pools_batches
+        other_count = len(clips) - kept_count + 1
         others = self._source.clips[len(clips) :][:other_count] * _OUTLIER_SCALE
         batches = [clips], [others, clips[:kept_count]], [clips[-kept_count:], others]
         seed_generators(0)
@@ -223,8 +221,8 @@ class _ModelCheck:
             return False
         return (
             digest_generators() == digest
-            and is_close(first[-kept_count:], expected[:kept_count], _CACHE_TOLERANCE, 0)
-            and is_close(last[:kept_count], expected[-kept_count:], _CACHE_TOLERANCE, 0)
+            and is_close(first[-kept_count:], expected[:kept_count], BLOCK_TOLERANCE, 0)
+            and is_close(last[:kept_count], expected[-kept_count:], BLOCK_TOLERANCE, 0)
             and all(
                 np.array_equal(tensors[name], initial[name]) for name in model.front.layout.slices
             )
