@@ -10,8 +10,11 @@ Sessions share layers, so a stage saves aliases through `saved_tensors_hooks`, w
 
 ## Fix
 
-The stage compares the counters at the end of each forward pass, before another session can advance them. The backward pass raises when it needs a modified tensor.
-A write during the backward pass is still left to the start-up check.
+The stage compares the counters when a tensor is unpacked, and discounts what other sessions added between its two passes.
+
+The first fix compared them only at the end of the forward pass. A review found three writes that it missed, each with a wrong gradient where PyTorch raises:
+one during the backward pass, one before a `torch.autograd.grad` inside the forward pass, and one to the weight of a submodule that had just run on kernels.
+Such a submodule now saves the tensors that its planned backward pass reads. A convolution reads a packed copy, so its gradient is that of the weight that it used.
 
 ## Test
 

@@ -345,13 +345,23 @@ def test_a_constant_clip_has_a_deviation_of_exactly_zero(axes):
     assert not stage.evaluate(clips, {}).any()
 
 
-def test_a_rare_write_to_a_saved_tensor_fails_as_in_pytorch(create_model):
-    model = create_model("y = self.conv(x).tanh()\nif x.max() > 50:\n    y *= 2\nreturn y")
+@pytest.mark.parametrize(
+    ("expression", "statement"),
+    [
+        ("self.conv(x).tanh()", "y *= 2"),
+        ("self.linear(x[..., :4].clone())", "self.linear.weight.detach().mul_(2)"),  # on kernels
+        ("self.conv(x).tanh()", "y = modify_input(y)"),  # in the backward pass
+        ("self.conv(x).tanh()", "y *= 2; y = x * torch.autograd.grad(y.sum(), x)[0]"),
+    ],
+)
+def test_a_rare_write_to_a_saved_tensor_fails_as_in_pytorch(create_model, expression, statement):
+    model = create_model(f"y = {expression}\nif x.max() > 50:\n    {statement}\nreturn y")
     images, gradient = 1000 * torch.randn(5, *SHAPE).numpy(), torch.randn(5, 3).numpy()
     with pytest.raises(RuntimeError, match="inplace operation"):
         take_autograd_step(copy.deepcopy(model), images, gradient)
-    with pytest.raises(JobError, match="backward pass failed"):
-        take_step(split_model(model, 1, SHAPE), images, gradient, 1)
+    traced = TracedModel(model, 1, SHAPE, 3)
+    with pytest.raises(JobError, match="inplace operation"):
+        take_step(traced.split(traced.propose_division(5)), images, gradient, 1)
 
 
 @pytest.mark.parametrize("body", OTHER_BODIES)

@@ -54,6 +54,7 @@ class Plan(NamedTuple):
     program: Program
     output_shape: Shape  # in the order of its memory
     tensor_regions: list[Region]
+    backward_tensor_names: list[str]  # of those that the backward pass reads
     gradient_regions: list[Region]  # of the parameters on which the output depends
     tied_names: list[tuple[str, str]]  # of such a parameter, and another name that it has
     is_random: bool
@@ -91,10 +92,18 @@ def plan_pass(
     forward, backward = schedule_loops(graph.instructions, forward_count, graph.clip_count)
     program = encode_program(forward, backward, graph.clip_count)
     gradient_regions = [region for region in program.value_counts if region.kind == "gradient"]
+    tensor_regions = [region for region in program.value_counts if region.kind == "tensor"]
+    backward_regions = {
+        buffer.region
+        for loop in backward
+        for instruction in loop.instructions
+        for buffer in instruction.inputs
+    }
     return Plan(
         program,
         tuple(output.shape[axis] for axis in list_default_axes(len(output.shape))),
-        [region for region in program.value_counts if region.kind == "tensor"],
+        tensor_regions,
+        [region.name for region in tensor_regions if region in backward_regions],
         gradient_regions,
         [
             (name, alias)

@@ -210,6 +210,7 @@ class _PartFunction(torch.autograd.Function):
         for name, value in values.items():
             if tensors[name].dtype != torch.float32:  # a count of steps
                 tensors[name].detach().copy_(value)
+        context.save_for_backward(*(tensors[name] for name in plan.backward_tensor_names))
         context.saved = stage, pass_context, tensors, inputs.shape
         return _convert_to_tensor(
             pass_context.get_output(), (len(inputs), *stage.fallback.layers[-1].output_shape)
@@ -220,6 +221,7 @@ class _PartFunction(torch.autograd.Function):
     def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
         if "saved" not in vars(context):
             raise RuntimeError("a second backward pass through a submodule is not supported")
+        _ = context.saved_tensors  # It raises if the pass has modified one of them since.
         stage, pass_context, tensors, input_shape = vars(context).pop("saved")
         names = [name for _, name in pass_context.plan.gradient_regions]
         gradients = {name: np.zeros(tensors[name].shape, np.float32) for name in names}

@@ -1,6 +1,7 @@
 """Keeps what a forward pass saves for its backward pass while other sessions use the same layers."""
 
 import contextlib
+import weakref
 from collections.abc import Iterator
 
 import torch
@@ -10,41 +11,50 @@ _get_hooks = getattr(torch._C._autograd, "_top_saved_tensors_default_hooks", Non
 
 
 class _SavedTensor:
-    __slots__ = ("alias", "is_modified", "version")
+    __slots__ = ("__weakref__", "alias", "version")
 
     def __init__(self, tensor: torch.Tensor) -> None:
-        self.alias, self.version, self.is_modified = tensor.detach(), tensor._version, False
+        self.alias, self.version = tensor.detach(), tensor._version
 
     def get_alias(self) -> torch.Tensor:
-        if self.is_modified:
+        if self.alias._version != self.version:
             raise RuntimeError(
                 f"a tensor of shape {tuple(self.alias.shape)} that it needs has been modified by "
-                "an inplace operation of the forward pass"
+                "an inplace operation"
             )
         return self.alias
 
 
-@contextlib.contextmanager
-def save_aliases() -> Iterator[None]:
-    """Enclose one forward pass. An alias pins the session's memory.
+class SavedTensors:
+    """Those of one step. An alias pins the session's memory.
 
-    The version counters are compared at that pass's end, and not in the backward pass as PyTorch
-    does: another session advances them if a layer updates its state in place.
+    Version counters are compared as in PyTorch, except between the two passes: another session
+    advances them there if a layer updates its state in place.
     """
-    saved_tensors: list[_SavedTensor] = []
 
-    def save_tensor(tensor: torch.Tensor) -> _SavedTensor:
-        saved_tensors.append(_SavedTensor(tensor))
-        return saved_tensors[-1]
+    def __init__(self) -> None:
+        self._references: list[weakref.ref[_SavedTensor]] = []  # Autograd frees each after its use.
 
-    with saved_tensors_hooks(save_tensor, _SavedTensor.get_alias):
-        yield
-    for saved in saved_tensors:
-        saved.is_modified = saved.alias._version != saved.version
-    saved_tensors.clear()  # The backward pass frees each one after its use.
+    @contextlib.contextmanager
+    def enclose_forward(self) -> Iterator[None]:
+        with saved_tensors_hooks(self._save_tensor, _SavedTensor.get_alias):
+            yield
+        self._shift_versions(-1)
+
+    def start_backward(self) -> None:
+        self._shift_versions(1)
+
+    def _save_tensor(self, tensor: torch.Tensor) -> _SavedTensor:
+        self._references.append(weakref.ref(saved := _SavedTensor(tensor)))
+        return saved
+
+    def _shift_versions(self, sign: int) -> None:
+        for reference in self._references:
+            if saved := reference():
+                saved.version += sign * saved.alias._version
 
 
 def is_saving_aliases() -> bool:
-    """Return whether the innermost hooks are those of `save_aliases`. An older PyTorch cannot tell."""
+    """Return whether the innermost hooks are those of `SavedTensors`. An older PyTorch cannot tell."""
     hooks = _get_hooks(True) if _get_hooks else None
     return hooks is not None and hooks[1] is _SavedTensor.get_alias

@@ -16,7 +16,7 @@ from orbitsplit.learning.models.stages import Batch, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import list_bindings
 from orbitsplit.learning.models.torch_calls import describe_module, get_logits
 from orbitsplit.learning.models.torch_freezing import EvaluationPin
-from orbitsplit.learning.models.torch_saved_tensors import save_aliases
+from orbitsplit.learning.models.torch_saved_tensors import SavedTensors
 from orbitsplit.learning.seeding import seed_generators
 
 # A thread pool would not survive a fork, and would make results depend on the core count.
@@ -38,6 +38,7 @@ class _Context(NamedTuple):
     tensors: Tensors
     attributes: list[dict[str, Any]]
     seed: int
+    saved_tensors: SavedTensors
     leaf: torch.Tensor
     root: torch.Tensor | None  # from `create_root`, unless the output has no gradient
 
@@ -95,11 +96,12 @@ class TorchStage:
         leaf = convert_to_torch(inputs, self.input_shape)
         leaf.requires_grad = self.needs_input_gradient
         with torch.enable_grad():
-            output = self._run_pass(leaf, seed)
+            output = self._run_pass(leaf, seed, saved_tensors := SavedTensors())
             root = create_root(output) if output.requires_grad else None
         self._store_tensors(tensors, values)
         attributes = [dict(vars(each)) for each in self._inner_modules]
-        return convert_to_numpy(output), _Context(tensors, attributes, seed, leaf, root)
+        context = _Context(tensors, attributes, seed, saved_tensors, leaf, root)
+        return convert_to_numpy(output), context
 
     def backward(
         self, context: _Context, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
@@ -134,7 +136,7 @@ class TorchStage:
             views = self._bind_tensors(copies)
             with torch.no_grad():
                 values = convert_to_torch(inputs, self.input_shape)
-                output = convert_to_numpy(self._run_pass(values, 0))
+                output = convert_to_numpy(self._run_pass(values, 0, SavedTensors()))
         finally:
             self.model.train()
         self._store_tensors(copies, views)
@@ -153,6 +155,7 @@ class TorchStage:
     def _propagate_gradient(self, context: _Context, gradient: Batch) -> None:
         if context.root is not None:
             output_gradient = convert_to_torch(gradient, self._output_shape)
+            context.saved_tensors.start_backward()
             try:
                 propagate_gradient((context.root, self.copy_batch(output_gradient)))
             except (Exception, SystemExit) as error:
@@ -168,12 +171,12 @@ class TorchStage:
             binding.check_requires_grad()
             binding.store_tensor(tensors, view)
 
-    def _run_pass(self, inputs: torch.Tensor, seed: int) -> torch.Tensor:
+    def _run_pass(self, inputs: torch.Tensor, seed: int, saved: SavedTensors) -> torch.Tensor:
         TorchStage.pass_count += 1
         if self.seeds_forward:
             seed_generators(seed)
         # The input is cloned because a layer may modify it.
-        with save_aliases():
+        with saved.enclose_forward():
             enclose_pass = (
                 self.enclose_training_pass if torch.is_grad_enabled() else contextlib.nullcontext
             )
