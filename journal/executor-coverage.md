@@ -69,4 +69,4 @@ The gain is within the noise. DINOv2-small takes 6.2 to 8.6 s, against limits of
 ## Random models
 
 2,693 random models with random recipes were compared with PyTorch in float64: 2,614 were equal on kernels, and 60 in PyTorch. PyTorch itself cannot train 15.
-Four differ by more than the comparison allows, exactly as at 132b8555. One of them diverges; the others differ by 1.5% to 5% in one tensor, and were not traced to a tie.
+Four differ by more than the comparison allows, exactly as at 132b8555. One of them diverges; the others differ by 1.5% to 5% in one tensor, and their seeds were not kept. [A larger campaign](bugs/differences-from-pytorch.md#each-difference-traced) traced every such difference.

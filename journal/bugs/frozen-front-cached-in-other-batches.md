@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Two of about 3,000 random models with `training.batch_size = 1` differed from PyTorch in float64, by 14% and 350% in one tensor, where PyTorch's float32 differed by 0.02%.
+Three of 4,924 random models with `training.batch_size = 1` differed from PyTorch in float64, by 14%, 15% and 350% in one tensor, where PyTorch's float32 differed by 0.02%.
 Each had a front without a trained parameter that normalised with batch statistics. A job would have ended with exit status 0. It was never released.
 
 ## Cause

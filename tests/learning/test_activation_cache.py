@@ -108,7 +108,7 @@ def test_larger_blocks_change_no_payload(
     create_layer_learner, train_version, monkeypatch, layer, batch_size
 ):
     settings = {"model.frozen": ["0"], "training.batch_size": batch_size}
-    settings |= {"training.steps_per_round": 200 // batch_size**2}  # so that a version draws most clips
+    settings["training.steps_per_round"] = 200 // batch_size**2  # A version then draws most clips.
 
     def compute_payload():
         learner = create_layer_learner(f"Function(lambda x: {layer})", settings)
