@@ -279,18 +279,58 @@ def test_carrier_takes_the_silent_stations_from_a_relays_newer_status(world):
         assert reply.arrival_us > 3 * WINDOW_S * SECOND_US  # at station 1
 
 
-@pytest.mark.parametrize(("rest_s", "expected_version"), [(60, 1), (0.1, 0)])
-def test_later_version_replaces_a_partial_one_if_it_fits_the_pass(world, rest_s, expected_version):
-    carrier, first = Node(world, 0, SatelliteCarrier), create_first_write(world)
+def add_version(carrier, number):
+    """Return the version's size."""
+    first = create_first_write(carrier.context.environment)
     (info,) = first.record.round.versions
     file = first.blobs[info.digest]
+    carrier.program.handle_message(1, m.VersionPart(number, info, len(file), 0, file, 0))
+    return len(file)
+
+
+@pytest.mark.parametrize(
+    ("rest_s", "received_fraction", "expected_version"),
+    [
+        pytest.param(60, 0.1, 1, id="little_is_discarded"),
+        pytest.param(60, 0.99, 0, id="both_fit"),
+        pytest.param(2, 0.99, 1, id="only_one_fits"),
+        pytest.param(0.1, 0.99, 0, id="only_the_rest_fits"),
+    ],
+)
+def test_later_version_replaces_a_partial_one_if_it_fits_the_pass(
+    world, rest_s, received_fraction, expected_version
+):
+    carrier = Node(world, 0, SatelliteCarrier)
     for number in range(2):
-        carrier.deliver_message(1, m.VersionPart(number, info, len(file), 0, file, 0))
+        byte_count = add_version(carrier, number)
     offer_status(carrier, 0, version=1)
     carrier.run_for(0.75 * WINDOW_S - rest_s)
-    request = m.DownloadRequest(0, 0, 0, len(file) - 10)
+    request = m.DownloadRequest(0, 0, 0, int(received_fraction * byte_count))
     (part,) = carrier.deliver_message(world.node_table.relays[0], request, m.VersionPart)
     assert part.version == expected_version
+
+
+@pytest.mark.parametrize(("rest_s", "expected_versions"), [(60, []), (8, [1]), (1, [])])
+def test_running_download_is_replaced_only_at_the_last_chance(world, rest_s, expected_versions):
+    carrier = Node(world, 0, SatelliteCarrier)
+    carrier.context.device.is_transmitting = lambda node: True
+    add_version(carrier, 0)
+    offer_status(carrier, 0, version=0)
+    carrier.run_for(0.75 * WINDOW_S - rest_s)
+    request = m.DownloadRequest(0, 0, -1, 0)
+    assert carrier.deliver_message(world.node_table.relays[0], request, m.VersionPart)
+    add_version(carrier, 1)
+    assert [part.version for part in carrier.run_for(0, m.VersionPart)] == expected_versions
+
+
+def test_idle_relay_is_served_before_a_prefetch(world):
+    carrier, (busy, idle, _) = Node(world, 0, SatelliteCarrier), world.node_table.relays
+    add_version(carrier, 0)
+    offer_status(carrier, 0, version=0)
+    carrier.program.handle_message(busy, m.DownloadRequest(0, 0, -1, 0, is_prefetch=True))
+    carrier.program.handle_message(idle, m.DownloadRequest(SECOND_US, 0, -1, 0))
+    advance_time(carrier.context, 0)
+    assert [node for node, _, _ in carrier.context.effects.sends] == [idle, busy]
 
 
 def test_buffers_of_one_payload_starve_no_relay():
@@ -312,9 +352,13 @@ def create_known_miss(seed, cause):
         pytest.param(3148000041, id="carrier_restarts_with_a_query"),
         pytest.param(3297002039, id="two_queries_are_lost"),
         pytest.param(3147002001, id="status_precedes_its_version_at_the_staleness_limit"),
-        create_known_miss(3647002008, "previous_download_fills_the_pass"),
+        pytest.param(3647002008, id="previous_download_fills_the_pass"),
+        pytest.param(3549000088, id="relay_awaits_the_timeout_of_a_finished_download"),
+        pytest.param(3649001176, id="replacement_fits_the_pass_without_slack"),
+        pytest.param(3649500008, id="prefetches_precede_an_idle_relay"),
+        pytest.param(3047000039, id="almost_complete_download_is_discarded"),
+        pytest.param(3299000067, id="deferred_relay_skips_carriers_with_space"),
         create_known_miss(3048001114, "moved_sensors_wait_for_a_slow_download"),
-        create_known_miss(3047000039, "relays_share_a_downlink_of_one_kilobit"),
         create_known_miss(3399000032, "outage_ends_just_before_the_deadline"),
         create_known_miss(3147002020, "later_carrier_has_a_full_buffer"),
         create_known_miss(3149000014, "staleness_limit_below_the_cycle"),

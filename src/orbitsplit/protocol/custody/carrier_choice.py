@@ -50,16 +50,18 @@ def choose_carrier(
     deadline_us: int,
     limits: Mapping[int, Limit],
     is_optional: bool = False,
+    pass_count: int = 1,
 ) -> Choice:
     """Keep `deadline_us` if any pass can still meet it. `limits` is by satellite.
 
-    An upload that `is_optional` is not made if no pass can.
+    An upload that `is_optional` is not made if no pass can. A new deadline admits the best
+    `pass_count` passes.
     """
     now_us, window_us = context.now_us, context.timing.pass_window_us
-    options = _list_options(context, context.get_upward_routes(), byte_count, limits)
+    options = _list_options(context, context.get_upward_routes(), byte_count, limits, pass_count)
     if not options and context.silent_stations:  # They may be back by the arrival.
         routes = context.environment.get_routes()
-        options = _list_options(context, routes, byte_count, limits)
+        options = _list_options(context, routes, byte_count, limits, pass_count)
     if not options:
         step_us = context.environment.get_routes().step_us
         return Choice(None, 0, round_up(now_us + window_us, step_us))
@@ -71,6 +73,7 @@ def choose_carrier(
         # The bound allows W/16 for each of the last two hops, and a late round takes a tick of it.
         slack_us = max(window_us // 8 - context.timing.tick_us, 0)
         deadline_us = (earliest_us if loaded_us == NEVER_US else loaded_us) + slack_us
+        deadline_us = max(deadline_us, sorted(item.arrival_us for item in options)[:pass_count][-1])
     all_options, options = options, [item for item in options if item.arrival_us <= deadline_us]
     open_options = [item for item in options if item.start_us == now_us]
     later = [item for item in options if item.start_us > now_us]
@@ -98,8 +101,12 @@ def _list_options(
     routes: CarrierRoutes,
     byte_count: int,
     limits: Mapping[int, Limit],
+    pass_count: int,
 ) -> list[Option]:
-    """Return the usable passes that start before the best loaded or the second best arrival."""
+    """Return the usable passes that start before the best loaded arrival.
+
+    Those before the last of the best `pass_count` arrivals, or of the best two, are included.
+    """
     environment, now_us, timing = context.environment, context.now_us, context.timing
     links, regions = environment.scenario.links, environment.relays.region_index
     region = regions[environment.node_table.get_relay_index(context.node)]
@@ -108,9 +115,9 @@ def _list_options(
     receipt_us = compute_receipt_us(environment.scenario, timing) + timing.link_timeout_us
     delay_us = timing.link_timeout_us + timing.poll_us  # for the grant, and the poll of the upload
     options: list[Option] = []
-    end_us = first_us = second_us = NEVER_US
+    end_us, best_us = NEVER_US, [NEVER_US] * max(pass_count, 2)
     for uplink in routes.iterate_passes(context.node, now_us, byte_count):
-        if uplink.start_us >= max(end_us, second_us):
+        if uplink.start_us >= max(end_us, best_us[-1]):
             break
         satellite, last_us = uplink.destination, uplink.end_us - receipt_us
         limit = limits.get(satellite, NO_LIMIT)
@@ -140,5 +147,5 @@ def _list_options(
         loaded_us = min(max(loaded_us, arrival_us), NEVER_US)
         options.append(Option(uplink, start_us, arrival_us, loaded_us))
         end_us = min(end_us, loaded_us)
-        first_us, second_us = sorted((first_us, second_us, arrival_us))[:2]
+        best_us = sorted([*best_us, arrival_us])[:-1]
     return options

@@ -10,7 +10,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.budget import Budget, WaitingRelay, rank_relay
+from orbitsplit.protocol.access.budget import Booking, Budget, WaitingRelay, rank_relay
 from orbitsplit.protocol.access.download_server import PART_HEADER_BYTE_COUNT
 from orbitsplit.protocol.access.gateway import MAX_REPEAT_COUNT
 from orbitsplit.protocol.context import NodeContext
@@ -21,6 +21,8 @@ from orbitsplit.protocol.custody.partial_sums import split_payload
 from orbitsplit.protocol.custody.reservations import count_reserved_bytes, has_small_buffers
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US, round_up
+
+DOWNLOAD_MARGIN_FACTOR = 1.25  # for the control messages and lost frames on a slow link
 
 
 class CarrierGateway:
@@ -83,6 +85,7 @@ class CarrierGateway:
     def handle_status(self) -> None:
         for node in list(self._queries):
             self._answer_query(node)
+        self._replace_downloads()
         if self._downlink.waiting:
             self._context.set_timer(self._serve_relays, self._context.now_us)
 
@@ -150,8 +153,10 @@ class CarrierGateway:
             if not self._admit_upload(sender):
                 break
             del self._uplink.waiting[sender.node]
-        for receiver in self._downlink.iterate_waiting():
-            self._start_download(receiver)
+        for is_prefetch in (False, True):  # An idle relay cannot train until it is served.
+            for receiver in self._downlink.iterate_waiting():
+                if receiver.request.is_prefetch == is_prefetch:
+                    self._start_download(receiver)
         for budget in (self._uplink, self._downlink):
             if budget.waiting and budget.is_full():
                 poll_us = context.timing.poll_us  # Uploads arrive then, so the slot is shared.
@@ -161,17 +166,57 @@ class CarrierGateway:
     def _start_download(self, relay: WaitingRelay[m.DownloadRequest]) -> None:
         if (part := self._distributor.create_part(relay.request)) is None:
             return
-        latest = self._distributor.create_part(replace(relay.request, partial_version=-1))
-        if latest and latest.version > part.version:  # It replaces a partial one if it fits.
-            byte_count = len(latest.data) + PART_HEADER_BYTE_COUNT
-            booking = self._downlink.plan_transfer(relay, latest.version, byte_count, False)
-            part = latest if booking.byte_count == byte_count else part
         del self._downlink.waiting[relay.node]
-        byte_count = len(part.data) + PART_HEADER_BYTE_COUNT
-        booking = self._downlink.plan_transfer(relay, part.version, byte_count, is_urgent=False)
+        booking = self._plan_download(relay, part)
+        latest = self._distributor.create_part(replace(relay.request, partial_version=-1))
+        if latest and latest.version > part.version:
+            whole = self._plan_download(relay, latest)
+            max_staleness = self._context.environment.scenario.round.get_max_staleness()
+            is_rest_first = (
+                2 * len(part.data) < len(latest.data)
+                and latest.version - part.version < max_staleness
+                and self._fits_after(whole, booking)
+            )
+            if not (whole.rest_us or is_rest_first):
+                part, booking = latest, whole
         if booking.byte_count:
-            self._downlink.book_transfer(relay.node, booking)
-            self._context.send(relay.node, part, "version")
+            self._send_version(relay.node, part, booking)
+
+    def _replace_downloads(self) -> None:
+        """Send the latest version in place of an earlier one, if it fits the pass only that way.
+
+        Restarting every download could starve a slow link. This one still ends within its pass.
+        """
+        context, downlink, now_us = self._context, self._downlink, self._context.now_us
+        for node, running in list(downlink.bookings.items()):
+            if running.end_us <= now_us or running.version >= self._distributor.version:
+                continue
+            request = m.DownloadRequest(0, running.version + 1, -1, 0)
+            part = self._distributor.create_part(request)
+            if part is None or node in downlink.waiting or not context.device.is_transmitting(node):
+                continue
+            relay = WaitingRelay(node, request, now_us, running.kbit_s, running.pass_end_us)
+            booking = self._plan_download(relay, part)
+            has_slack = booking.end_us + context.timing.pass_window_us // 16 < running.pass_end_us
+            if has_slack and not self._fits_after(booking, running):
+                context.count_branch("superseded_download_replaced")
+                self._send_version(node, part, booking)
+
+    def _plan_download(
+        self, relay: WaitingRelay[m.DownloadRequest], part: m.VersionPart
+    ) -> Booking:
+        byte_count = len(part.data) + PART_HEADER_BYTE_COUNT
+        return self._downlink.plan_transfer(relay, part.version, byte_count, is_urgent=False)
+
+    def _fits_after(self, booking: Booking, earlier: Booking) -> bool:
+        """Return whether `booking` would fit its pass if the relay requested it after `earlier`."""
+        context = self._context
+        duration_us = (booking.end_us - context.now_us) * DOWNLOAD_MARGIN_FACTOR
+        return earlier.end_us + 2 * context.timing.tick_us + duration_us <= booking.pass_end_us
+
+    def _send_version(self, node: int, part: m.VersionPart, booking: Booking) -> None:
+        self._downlink.book_transfer(node, booking)
+        self._context.send(node, part, "version")
 
     def _find_collection_end_us(self, relay: WaitingRelay[Any]) -> int:
         """Return when `relay` may take the buffer's last space.

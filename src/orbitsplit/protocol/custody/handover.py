@@ -16,7 +16,7 @@ from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.custody.carrier_choice import Limit, choose_carrier
-from orbitsplit.protocol.custody.reservations import has_small_buffers
+from orbitsplit.protocol.custody.reservations import count_region_passes, has_small_buffers
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US
 
@@ -42,6 +42,7 @@ class Handover:
         self.first_arrival_us = NEVER_US  # the earliest planned one of any attempt
         self._copies: list[Copy] = []  # that are not overdue
         self._suspects: set[int] = set()
+        self._pass_count = 1  # that share the region's uploads, once a full buffer has deferred it
         self._restart_upload()
 
     def _restart_upload(self) -> None:
@@ -97,6 +98,9 @@ class Handover:
             end_us = self._uplink.end_us
             self._limits[satellite] = Limit(deferral.retry_us, deferral.arrival_us, end_us)
             self._uplink, self._timeout_us = None, 0
+            pass_count = count_region_passes(self._context)
+            if not deferral.arrival_us and pass_count > self._pass_count:
+                self._pass_count, self._deadline_us = pass_count, 0
 
     def handle_undelivered(self, satellite: int) -> None:
         if self._uplink and self._uplink.destination == satellite:
@@ -145,7 +149,7 @@ class Handover:
             for copy in self._copies:
                 limits |= dict.fromkeys(copy.carriers, Limit(NEVER_US, 0, NEVER_US))
         uplink, self._deadline_us, self._timeout_us, alternative_us = choose_carrier(
-            context, byte_count, self._deadline_us, limits, is_optional=is_cautious
+            context, byte_count, self._deadline_us, limits, is_cautious, self._pass_count
         )
         self._select_uplink(uplink)
         if uplink is None:

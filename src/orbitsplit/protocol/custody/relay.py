@@ -55,9 +55,7 @@ class CarriedRelay(Relay):
                 if sender == self._source:
                     self._download_timeout_us = 0
             case m.VersionPart():
-                timeout_us = self._context.now_us + 2 * self._context.timing.tick_us
-                self._download_timeout_us = timeout_us if sender == self._source else 0
-                super().handle_message(sender, message)
+                self._receive_part(sender, message)
             case m.UploadGrant() | m.PendingReceipt() | m.UploadDeferred() if not (
                 handover and handover.upload.header.has_prefix(message.digest_prefix)
             ):
@@ -121,6 +119,15 @@ class CarriedRelay(Relay):
             is_first = self._is_work_new and self._context.environment.scenario.round.partial_sums
             self._handover = Handover(self._context, upload, self._backoff, is_first)
         return self._handover
+
+    def _receive_part(self, satellite: int, part: m.VersionPart) -> None:
+        """A carrier can send a later version than it has offered."""
+        if (offer := self._offers.get(satellite)) and offer[0] < part.version:
+            self._offers[satellite] = (part.version, offer[1])
+        super().handle_message(satellite, part)
+        is_running = satellite == self._source and part.version >= self._adoptable_version
+        timeout_us = self._context.now_us + 2 * self._context.timing.tick_us
+        self._download_timeout_us = timeout_us if is_running else 0
 
     def _receive_status(self, satellite: int, reply: m.StatusReply) -> None:
         context, environment = self._context, self._context.environment

@@ -9,6 +9,8 @@ from orbitsplit.protocol.context import Environment, NodeContext
 from orbitsplit.protocol.custody.status import StatusReader
 from orbitsplit.protocol.messages import UploadRequest
 
+MAX_PASS_COUNT = 16  # bounds the search of each choice of a carrier
+
 
 def has_small_buffers(environment: Environment) -> bool:
     """Return whether a buffer cannot hold a payload of every relay."""
@@ -44,3 +46,12 @@ def count_reserved_bytes(
     older_count = sum(reader.get_recorded_base(relay) < own_base for relay in relays)
     share = -(-payload_count * len(relays) // (len(relays) + int((regions == own_region).sum())))
     return min(older_count, share) * byte_count
+
+
+def count_region_passes(context: NodeContext) -> int:
+    """Return how many carriers' buffers hold a payload of each relay in this relay's region."""
+    environment, regions = context.environment, context.environment.relays.region_index
+    region = regions[environment.node_table.get_relay_index(context.node)]
+    buffer_byte_count = environment.scenario.constellation.buffer_bytes
+    payload_count = buffer_byte_count // environment.learner.max_update_byte_count
+    return min(-(-int((regions == region).sum()) // payload_count), MAX_PASS_COUNT)
