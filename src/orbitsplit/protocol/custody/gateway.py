@@ -44,6 +44,7 @@ class CarrierGateway:
         self._queries: dict[int, m.StatusQuery] = {}  # by node, until the reply or the pass's end
         self._loss_counts: dict[int, int] = {}  # by node
         self._first_uploads: dict[int, m.ContributionHeader] = {}  # by node, that it has granted
+        self._sent_version = -1  # the latest that fitted a pass
 
     def announce_restart(self) -> None:
         """Tell each relay in view to repeat its query."""
@@ -85,7 +86,7 @@ class CarrierGateway:
     def handle_status(self) -> None:
         for node in list(self._queries):
             self._answer_query(node)
-        self._replace_downloads()
+        self._replace_download()
         if self._downlink.waiting:
             self._context.set_timer(self._serve_relays, self._context.now_us)
 
@@ -182,18 +183,20 @@ class CarrierGateway:
         if booking.byte_count:
             self._send_version(relay.node, part, booking)
 
-    def _replace_downloads(self) -> None:
+    def _replace_download(self) -> None:
         """Send the latest version in place of an earlier one, if it fits the pass only that way.
 
-        Restarting every download could starve a slow link. This one still ends within its pass.
+        P4's rule 4 needs one relay, so only the download with the longest rest is replaced.
         """
         context, downlink, now_us = self._context, self._downlink, self._context.now_us
-        for node, running in list(downlink.bookings.items()):
-            if running.end_us <= now_us or running.version >= self._distributor.version:
-                continue
-            request = m.DownloadRequest(0, running.version + 1, -1, 0)
-            part = self._distributor.create_part(request)
-            if part is None or node in downlink.waiting or not context.device.is_transmitting(node):
+        bookings = [item for item in downlink.bookings.items() if item[1].end_us > now_us]
+        if not bookings or (version := self._distributor.version) <= self._sent_version:
+            return
+        request = m.DownloadRequest(0, version, -1, 0)
+        if (part := self._distributor.create_part(request)) is None:
+            return
+        for node, running in sorted(bookings, key=lambda item: -item[1].end_us):
+            if node in downlink.waiting or not context.device.is_transmitting(node):
                 continue
             relay = WaitingRelay(node, request, now_us, running.kbit_s, running.pass_end_us)
             booking = self._plan_download(relay, part)
@@ -201,6 +204,7 @@ class CarrierGateway:
             if has_slack and not self._fits_after(booking, running):
                 context.count_branch("superseded_download_replaced")
                 self._send_version(node, part, booking)
+                return
 
     def _plan_download(
         self, relay: WaitingRelay[m.DownloadRequest], part: m.VersionPart
@@ -217,6 +221,8 @@ class CarrierGateway:
     def _send_version(self, node: int, part: m.VersionPart, booking: Booking) -> None:
         self._downlink.book_transfer(node, booking)
         self._context.send(node, part, "version")
+        if not booking.rest_us:
+            self._sent_version = max(self._sent_version, part.version)
 
     def _find_collection_end_us(self, relay: WaitingRelay[Any]) -> int:
         """Return when `relay` may take the buffer's last space.
