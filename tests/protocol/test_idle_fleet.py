@@ -1,5 +1,8 @@
 """A fleet in which no relay can contribute is quiet, and keeps its promises when that ends."""
 
+import itertools
+from collections import Counter
+
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
 from tests.seeded.promises import select_rows
@@ -7,6 +10,8 @@ from tests.seeded.promises import select_rows
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.preview.duty_cycles import forecast_timeline
 from orbitsplit.protocol.aggregation.aggregator import Aggregator
+from orbitsplit.protocol.messages import UploadPart
+from orbitsplit.protocol.relay import Relay
 from orbitsplit.records import events
 from orbitsplit.scenario import load_scenario
 from orbitsplit.units import SECOND_US
@@ -57,6 +62,37 @@ def test_idle_hour_carries_at_most_a_twentieth_of_a_training_hour(tmp_path, awak
     assert 0 < idle_byte_count <= training_byte_count / 20
     attempts = select_rows(trial.read_history(), events.TrainingStarted)
     assert len([row for row in attempts if row.time_us > 2 * HOUR_S * SECOND_US]) < 60
+
+
+def create_outage_scenario(directory, duration_s):
+    fault = {"targets": ["relays"], "kind": "link_outage", "fraction": 1.0, "at_s": 2 * WINDOW_S}
+    faults = [fault | {"duration_s": duration_s}]
+    return create_ring_scenario(directory, overrides={"faults": faults})
+
+
+def test_relays_get_no_timeout_in_a_long_outage(tmp_path, monkeypatch):
+    handle_undelivered, times_us = Relay.handle_undelivered, []
+
+    def record_timeout(relay, destination, message):
+        if not isinstance(message, UploadPart):
+            times_us.append(relay._context.now_us)
+        handle_undelivered(relay, destination, message)
+
+    monkeypatch.setattr(Relay, "handle_undelivered", record_timeout)
+    run_job(create_outage_scenario(tmp_path, 10 * WINDOW_S), 13 * WINDOW_S)
+    timeout_counts = Counter(time_us // SECOND_US // WINDOW_S for time_us in times_us)
+    assert timeout_counts[2] + timeout_counts[3] > WINDOW_S / 4
+    assert sum(timeout_counts[index] for index in range(5, 12)) < 10
+
+
+@pytest.mark.parametrize("duration_s", [2 * WINDOW_S + 17, 4 * WINDOW_S + 53, 9 * WINDOW_S + 101])
+def test_request_of_each_relay_crosses_as_soon_as_a_long_outage_ends(tmp_path, duration_s):
+    end_s = 2 * WINDOW_S + duration_s
+    trial = run_job(create_outage_scenario(tmp_path, duration_s), end_s + 1)
+    first_slot_us = range(end_s * SECOND_US, end_s * SECOND_US + trial.world.timing.slot_us)
+    rows = select_rows(itertools.chain(*trial._files.logs.values()), events.Transmission)
+    sources = {row.source_node for row in rows if row.time_us in first_slot_us}
+    assert sources >= set(trial.world.node_table.relays)
 
 
 def create_sleeping_scenario(directory, overrides=()):

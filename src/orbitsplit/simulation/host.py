@@ -224,8 +224,7 @@ class Host:
         if isinstance(command, control.StopNodes | control.SetPaused | control.SetLinkFault):
             for node, driver in self.drivers.items():
                 driver.have_rates_changed = True
-                links = driver.links
-                if links.get_wake_us() != NEVER_US or links.list_interrupted_uploads(time_us):
+                if driver.links.needs_rate_update(time_us):
                     self._schedule_node(node, time_us)
 
     def _start_nodes(self, time_us: int, nodes: NodeRanges) -> None:

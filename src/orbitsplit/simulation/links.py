@@ -11,6 +11,8 @@ notices the missing acknowledgement after a timeout and cannot tell which it was
 timeout, it notices that the frames of a bulk packet are acknowledged below the planned rate.
 A satellite that stops loses the state of its uplink, so a relay that was uploading to it learns
 only that the acknowledgements have ended: it gets an undelivered part without data.
+Once all of a relay's links have been down for W, its link layer repeats its requests itself and
+reports no timeout. They cross when the links return, so a long outage costs no slot for each repeat.
 
 A part of a version or upload is delivered in segments as it crosses, under one header, and so are
 the bytes that had crossed when its contact ends. It replaces the link's earlier transfers, except
@@ -74,6 +76,9 @@ class Links:
         self.log: list[Row] = []
         # By satellite, the earliest end of the last part, and an empty part at its end offset.
         self._uploads: dict[int, tuple[int, UploadPart]] = {}
+        self._outage_start_us = NEVER_US  # of the first message that the relay's outage has lost
+        # The last request of each satellite and type that awaits the outage's end, and its expiry.
+        self._repeated_sends: dict[tuple[int, type], tuple[int, Send]] = {}
 
     def get_wake_us(self) -> int:
         return NEVER_US
@@ -93,7 +98,12 @@ class Links:
     def receive_offers(self, now_us: int, offers: list[UplinkOffer]) -> None:
         """Only a satellite has an uplink."""
 
-    def list_interrupted_uploads(self, now_us: int) -> list[int]:
+    def needs_rate_update(self, now_us: int) -> bool:
+        """Return whether `update_rates` must run in the slot in which a fault begins or ends."""
+        is_busy = self.get_wake_us() != NEVER_US or self._list_interrupted_uploads(now_us)
+        return bool(is_busy or self._has_outage_ended())
+
+    def _list_interrupted_uploads(self, now_us: int) -> list[int]:
         """Return the satellites that have stopped before the relay's upload can have ended."""
         return [
             satellite
@@ -102,8 +112,12 @@ class Links:
         ]
 
     def update_rates(self, now_us: int) -> None:
-        for satellite in self.list_interrupted_uploads(now_us):
+        for satellite in self._list_interrupted_uploads(now_us):
             self._report_undelivered(now_us, self._node, satellite, self._uploads.pop(satellite)[1])
+        if self._has_outage_ended():
+            sends = [send for end_us, send in self._repeated_sends.values() if now_us < end_us]
+            self._outage_start_us, self._repeated_sends = NEVER_US, {}
+            self.transmit_messages(now_us, sends)
 
     def cancel_writes(self, now_us: int, sends: list[Send]) -> None:
         """Only a satellite has replicas."""
@@ -127,8 +141,30 @@ class Links:
                 )
                 if isinstance(message, UploadPart):
                     self._record_upload(now_us, satellite, message)
-            else:
+            elif not self._repeat_request(now_us, (satellite, message, kind)):
                 self._report_undelivered(now_us, self._node, satellite, message)
+
+    def _is_cut_off(self) -> bool:
+        return not self._conditions.get_rate_factor(self._node, self._node)
+
+    def _has_outage_ended(self) -> bool:
+        return self._outage_start_us != NEVER_US and not self._is_cut_off()
+
+    def _repeat_request(self, now_us: int, send: Send) -> bool:
+        """Return whether the link layer repeats the lost `send` until its contact ends."""
+        world, (satellite, message, _) = self._world, send
+        if world.node_table.has_carriers or not self._is_cut_off():
+            return False
+        self._outage_start_us = min(self._outage_start_us, now_us)
+        is_recent = now_us < self._outage_start_us + world.timing.pass_window_us
+        contact = world.plan.get_pass(self._node, satellite, now_us, measure_message(message))
+        if is_recent or contact is None or isinstance(message, UploadPart):
+            return False
+        self._repeated_sends.pop(
+            (satellite, type(message)), None
+        )  # The order is that of the sends.
+        self._repeated_sends[satellite, type(message)] = (contact.end_us, send)
+        return True
 
     def _record_upload(self, now_us: int, satellite: int, part: UploadPart) -> None:
         byte_count = measure_message(part)
