@@ -98,6 +98,10 @@ def find_sentinels(initial):
     return ~(np.abs(initial.astype(np.float64)) < min_magnitude)
 
 
+def compute_buffer_fraction(entries, optimizer):
+    return 1 if optimizer.name == "fedavg" else min(1, 2 * len(entries) / optimizer.peak_count)
+
+
 def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
     """Return the buffer `name` of the version after the last of `versions`, by number.
 
@@ -122,8 +126,7 @@ def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
         start, total = clear_unset(parent), 0
         for number, weight in sorted(weights.items()):
             total = total + weight * (clear_unset(versions[number][name]) - start)
-        is_scaled = is_float and optimizer.name != "fedavg"
-        fraction = min(1, 2 * len(entries) / optimizer.peak_count) if is_scaled else 1
+        fraction = compute_buffer_fraction(entries, optimizer) if is_float else 1
         mean_change = change + total / weights.total()
         change = fraction * mean_change
     updated = (parent + (change if is_float else np.rint(change).astype(int))).astype(parent.dtype)
@@ -138,3 +141,49 @@ def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
         value = np.where(shares > 0, value.astype(parent.dtype), initial)
         updated = np.where(has_sentinel, value, updated)
     return updated
+
+
+def list_terms(layer, tensors):
+    rows = []
+    for index, kernels in enumerate(tensors[layer["weight_name"]].astype(np.float64)):
+        sums, squares = (np.array([item.sum() for item in x]) for x in (kernels, kernels**2))
+        bias = tensors[layer["bias_name"]][index] if layer["bias_name"] else 0
+        rows.append([bias, sums.sum(), squares.sum(), (sums**2).sum()])
+    return np.array(rows).T.copy()
+
+
+@np.errstate(all="ignore")
+def correct_statistics(layer, versions, entries, expected, optimizer, first_version):
+    """Return the statistics of `layer` in `expected`, corrected for the step to those weights.
+
+    A base before `first_version` counts as that version, because an earlier release merged it.
+    """
+    weights = Counter()
+    for entry in entries:
+        weights[entry["base_version"]] += entry["weight"]
+    parent, new, total = list_terms(layer, versions[max(versions)]), list_terms(layer, expected), 0
+    if not np.isfinite(parent).all():
+        return {}
+    for number, weight in sorted(weights.items()):
+        total = total + weight * (list_terms(layer, versions[max(number, first_version)]) - parent)
+    old = parent + compute_buffer_fraction(entries, optimizer) * (total / weights.total())
+    mean, variance, change = (
+        expected[layer["mean_name"]],
+        expected[layer["variance_name"]],
+        new - old,
+    )
+    divisor = max(np.sum(old[1] ** 2), np.sum(change[1] ** 2))
+    input_mean = np.sum(old[1] * (mean - old[0])) / divisor if divisor else 0
+    best_score, ratios = -1, None
+    for share in 0.5 ** np.arange(8):
+        old_gains, new_gains = (share * terms[2] + (1 - share) * terms[3] for terms in (old, new))
+        implied = (variance / old_gains)[old[2] > 0]
+        score = implied.sum() * implied.sum() / np.sum(implied**2) if implied.sum() else 0
+        if ratios is None or score > best_score:
+            best_score, ratios = score, np.where(old[2] > 0, new_gains / old_gains, 1)
+    values = {
+        layer["mean_name"]: mean + (input_mean * change[1] + change[0]),
+        layer["variance_name"]: variance * np.clip(ratios, 1 / 16, 16),
+    }
+    values = {name: value.astype(mean.dtype) for name, value in values.items()}
+    return {name: np.where(np.isfinite(x), x, expected[name]) for name, x in values.items()}

@@ -8,7 +8,13 @@ import numpy as np
 from durability import check_copies_through_time
 from format_history import get_merge_facts
 from inclusion import check_inclusion_waits
-from merge_formulas import FLAG_PREFIX, compute_buffer, encode_entry, list_payload_formats
+from merge_formulas import (
+    FLAG_PREFIX,
+    compute_buffer,
+    correct_statistics,
+    encode_entry,
+    list_payload_formats,
+)
 from robust_merges import aggregate_payloads
 from safetensors.numpy import load_file
 from sensors import check_depletions
@@ -140,6 +146,12 @@ def check_merge_arithmetic(run):
             expected[name] = (parent[name].astype(np.float64) + step).astype(np.float32)
         for name, change in buffer_changes.items():
             expected[name] = compute_buffer(name, versions, entries, change, optimizer, flags[name])
+        first_version = run.info.get("migration", {}).get("first_version", 1) - 1
+        for layer in optimizer.normalized_layers if optimizer.name != "fedavg" else ():
+            if set(layer.values()) <= {*changes, *buffer_changes, None}:
+                expected |= correct_statistics(
+                    layer, versions, entries, expected, optimizer, first_version
+                )
         versions[number] = load_file(run.directory / f"versions/{number:06d}.safetensors")
         for name in sorted(expected.keys() - versions[number].keys()):
             yield f"version {number}: {name} is missing"

@@ -103,6 +103,7 @@ class ServerOptimizer:
         roles = settings.get("parameter_roles", {}) if self.revision > 2 else {}
         self.upstream_names = roles.get("upstream_names", ())
         self.output_names = roles.get("output_names", ())
+        self.normalized_layers = roles.get("normalized_layers", ())
         if self.is_adaptive and self.revision > 2 and not self.convergence:
             self.convergence = ConvergenceState(
                 self.progress, max(self.last_norm, self.peak_norm), self.grams

@@ -404,7 +404,9 @@ class Scale(nn.Module):
         return 300 * x
 def create(shape, class_count):
     return nn.Sequential(
-        nn.Conv2d(1, 4, 3), Scale(), nn.BatchNorm2d(4), nn.Flatten(), nn.Linear(400, class_count)
+        nn.Conv2d(1, 4, 3), Scale(), nn.BatchNorm2d(4),
+        nn.ReLU(), nn.Conv2d(4, 12, 3), nn.BatchNorm2d(12),
+        nn.Flatten(), nn.Linear(768, 9, bias=False), nn.BatchNorm1d(9), nn.Linear(9, class_count),
     )
 """
 
@@ -427,6 +429,7 @@ def test_large_statistics_from_stale_bases_are_recomputed(checker, repository_di
     version_path = run.get_version_path(8)
     tensors = safetensors.numpy.load_file(version_path)
     assert tensors["2.running_var"].max() > 2048
+    assert len(run.info["parameter_roles"]["normalized_layers"]) == 2
     check_arithmetic = importlib.import_module("promise_checks").check_merge_arithmetic
     records = checker.RunRecords(run.path)
     assert not list(check_arithmetic(records))

@@ -55,6 +55,9 @@ __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "bu
 
 LINK_LABEL_BYTE_COUNT = 2  # that a link carries for one clip's label
 TRIAL_ROUND_COUNT = 3
+MIN_STATISTIC_CLIP_COUNT = (
+    256  # on which a fleet measures running statistics, if its steps have as many
+)
 _ROUND_FACTORY_KEYS = (
     "training.algorithm_factory",
     "training.activation_codec_factory",
@@ -64,7 +67,8 @@ _ROUND_FACTORY_KEYS = (
 BATCH_NORM_POLICY = (
     "batch statistics in training (front: one sensor's batch; back: the batch of a step); "
     "running statistics are averaged, outside the server optimiser; "
-    "adaptive and fedmuon scale the steps of the parameters that precede them"
+    "adaptive and fedmuon scale the steps of the parameters that precede them, and correct them "
+    "for those steps"
 )
 
 
@@ -287,6 +291,8 @@ class Learner:
         training, strategy, dataset = self._scenario.training, self._scenario.strategy, self.dataset
         model, (images, labels), cache = self._model, self.train_clips, self.activation_cache
         clip_count = self._relay_count * training.sensors_per_round * training.batch_size
+        # A normalised step does not follow the local steps, so their statistics would mislead.
+        statistic_step_count = -(-MIN_STATISTIC_CLIP_COUNT // clip_count)
         clip_count *= training.steps_per_round
         if cache and (cached := cache.create_training_front(training.batch_size, clip_count)):
             model, images = dataclasses.replace(model, front=cached[0]), cached[1]
@@ -295,6 +301,7 @@ class Learner:
             strategy.get_logit_adjustment(),
             strategy.logit_smoothing,
             strategy.has_lag_correction(),
+            statistic_step_count if strategy.is_step_normalized() else None,
             dataset.class_count,
             model,
             self.merger,

@@ -15,6 +15,7 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError, JobError, format_user_error
@@ -41,6 +42,11 @@ from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.fixed_point import FixedPointFormat
 from orbitsplit.learning.merge.robust import aggregate_words
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer, has_large_value
+from orbitsplit.learning.merge.statistic_correction import (
+    compute_terms,
+    correct_mean,
+    correct_variance,
+)
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX, describe_shapes, load_algorithm
 from orbitsplit.learning.plugins.codecs import PluginPayloadCodec
@@ -57,6 +63,7 @@ from orbitsplit.threads import map_in_threads
 BUFFER_SCALE = 2.0**20
 MAX_TOTAL_WEIGHT = 2**32  # times MAX_FIXED_POINT_VALUE is below 2**63
 FRACTIONAL_WEIGHT_UNIT = 256
+TERMS_PREFIX = "terms/"  # then a running mean's name, in the buffers' history
 ENCODED_PAYLOAD_NAME = "payload/encoded"
 
 
@@ -141,6 +148,11 @@ class Merger:
         self.parameter_names = [name for name in tensors if name not in buffer_names]
         self.distinct_names = [name for name in self.parameter_names if name not in self.aliases]
         self._buffer_names = [name for name in tensors if name in buffer_names]
+        self._normalized_layers = [
+            layer  # none with a frozen or local tensor
+            for layer in parameter_roles.normalized_layers
+            if set(astuple(layer)) <= {*tensors, None}
+        ]
         # The tensors whose change is a real number, without sentinels
         self.float_names = [
             name
@@ -416,7 +428,7 @@ class Merger:
             aggregate = self._format.restore_change(merged_sum / float(total_weight))
         change = self.layout.view_tensors(aggregate)
         state_tensors = parse_tensors(state)
-        history = BufferHistory(state_tensors)
+        history, parent_tensors = BufferHistory(state_tensors), dict(tensors)
         parameters = self.copy_parameters(tensors, self._strategy_names)
         staleness = sum(entry.weight * (version - 1 - entry.base_version) for entry in entries)
         summary = RoundSummary(
@@ -442,6 +454,9 @@ class Merger:
             if self._buffer_names:
                 fraction = self._compute_buffer_fraction(new_state, len(entries))
                 self._update_buffers(tensors, change, history, entries, version, fraction)
+                self._correct_statistics(
+                    tensors, parent_tensors, history, entries, version, fraction
+                )
                 max_staleness = self._scenario.round.get_max_staleness()
                 new_state |= history.export_tensors(version - max_staleness)
             state_file = format_tensors(new_state)
@@ -485,9 +500,7 @@ class Merger:
         fraction: float,
     ) -> None:
         """Replace the parent's buffers in `tensors`, and add them to `history`."""
-        base_weights = Counter[int]()
-        for entry in entries:
-            base_weights[entry.base_version] += entry.weight
+        base_weights = _sum_base_weights(entries)
         for name in self._buffer_names:
             parent, change = tensors[name], changes[name]
             large_buffer = self.large_buffers.get(name)
@@ -499,6 +512,29 @@ class Merger:
                 values = large_buffer.merge_change(parent, change, flags, step_fraction)
                 tensors[name][large_buffer.has_sentinel] = values
             history.record_change(name, version - 1, parent, tensors[name])
+
+    def _correct_statistics(
+        self,
+        tensors: Tensors,
+        parent: Tensors,
+        history: BufferHistory,
+        entries: Sequence[MergedEntry],
+        version: int,
+        fraction: float,
+    ) -> None:
+        """Move the statistics in `tensors` from the contributions' bases to the new weights."""
+        base_weights = _sum_base_weights(entries)
+        for layer in self._normalized_layers:
+            terms, new_terms = compute_terms(layer, parent), compute_terms(layer, tensors)
+            key = TERMS_PREFIX + layer.mean_name
+            if not np.isfinite(terms).all():
+                continue
+            offset = history.compute_base_offset(key, terms, base_weights, np.asarray)
+            history.record_change(key, version - 1, terms, new_terms)  # also for a later fork
+            corrections = {layer.mean_name: correct_mean, layer.variance_name: correct_variance}
+            for name, correct in corrections.items() if self._settings.is_step_normalized() else ():
+                tensors[name] = correct(tensors[name], terms + fraction * offset, new_terms)
+                history.record_change(name, version - 1, parent[name], tensors[name])
 
     def _select_state(self, tensors: Tensors, version: int) -> Tensors:
         """After a fork, another strategy starts afresh, unless its state has the same tensors."""
@@ -573,6 +609,13 @@ class Merger:
         if self._settings.factory is None:
             return f"strategy.optimizer = {self._settings.optimizer!r}"
         return f"strategy.factory = {self._settings.factory!r}"
+
+
+def _sum_base_weights(entries: Sequence[MergedEntry]) -> Counter[int]:
+    base_weights = Counter[int]()
+    for entry in entries:
+        base_weights[entry.base_version] += entry.weight
+    return base_weights
 
 
 def _is_out_of_range(values: Array) -> bool:

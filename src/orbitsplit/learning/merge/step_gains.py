@@ -19,11 +19,21 @@ MIN_SQUARED_ROW_NORM = 0.25  # A weight that starts at zero must move too.
 MAX_OUTPUT_GAIN = 2.0
 
 
+class NormalizedLayer(msgspec.Struct, frozen=True):
+    """A convolution or linear layer whose output is the only input of one BatchNorm layer."""
+
+    mean_name: str  # of that layer's running statistics
+    variance_name: str
+    weight_name: str
+    bias_name: str | None = None
+
+
 class ParameterRoles(msgspec.Struct, frozen=True):
-    """Both are empty unless running statistics depend on a trained parameter."""
+    """All are empty unless running statistics depend on a trained parameter."""
 
     upstream_names: tuple[str, ...] = ()  # on which running statistics depend
     output_names: tuple[str, ...] = ()  # of the weight nearest to the logits, unless it is upstream
+    normalized_layers: tuple[NormalizedLayer, ...] = ()
 
 
 NO_ROLES = ParameterRoles()

@@ -1,6 +1,6 @@
 """Finds a model's running statistics, and the parameters on which they depend."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack
 from typing import Any
@@ -10,7 +10,7 @@ import torch
 from torch import nn
 
 from orbitsplit.learning.layout import Tensors
-from orbitsplit.learning.merge.step_gains import ParameterRoles
+from orbitsplit.learning.merge.step_gains import NormalizedLayer, ParameterRoles
 
 _MOMENTUM_TOLERANCE = 1e-5
 
@@ -33,17 +33,51 @@ def find_parameter_roles(
                 hook = layer.register_forward_pre_hook(record_inputs, with_kwargs=True)
                 hooks.enter_context(hook)
         output_node = compute_logits().grad_fn
-    input_nodes += [
-        node.next_functions[0][0]
+    batch_norm_nodes = [
+        node
         for node in _iterate_nodes([output_node])
         if getattr(node, "_saved_training", False)
         and getattr(node, "_saved_running_mean", None) is not None
     ]
+    input_nodes += [node.next_functions[0][0] for node in batch_norm_nodes]
     upstream = _list_leaves(input_nodes)
     output = [leaf for leaf in _list_leaves([output_node]) if leaf.ndim >= 2][:1]
     upstream_names = _list_names(module, upstream)
     output_names = [name for name in _list_names(module, output) if name not in upstream_names]
-    return ParameterRoles(tuple(upstream_names), tuple(output_names if upstream_names else ()))
+    return ParameterRoles(
+        tuple(upstream_names),
+        tuple(output_names if upstream_names else ()),
+        tuple(_iterate_normalized_layers(module, statistic_names, batch_norm_nodes)),
+    )
+
+
+def _iterate_normalized_layers(
+    module: nn.Module, statistic_names: Collection[str], batch_norm_nodes: list[Any]
+) -> Iterator[NormalizedLayer]:
+    """Omit statistics that several calls update, whose inputs they mix, or that have several names."""
+    buffers = dict(module.named_buffers(remove_duplicate=False))
+    addresses = {name: buffers[name].data_ptr() for name in statistic_names if name in buffers}
+    name_counts = Counter(addresses.values())
+    buffer_names = {value: name for name, value in addresses.items() if name_counts[value] == 1}
+    call_counts = Counter(node._saved_running_mean.data_ptr() for node in batch_norm_nodes)
+    for node in batch_norm_nodes:
+        mean_address = node._saved_running_mean.data_ptr()
+        mean_name = buffer_names.get(mean_address)
+        variance_name = buffer_names.get(node._saved_running_var.data_ptr())
+        sources = _list_parameter_nodes(node.next_functions[0][0])
+        names = [_list_names(module, [getattr(item, "variable", None)]) for item in sources]
+        if mean_name and variance_name and call_counts[mean_address] == 1 and names and all(names):
+            yield NormalizedLayer(mean_name, variance_name, *(aliases[0] for aliases in names))
+
+
+def _list_parameter_nodes(node: Any) -> list[Any]:
+    """Return the nodes of the weight and any bias, if `node` is a convolution or a linear layer."""
+    kind, sources = type(node).__name__, [item for item, _ in getattr(node, "next_functions", ())]
+    if kind == "ConvolutionBackward0" and not node._saved_transposed:
+        return sources[1:] if any(node._saved_bias_sym_sizes_opt or ()) else sources[1:2]
+    if kind in ("MmBackward0", "AddmmBackward0") and type(sources[-1]).__name__ == "TBackward0":
+        return [sources[-1].next_functions[0][0], *sources[:-2]]
+    return []
 
 
 def measure_momenta(
@@ -80,7 +114,7 @@ def _list_leaves(roots: Iterable[Any]) -> list[torch.Tensor]:
     return [node.variable for node in _iterate_nodes(roots) if hasattr(node, "variable")]
 
 
-def _list_names(module: nn.Module, parameters: list[torch.Tensor]) -> list[str]:
+def _list_names(module: nn.Module, parameters: Iterable[torch.Tensor | None]) -> list[str]:
     identities = set(map(id, parameters))
     named_parameters = module.named_parameters(remove_duplicate=False)
     return sorted(name for name, value in named_parameters if id(value) in identities)

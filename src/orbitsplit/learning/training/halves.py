@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -39,6 +39,13 @@ class StagedPasses:
         return self._chain.backward(self._contexts, gradient, needs_input_gradient, divisor, unused)
 
 
+class EarlyStatistics(NamedTuple):
+    """The buffers that a half reports as they were after its first `step_count` steps."""
+
+    names: frozenset[str] = frozenset()
+    step_count: int = 0
+
+
 class ModelHalf:
     """A chain with its own `weights`. A step is `forward`, `backward`, `start_step`, `finish_step`.
 
@@ -53,6 +60,7 @@ class ModelHalf:
         settings: Training,
         seed: int,
         alias_names: Collection[str],
+        early_statistics: EarlyStatistics,
     ) -> None:
         """`alias_names` repeat other tensors, so they are not in the gradient's norm."""
         self.weights = weights
@@ -69,12 +77,25 @@ class ModelHalf:
         self._pending_step: tuple[FloatArray, int, set[str]] | None = None
         self.gradient_norm = 0.0  # of the last `start_step`, if there is clipping
         self.correct_gradient: GradientCorrection | None = None
+        self._early_statistics, self._step_count = early_statistics, 0
+        self._early_values: list[tuple[slice, FloatArray]] = []
 
     def forward(self, inputs: Batch, output_buffer: FloatArray | None = None) -> FloatArray:
         """Return the output, possibly in `output_buffer`. `inputs` must stay unchanged until `backward`."""
         if self._pending_step:
             self.finish_step(0.0)
+        names, early_step_count = self._early_statistics
+        if names and self._step_count == early_step_count:
+            parts = [part for name, part in self._chain.layout.slices.items() if name in names]
+            self._early_values = [(part, self.weights[part].copy()) for part in parts]
+        self._step_count += 1
         return self._passes.forward(inputs, output_buffer)
+
+    def finish_round(self) -> FloatArray:
+        """Restore the early statistics after the last step, and return `weights`."""
+        for part, values in self._early_values:
+            self.weights[part] = values
+        return self.weights
 
     def backward(self, gradient: Batch | None, needs_input_gradient: bool, divisor: int = 1) -> Any:
         """Return the input's gradient. The step will be on that of the parameters over `divisor`."""

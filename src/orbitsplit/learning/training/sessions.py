@@ -31,13 +31,17 @@ from orbitsplit.learning.layout import (
     view_file_tensors,
 )
 from orbitsplit.learning.local_tensors import LocalTensors
-from orbitsplit.learning.merge.buffers import remove_average_lag, remove_statistics_lag
+from orbitsplit.learning.merge.buffers import (
+    STATISTIC_SUFFIXES,
+    remove_average_lag,
+    remove_statistics_lag,
+)
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer
 from orbitsplit.learning.models.stages import Chain, SplitModel
 from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
-from orbitsplit.learning.training.halves import GradientCorrection, ModelHalf
+from orbitsplit.learning.training.halves import EarlyStatistics, GradientCorrection, ModelHalf
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
 from orbitsplit.learning.training.privacy import GaussianMechanism
 from orbitsplit.learning.training.sampler import BatchSampler
@@ -55,6 +59,8 @@ class TrainingSetup:
     logit_adjustment: float
     logit_smoothing: float
     has_lag_correction: bool
+    # The first steps of a round that measure running statistics. None: all of them.
+    statistic_step_count: int | None
     class_count: int
     model: SplitModel
     merger: Merger
@@ -89,7 +95,24 @@ class TrainingSetup:
         if chain not in self.fused_layers:
             self.fused_layers[chain] = fused.fuse_layers(chain)
         layers = self.fused_layers[chain]
-        return ModelHalf(chain, layers, weights, self.settings, seed, self.merger.aliases)
+        statistics = EarlyStatistics(self._early_names, self.get_statistic_step_count(chain) or 0)
+        return ModelHalf(
+            chain, layers, weights, self.settings, seed, self.merger.aliases, statistics
+        )
+
+    def get_statistic_step_count(self, chain: Chain) -> int | None:
+        """Under SplitFed V2, the back takes a step for each sensor's batch."""
+        count, settings = self.statistic_step_count, self.settings
+        is_sequential = settings.scheme == "splitfed_v2" and chain is self.model.back
+        return count * settings.sensors_per_round if count and is_sequential else count
+
+    @functools.cached_property
+    def _early_names(self) -> frozenset[str]:
+        """A relay's local statistics stay moving averages."""
+        model, suffixes = self.model, (*STATISTIC_SUFFIXES, "num_batches_tracked")
+        names = {f"{prefix}.{item}" for prefix in model.batch_norm_momenta for item in suffixes}
+        names = (names | model.statistic_momenta.keys()) & self.merger.layout.slices.keys()
+        return frozenset(names if self.statistic_step_count else ())
 
 
 class FrontSession:
@@ -151,7 +174,7 @@ class FrontSession:
 
     def get_weights(self) -> Buffer:
         """Return the front's vector, as `BackSession.finish_round` expects it."""
-        return self._half.weights.tobytes()
+        return self._half.finish_round().tobytes()
 
     def _draw_batches(self, count: int) -> list[tuple[FloatArray, Array]]:
         setup = self._setup
@@ -227,9 +250,11 @@ class BackSession:
         model, large_buffers = self._setup.model, self._setup.large_buffers
         front_terms = [(np.frombuffer(front, np.float32), count) for _, front, count in fronts]
         if self._setup.settings.scheme == "splitfed_v1":
-            back_terms = [(self._get_half(sensor).weights, count) for sensor, _, count in fronts]
+            back_terms = [
+                (self._get_half(sensor).finish_round(), count) for sensor, _, count in fronts
+            ]
         else:
-            back_terms = [(self._get_half(None).weights, 1)]
+            back_terms = [(self._get_half(None).finish_round(), 1)]
         if self._setup.settings.scheme != "central":  # It merges no buffers.
             _check_buffers(model.front, self._base_front, front_terms, large_buffers)
             _check_buffers(model.back, self._base_back, back_terms, large_buffers)
@@ -261,6 +286,7 @@ class BackSession:
     ) -> None:
         model = self._setup.model
         remove_statistics_lag(changes, chain.layout.view_tensors(base), model.batch_norm_momenta)
+        step_count = min(step_count, self._setup.get_statistic_step_count(chain) or step_count)
         remove_average_lag(changes, model.statistic_momenta, step_count)
 
     def _compute_changes(self, chain: Chain, base: FloatArray, terms: Terms) -> Tensors:
