@@ -120,6 +120,7 @@ class Forwarder:
                 waiting.setdefault(bundle.visited, []).append(bundle)
         free_us = dict(context.device.get_link_backlog())
         for visited, group in waiting.items():
+            group = _group_by_payload(group)
             for link, is_detour in self._rank_links(links, visited):
                 trail = (*visited, context.node) if is_detour or visited else ()
                 group = self._send_bundles(link, group, trail, free_us)
@@ -213,3 +214,11 @@ class Forwarder:
             timeout_us = min(2 * end_us - context.now_us + timing.tick_us, link.end_us) + reply_us
             self._transfers.update((item.get_key(), (neighbor, timeout_us)) for item in batch)
         return bundles[index:]
+
+
+def _group_by_payload(bundles: list[m.Bundle]) -> list[m.Bundle]:
+    """Concurrent uploads arrive interleaved. In that order, a full contact would complete none."""
+    payloads: dict[tuple[int, int], list[m.Bundle]] = {}
+    for bundle in bundles:
+        payloads.setdefault((bundle.header.relay, bundle.header.base_version), []).append(bundle)
+    return [bundle for parts in payloads.values() for bundle in parts]
