@@ -98,9 +98,9 @@ class Handover:
             end_us = self._uplink.end_us
             self._limits[satellite] = Limit(deferral.retry_us, deferral.arrival_us, end_us)
             self._uplink, self._timeout_us = None, 0
-            pass_count = count_region_passes(self._context)
-            if not deferral.arrival_us and pass_count > self._pass_count:
-                self._pass_count, self._deadline_us = pass_count, 0
+            if self._pass_count == 1 and deferral.retry_us > end_us:
+                self._pass_count = count_region_passes(self._context)
+                self._deadline_us = self._deadline_us if self._pass_count == 1 else 0
 
     def handle_undelivered(self, satellite: int) -> None:
         if self._uplink and self._uplink.destination == satellite:

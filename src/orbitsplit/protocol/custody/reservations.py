@@ -49,8 +49,13 @@ def count_reserved_bytes(
 
 
 def count_region_passes(context: NodeContext) -> int:
-    """Return how many carriers' buffers hold a payload of each relay in this relay's region."""
+    """Return how many passes carry a payload of each relay in this relay's region.
+
+    A carrier with a crosslink can empty its buffer during one pass.
+    """
     environment, regions = context.environment, context.environment.relays.region_index
+    if environment.plan.has_crosslinks(environment.scenario.links):
+        return 1
     region = regions[environment.node_table.get_relay_index(context.node)]
     buffer_byte_count = environment.scenario.constellation.buffer_bytes
     payload_count = buffer_byte_count // environment.learner.max_update_byte_count
