@@ -11,11 +11,12 @@ A new message uses the current block's row, but `contacts.csv` is the union of t
 
 ## Fix
 
-With carriers, both checkers end such a contact where a node's `contact_failed` row found it closed.
+A row counts only within its own hour, in the link model and in `contacts.csv` alike. A transfer that outlasts the hour continues in the next row if that is open, and otherwise fails there.
+This changes the histories of jobs with failed contacts.
 
-`contacts.csv` is unchanged, and that remains a known issue. A message that was queued before the hour keeps the earlier row, so a shorter
-contact in the file would make it cross a closed link. Closing the link for those messages too changes the digests of jobs with failed contacts.
+The first fix left the file alone, and had the carriers' checkers end a contact where a node had found it closed. Without carriers the verdict still counted the link as open.
+One draw for a whole permanent crosslink was rejected: a link that failed would never return.
 
 ## Tests
 
-`tests/verify/test_carriers.py` runs both seeds. `tests/contacts/test_plan.py` has an expected failure for the file.
+`tests/contacts/test_plan.py` compares the file with each hour's draw, and `tests/simulation/test_links.py` sends across the hour. `tests/verify/test_carriers.py` runs both seeds.

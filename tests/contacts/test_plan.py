@@ -177,14 +177,20 @@ def test_memory_holds_a_bounded_number_of_blocks(build_world):
     assert len(plan.blocks._blocks) == RETAINED_BLOCK_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier hour's row has the end")
-def test_real_contacts_omit_a_crosslink_that_fails_at_a_full_hour(build_world):
-    plan, time_us = build_world({"links.contact_failure_fraction": 0.2})[2], 2 * BLOCK_US + 1
-    for row in list_contacts(plan, real=True):
-        if row.start_us <= time_us < row.end_us:
-            assert time_us < plan.get_real_end_us(
-                plan.get_contact(row.source, row.destination, time_us)
-            )
+@pytest.mark.parametrize("setting", ["contact_failure_fraction", "contact_early_end_fraction"])
+def test_real_contacts_follow_each_hours_own_draw(build_world, setting):
+    plan = build_world({f"links.{setting}": 0.3})[2]
+    planned, real = list_contacts(plan), list_contacts(plan, real=True)
+    for time_us in (BLOCK_US - 1, BLOCK_US, 2 * BLOCK_US + 1, 2 * BLOCK_US + 700 * SECOND_US):
+        rows = [plan.get_contact(row.source, row.destination, time_us) for row in planned]
+        expected = {
+            (row.source, row.destination)
+            for row in rows
+            if row and time_us < plan.get_real_end_us(row)
+        }
+        open_rows = [row for row in real if row.start_us <= time_us < row.end_us]
+        assert sorted((row.source, row.destination) for row in open_rows) == sorted(expected)
+    assert any(row.start_us < BLOCK_US < row.end_us for row in real)
 
 
 def test_contact_failures_are_symmetric_and_seeded(build_world):

@@ -3,10 +3,13 @@
 import pytest
 from msgspec.structs import replace
 from tests.protocol.harness import WINDOW_S, create_ring_scenario
+from tests.seeded.scenarios import COMMON_SETTINGS
 
+from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.protocol.messages import VersionPart
 from orbitsplit.records.events import Transmission, TransmissionLost
 from orbitsplit.records.shared_blobs import compute_digest
+from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.cold_start import create_first_write
 from orbitsplit.simulation.conditions import RUNNING, Conditions
 from orbitsplit.simulation.control import Delivery, Undelivered
@@ -80,3 +83,25 @@ def test_a_new_download_replaces_the_running_one(tmp_path):
     assert join_data(deliveries).endswith(DATA)
     assert deliveries[-1].arrival_us < 26 * SECOND_US
     assert not undelivered
+
+
+def test_transfer_across_a_full_hour_follows_the_next_draw_of_its_crosslink():
+    settings = {"links.contact_failure_fraction": 0.5, "links.crosslink_kbit_s": 8}
+    world = build_world(load_scenario(None, COMMON_SETTINGS | settings))
+    conditions, start_us = Conditions(world), BLOCK_US - 10 * SECOND_US
+    conditions.states[:] = [RUNNING] * len(conditions.states)
+    info = create_first_write(world).record.round.versions[0]
+    part, outcomes = VersionPart(0, info, len(DATA), 0, DATA, 0), set()
+    for rows in world.plan.iterate_contacts(BLOCK_US, real=True):
+        for source, destination, open_us, end_us, *_ in rows.tolist():
+            is_crosslink = world.node_table.is_crosslink(source, destination)
+            if not (is_crosslink and open_us <= start_us and end_us >= BLOCK_US):
+                continue
+            links = SatelliteLinks(world, conditions, source, 0)
+            links.transmit_messages(start_us, [(destination, part, "version")])
+            while (wake_us := links.get_wake_us()) < NEVER_US:
+                links.transmit_messages(wake_us, [])
+            finish_us = max(row.end_us for row in links.log if isinstance(row, Transmission))
+            assert finish_us == pytest.approx(min(end_us, start_us + 20 * SECOND_US), abs=500_000)
+            outcomes.add(finish_us > BLOCK_US)
+    assert outcomes == {False, True}

@@ -28,6 +28,7 @@ from orbitsplit.contacts.rows import (
     Contact,
     RegionPass,
     Rows,
+    compute_pair_keys,
     concatenate_contacts,
     join_adjacent,
     mark_adjacent,
@@ -180,6 +181,13 @@ class ContactPlan:
         rows = self.blocks.get_block(end_us // BLOCK_US).list_link_contacts(source, destination)
         index = bisect.bisect_left(rows, end_us, key=lambda row: row.start_us)
         return rows[index] if index < len(rows) and rows[index].start_us == end_us else None
+
+    def find_continuation(self, source: int, destination: int, time_us: int) -> Contact | None:
+        """Return the row in which a transfer continues at `time_us`, a result of `find_close_us`."""
+        if time_us % BLOCK_US or not self._has_contact_faults():
+            return self.find_adjacent_contact(source, destination, time_us)
+        rows = self.blocks.get_block(time_us // BLOCK_US).list_link_contacts(source, destination)
+        return next((row for row in rows if row.start_us <= time_us < row.end_us), None)
 
     def extend_link(self, row: Contact) -> Contact:
         """Return `row` with its next row, at the lower rate, if a plan file continues it."""
@@ -340,7 +348,7 @@ class ContactPlan:
 
     def get_real_end_us(self, contact: Contact) -> int:
         """Return when the contact really closes: its start if it never opens."""
-        if not self._failure_fraction and not self._early_end_fraction:
+        if not self._has_contact_faults():
             return contact.end_us
         source, destination, start_us = contact.source, contact.destination, contact.start_us
         failure_draw, early_draw, time_draw = _draw_contact_faults(
@@ -352,6 +360,18 @@ class ContactPlan:
         if self._is_permanent(source, destination):
             return contact.end_us  # It is not a scheduled contact.
         return start_us if has_failed else start_us + int(time_draw * (contact.end_us - start_us))
+
+    def find_close_us(self, row: Contact, time_us: int) -> int:
+        """Return until when `row`, of the block at `time_us`, is really open.
+
+        Each block has its own row of a long contact, whose fault is drawn again.
+        """
+        if not self._has_contact_faults():
+            return row.end_us
+        return min(self.get_real_end_us(row), round_up(time_us + 1, BLOCK_US))
+
+    def _has_contact_faults(self) -> bool:
+        return bool(self._failure_fraction or self._early_end_fraction)
 
     def iterate_contacts(self, until_us: int, *, real: bool = False) -> Iterator[Rows]:
         """Yield, in batches of `CONTACT_DTYPE` rows, each contact that starts by `until_us`.
@@ -371,11 +391,17 @@ class ContactPlan:
         start_us, end_us = index * BLOCK_US, (index + 1) * BLOCK_US
         contacts = self.blocks.get_contacts(index)
         contacts = select_rows(contacts, contacts["start_us"] <= until_us)
-        if real and (self._failure_fraction or self._early_end_fraction):
+        has_faults = real and self._has_contact_faults()
+        if has_faults:
             contacts["end_us"] = [self.get_real_end_us(Contact(*r)) for r in contacts.tolist()]
         # The part of a contact before this block was described by the preceding blocks.
         contacts["start_us"] = contacts["start_us"].clip(min=start_us)
         contacts = select_rows(contacts, contacts["start_us"] < contacts["end_us"])
+        if has_faults:  # Only this block's draws decide which contacts continue in it.
+            first = select_rows(contacts, contacts["start_us"] == start_us)
+            keys = [compute_pair_keys(x["source"], x["destination"]) for x in (unfinished, first)]
+            unfinished = unfinished.copy()
+            unfinished["end_us"] = start_us + np.isin(keys[0], keys[1])
         contacts = merge_overlapping(concatenate_contacts([unfinished, contacts]))
         is_unfinished = contacts["end_us"] > end_us
         return select_rows(contacts, ~is_unfinished), select_rows(contacts, is_unfinished)

@@ -27,7 +27,7 @@ class Transfer(msgspec.Struct, eq=False, gc=False):
     remaining_bytes: float  # at `segment_us`
     planned_kbit_s: float
     link_kbit_s: float
-    close_us: int  # when the contact, or its current row of a plan file, really ends
+    close_us: int  # when the contact, or its current row, really ends
     light_us: int
     repeats: Repeats | None = None  # None if a loss would lose the whole message
     byte_count: float = 0  # on the link, with the repeats

@@ -358,10 +358,10 @@ class SatelliteLinks(Links):
         self._complete_transfers(now_us, channel.advance_time(until_us, self._enter_adjacent_row))
 
     def _enter_adjacent_row(self, transfer: Transfer) -> bool:
-        """Move `transfer` to its link's row that opens at `close_us`. Return whether one does."""
-        plan = self._world.plan
-        row = plan.find_adjacent_contact(transfer.source, transfer.destination, transfer.close_us)
-        if row is None or (close_us := plan.get_real_end_us(row)) <= row.start_us:
+        """Move `transfer` to its link's next row, at `close_us`. Return whether that is open."""
+        plan, time_us = self._world.plan, transfer.close_us
+        row = plan.find_continuation(transfer.source, transfer.destination, time_us)
+        if row is None or (close_us := plan.find_close_us(row, time_us)) <= time_us:
             return False
         # The uplink runs behind `_conditions`, whose factor may not apply yet at `row.start_us`.
         factor = transfer.link_kbit_s / transfer.planned_kbit_s
@@ -485,9 +485,11 @@ class SatelliteLinks(Links):
         contact = plan.get_contact(source, destination, time_us)
         if contact is None or not factor:
             return None
-        close_us = plan.get_real_end_us(contact) if self._has_contact_faults else contact.end_us
-        if close_us < contact.end_us and self._node_table.has_carriers:
-            self._log_failed_contact(time_us, contact, close_us)
+        close_us = contact.end_us
+        if self._has_contact_faults:
+            close_us = plan.find_close_us(contact, time_us)
+            if self._node_table.has_carriers:
+                self._log_failed_contact(time_us, contact)
         if close_us <= time_us:
             return None
         return Transfer(
@@ -503,9 +505,10 @@ class SatelliteLinks(Links):
             contact.delay_us,
         )
 
-    def _log_failed_contact(self, time_us: int, contact: Contact, close_us: int) -> None:
+    def _log_failed_contact(self, time_us: int, contact: Contact) -> None:
         link = contact.source, contact.destination
-        if self._failed_ends_us.get(link) != contact.end_us:
+        close_us = self._world.plan.get_real_end_us(contact)
+        if close_us < contact.end_us and self._failed_ends_us.get(link) != contact.end_us:
             self._failed_ends_us[link] = contact.end_us
             self.log.append(ContactFailed(time_us, close_us, contact.end_us, *link, contact.kbit_s))
 
