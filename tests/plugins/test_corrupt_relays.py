@@ -20,6 +20,8 @@ from orbitsplit.records import events
 from orbitsplit.records.round_sums import decode_payloads, decode_round_sum, encode_round_sum
 from orbitsplit.simulation.world import build_world
 from orbitsplit.verify import verify_run
+from orbitsplit.verify.audit import audit_versions
+from orbitsplit.verify.run_index import RunIndex
 
 CORRUPTION = {"kind": "corrupt_update", "scale": -64, "targets": ["relay-1"]}
 MEDIAN = {"strategy.aggregation": "median"}
@@ -157,6 +159,19 @@ def test_verify_needs_each_payload_and_the_right_aggregate(run_tiny, monkeypatch
         Merger, "aggregate_payloads", lambda self, items: aggregate(self, items[1:])
     )
     assert "does not follow" in list_violations(run)
+
+
+def test_cold_start_explains_only_the_payloads_of_the_version_that_it_saves(run_tiny):
+    run = run_tiny("run", MEDIAN)
+    path = run.path / "audit/000002.safetensors"
+    path.write_bytes(encode_round_sum(decode_round_sum(path.read_bytes())))
+    records = RunIndex(run)
+    saved_us = [row.time_us for row in records.get_rows(events.ReaderAdopted)]
+    for cold_start_us in (saved_us[1], saved_us[2], saved_us[2] + 1, saved_us[3]):
+        records.faults.cold_starts_us = [cold_start_us]
+        check = audit_versions(records, True, lambda _: None).check
+        assert check.passed == (cold_start_us == saved_us[2])
+        assert check.passed == any("lost in a cold start" in text for text in check.omissions)
 
 
 def test_replicas_and_successors_receive_every_payload(run_tiny):

@@ -23,6 +23,7 @@ from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.merger import Merger, Origin
 from orbitsplit.learning.process_settings import isolate_caller
 from orbitsplit.learning.version_format import VersionFormat
+from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AUDIT_DIRECTORY, MIGRATED_SUM_FILE
 from orbitsplit.records.round_sums import (
@@ -32,6 +33,7 @@ from orbitsplit.records.round_sums import (
     decode_strategy_state,
 )
 from orbitsplit.scenario import Scenario, list_factories
+from orbitsplit.units import NEVER_US
 from orbitsplit.user_code.stored_code import open_stored_code
 from orbitsplit.verify.contributions import Checksums, sum_checksums
 from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger
@@ -365,6 +367,19 @@ def _aggregate_payloads(merger: Merger, manifest: Manifest, payloads: list[bytes
     return merger.aggregate_payloads(payloads)
 
 
+def _is_unsaved_at_cold_start(records: RunIndex, version: int) -> bool:
+    """Return whether `version` was the latest at a cold start, and the reader did not have it yet.
+
+    The replicas drop a version's payloads once it is published, so only such a version can lack them.
+    """
+    rows = records.get_rows(ReaderAdopted)
+    saved_us = min((row.time_us for row in rows if row.version == version), default=NEVER_US)
+    return any(
+        time_us <= saved_us and records.find_latest_version(time_us) == version
+        for time_us in records.faults.cold_starts_us
+    )
+
+
 def _recompute_version(
     records: RunIndex,
     check: Check,
@@ -382,8 +397,7 @@ def _recompute_version(
         aggregate = None
         if merger.keeps_payloads:
             payloads = decode_payloads((records.run.path / format_sum_name(version)).read_bytes())
-            if not payloads and records.faults.cold_starts_us:
-                # The replicas had dropped them before the interrupted job could save the version.
+            if not payloads and _is_unsaved_at_cold_start(records, version):
                 check.omissions.append(f"the payloads of version {version}, lost in a cold start")
                 return None
             aggregate = _aggregate_payloads(merger, manifest, payloads)
