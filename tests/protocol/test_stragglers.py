@@ -83,3 +83,13 @@ def test_slow_sensor_takes_every_step(tmp_path, traits, overrides):
     trial.simulate()
     assert count_steps(trial, 0) == STEP_COUNT
     assert describe_stragglers(trial.world) is None
+
+
+def test_wait_for_sensors_shortens_only_the_next_training(tmp_path):
+    """Sensor 0 is slower, and all three return after an outage of 6W."""
+    outage = {"kind": "link_outage", "targets": ["sensors"], "at_s": 1, "duration_s": 6 * WINDOW_S}
+    overrides = {"faults": [outage], "training.sensors_per_round": 3}
+    trial = run_job(create_scenario(tmp_path, "0,20,", overrides), 10 * WINDOW_S)
+    rows = select_rows(trial.read_history(), events.GradientsSent)
+    sensors = [row.sensors for row in rows if row.step == 0]
+    assert sensors[:2] == [[1, 2], [0, 1, 2]]

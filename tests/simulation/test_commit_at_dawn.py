@@ -19,16 +19,12 @@ SETTINGS = {
     "energy": {"deplete_batteries": True, "battery_wh": 0.02, "idle_mw": 10, "solar_mw": 40},
     "stop": {"target_macro_recall": 0, "max_time_s": 25200},
 }
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="rule 1 assumes each relay's fastest sensor"
-)
 
 
-@pytest.mark.parametrize("step_time_sigma", [0, pytest.param(0.3, marks=OPEN_BUG)])
-def test_first_commit_at_dawn_meets_its_deadline(tmp_path, step_time_sigma):
-    scenario = orbitsplit.load_scenario(
-        None, SETTINGS | {"sensors.step_time_sigma": step_time_sigma}
-    )
+@pytest.mark.parametrize(("step_time_sigma", "seed"), [(0, 0), (0.3, 0), (0.3, 1)])
+def test_first_commit_at_dawn_meets_its_deadline(tmp_path, step_time_sigma, seed):
+    settings = SETTINGS | {"sensors.step_time_sigma": step_time_sigma, "seed": seed}
+    scenario = orbitsplit.load_scenario(None, settings)
     run = orbitsplit.run_job(scenario, tmp_path / "run", process_limit=1, report=False)
     assert run.summary["max_commit_gap_s"] > 4 * 3600
     assert run.verdict.passed, run.verdict.format_text()

@@ -4,6 +4,8 @@ A step waits for all of its sensors. A training may last 3W/2, or as long as the
 needs if that is longer. With `round.step_timeout_s`, or if no sensor is fast enough for P4, it may
 last as long as its result stays fresh (F2). A *straggler* takes only the first steps, as many as fit into that time.
 One that fits no step is not invited while a faster sensor is eligible, and the job reports it.
+
+The time that a relay has waited for a usable sensor counts too, so it leaves a training less.
 """
 
 from collections.abc import Iterable
@@ -13,6 +15,7 @@ import numpy as np
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.timing import STEP_TIMEOUT_FACTOR, compute_step_durations
+from orbitsplit.units import NEVER_US
 
 MAX_NAMED_SENSOR_COUNT = 5
 MAX_TRAINING_ROUND_COUNT = 11  # F2's bound allows an attempt at most 12.
@@ -30,9 +33,28 @@ def list_planned_durations(phase: Environment, sensors: Iterable[int]) -> Durati
     }
 
 
-def may_exceed_limit(phase: Environment, sensors: Iterable[int]) -> bool:
+def find_due_us(phase: Environment, relay: int, closed_us: int, since_us: int, now_us: int) -> int:
+    """Return when P4 may need the result of a relay that has tried to train since `since_us`.
+
+    Its base closed at `closed_us`. No result is needed before the round's own end, or without contact.
+    """
+    timing, plan = phase.timing, phase.plan
+    if not phase.scenario.round.commit_deadline or since_us == now_us:
+        return NEVER_US
+    has_contact = plan.list_relay_contacts(relay, now_us)
+    return max(
+        since_us + _get_min_limit_us(phase),
+        RoundDeadline(closed_us, timing.pass_window_us).overdue_us,
+        closed_us + timing.round_us,
+        now_us if has_contact else plan.find_next_rise_us(relay, now_us),
+    )
+
+
+def may_exceed_limit(
+    phase: Environment, sensors: Iterable[int], remaining_us: int = NEVER_US
+) -> bool:
     """Return whether a training with `sensors` is over the lowest possible limit."""
-    limit_us = _get_min_limit_us(phase)
+    limit_us = min(_get_min_limit_us(phase), remaining_us)
     settings = phase.scenario.round
     is_synchronous = settings.commit_rule == "all" and not settings.commit_deadline
     if phase.timing.max_training_us <= limit_us or is_synchronous:
@@ -49,6 +71,22 @@ def compute_limit_us(phase: Environment, eligible: Durations) -> int | None:
         if fastest_us > limit_us + phase.timing.pass_window_us:
             return None
     return max(limit_us, int(STEP_TIMEOUT_FACTOR * fastest_us))
+
+
+def compute_short_limit_us(
+    phase: Environment, eligible: Durations, due_us: int, now_us: int
+) -> int:
+    """Return the time until `due_us`, or that of the fastest sensor that stays awake for its first step."""
+    fastest_us = min(
+        (
+            sum(steps_us)
+            for sensor, steps_us in eligible.items()
+            if phase.sensors.find_next_sleep_us(sensor, now_us) > now_us + steps_us[0]
+        ),
+        default=NEVER_US,
+    )
+    is_useful = fastest_us <= RoundDeadline(0, phase.timing.pass_window_us).commit_us
+    return max(due_us - now_us, fastest_us) if is_useful else NEVER_US
 
 
 def list_excluded_sensors(eligible: Durations, limit_us: int) -> set[int]:

@@ -93,6 +93,9 @@ class Trainer:
         self._environment = environment
         self._latency_us = latency_us
         self._base_version = self._invited_us = 0  # of the last round that began
+        self._first_attempt = (-1, 0)  # the last base version, and when a round on it first began
+        self._was_shortened = False  # the last round with a step, by the wait for a sensor
+        self._is_shortened = False  # likewise, the last round that began
         self._relay = relay
         self._round: TrainingRound | None = None
         self._previous: TrainingRound | None = None
@@ -120,7 +123,9 @@ class Trainer:
         self._base_version, self._invited_us = base.info.number, now_us
         environment, info = self._get_phase(), base.info
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
-        sensors, step_limits = self._select_sensors(now_us, generator)
+        if self._first_attempt[0] != info.number:
+            self._first_attempt = (info.number, now_us)
+        sensors, step_limits = self._select_sensors(now_us, generator, info.closed_us)
         self.effects.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
         self.clip_count = 0
         if not sensors:
@@ -155,7 +160,7 @@ class Trainer:
         return sensors
 
     def _select_sensors(
-        self, now_us: int, generator: random.Random
+        self, now_us: int, generator: random.Random, closed_us: int
     ) -> tuple[list[int], dict[int, int]]:
         """Return the sensors to invite, and the step counts of the stragglers among them."""
         phase, levels = self._get_phase(), self._get_levels(now_us)
@@ -163,12 +168,21 @@ class Trainer:
         sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
         if sensors and phase.sensors.has_duty_cycle:
             sensors, avoided = self._prefer_usable_wakes(now_us, generator, sensors, avoided)
-        if not stragglers.may_exceed_limit(phase, sensors):
+        due_us, self._is_shortened = NEVER_US, False
+        # Never twice in succession, or slower sensors that always return together would not train.
+        if sensors and not self._was_shortened:
+            since_us = self._first_attempt[1]
+            due_us = stragglers.find_due_us(phase, self._relay, closed_us, since_us, now_us)
+        if not stragglers.may_exceed_limit(phase, sensors, due_us - now_us):
             return sensors, {}
         candidates = sorted(set(self.list_eligible_sensors(now_us)) - avoided) or sensors
         eligible = stragglers.list_planned_durations(phase, candidates)
         if (limit_us := stragglers.compute_limit_us(phase, eligible)) is None:
             return sensors, {}
+        if (
+            short_us := stragglers.compute_short_limit_us(phase, eligible, due_us, now_us)
+        ) < limit_us:
+            limit_us, self._is_shortened = short_us, True
         excluded = stragglers.list_excluded_sensors(eligible, limit_us)
         if not excluded.isdisjoint(sensors):
             avoided |= excluded
@@ -413,6 +427,7 @@ class Trainer:
         if self._create_plan(current):
             self._slow_sensors.clear()
             self._tried_sensors.clear()
+            self._was_shortened = self._is_shortened
         self.effects.history.append(
             TrainingFinished(
                 now_us,
