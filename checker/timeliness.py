@@ -84,6 +84,24 @@ def compute_round_trip_s(run, tier):
     )
 
 
+def list_refused_spans(run):
+    """Return by relay when its one result on the latest version was not valid, for a known cause."""
+    spans, commit_times_s = defaultdict(list), run.get_commit_times() | {0: 0}
+    for row in run.events["contribution_refused"]:
+        start_s, end_s = (commit_times_s.get(row["base_version"] + n, math.inf) for n in (0, 1))
+        has_diverged = (run.summary.get("status"), end_s) == ("failed", math.inf) or any(
+            fault["kind"] == "corrupt_update"
+            and row["client"] in fault["nodes"]
+            and fault["time_s"] <= row["time_s"]
+            and start_s < (fault["end_s"] or math.inf)
+            for fault in run.fleet_events["training_fault_fired"]
+        )
+        is_defect = row["reason"] in ("non_finite", "out_of_range")
+        if row["reason"] == "norm_limit" or (is_defect and has_diverged):
+            spans[row["client"]].append((start_s, end_s))
+    return spans
+
+
 class Coverage:
     """What the relays could have done with the contacts that opened."""
 
@@ -126,16 +144,9 @@ class Coverage:
                 usable += apply_faults(live, self.faults[relay])
         for spans in (*self.uplinks.values(), *self.downlinks.values()):
             spans.sort()
-        self.lost_rows, self.diverged_s = defaultdict(list), {}
+        self.lost_rows, self.refused_spans = defaultdict(list), list_refused_spans(run)
         for row in run.fleet_events["transmission_lost"]:
             self.lost_rows[min(row["source"], row["destination"])].append(row)  # by relay
-        for row in run.events["contribution_refused"]:  # A relay trains once on each version.
-            if (
-                run.summary.get("status") == "failed"
-                and row["reason"] in ("non_finite", "out_of_range", "norm_limit")
-                and row["base_version"] == len(run.manifests) - 1
-            ):
-                self.diverged_s[row["client"]] = run.get_commit_times()[row["base_version"]]
         self.sensors = Sensors(run, compute_round_trip_s(run, "sensor"))
         self.recoveries = []  # no version is served or merged during each loss's W / 2
         for time_s, _ in self.losses:
@@ -232,10 +243,10 @@ class Coverage:
         return self.finish_transfer(relay, "fetch", time_s, closures, has_allowances)
 
     def finish_cycle(self, relay, time_s, closures=(), has_allowances=True):
+        if any(start_s <= time_s < end_s for start_s, end_s in self.refused_spans[relay]):
+            return math.inf
         fetched_s = self.finish_fetch(relay, time_s, closures, has_allowances)
         time_s = self.sensors.finish_training(relay, fetched_s, is_usual=has_allowances)
-        if time_s > self.diverged_s.get(relay, math.inf):
-            return math.inf
         return self.finish_transfer(relay, "upload", time_s, closures, has_allowances, fetched_s)
 
     def is_continuous(self, start_s, end_s):

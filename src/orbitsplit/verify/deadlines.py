@@ -6,6 +6,7 @@ relay's own fault: it closes that relay's contacts, and interrupts no training.
 """
 
 import bisect
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
 from operator import attrgetter
@@ -13,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from orbitsplit.records.events import DEFECTS
+from orbitsplit.records.events import DEFECTS, NORM_LIMIT, TrainingFaultFired
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.availability import RelayAvailability
 from orbitsplit.verify.contact_table import ContactTable
@@ -277,8 +278,7 @@ class Deadlines:
                 relay, self._assumes_sensors, self._horizon
             )
         trained_us = self._sensors[relay].find_result_us(fetched_us, min_training_us)
-        last_commit_us = records.commit_times_us[records.latest_version]
-        if relay in self._diverged_relays and trained_us > last_commit_us:
+        if any(first_us <= time_us < end_us for first_us, end_us in self._refused_periods[relay]):
             trained_us = NEVER_US
         uploaded_us = transfers.find_upload_end_us(relay, trained_us, fetched_us)
         committed_us = self._add_time(uploaded_us, self._costs.quorum_write_us + delay_us)
@@ -346,16 +346,31 @@ class Deadlines:
         return list_relay_outages(self._records)
 
     @cached_property
-    def _diverged_relays(self) -> set[int]:
-        """The relays of a failed job that cannot train on its last version: the result is not valid.
+    def _refused_periods(self) -> defaultdict[int, list[Interval]]:
+        """By relay, when the latest version was one on which its result was refused as not valid.
 
-        A relay trains once on each version, and P5 checks that the refusal's reason is true.
+        A relay trains once on each version. P5 checks a norm, but only the relay sees its other
+        defects. So those count only under a `corrupt_update`, or on a failed job's last version.
         """
-        records = self._records
-        return {
-            row.relay
-            for row in records.work.outcomes.invalid_results
-            if records.state == "failed"
-            and row.reason in DEFECTS
-            and row.base_version == records.latest_version
-        }
+        records, periods = self._records, defaultdict(list)
+        faults = [row for row in records.get_rows(TrainingFaultFired) if row.scale != 1]
+        for row in records.work.outcomes.invalid_results:
+            start_us = records.commit_times_us.get(row.base_version, NEVER_US)
+            end_us = records.commit_times_us.get(row.base_version + 1, NEVER_US)
+            if (
+                row.reason not in DEFECTS
+                or end_us < self._horizon[0]
+                or self._horizon[1] < start_us
+            ):
+                continue
+            node = records.node_table.get_relay_node(row.relay)
+            if (
+                row.reason == NORM_LIMIT
+                or (records.state == "failed" and end_us == NEVER_US)
+                or any(
+                    node in item.nodes and item.time_us <= row.time_us and start_us < item.end_us
+                    for item in faults
+                )
+            ):
+                periods[row.relay].append((start_us, end_us))
+        return periods
