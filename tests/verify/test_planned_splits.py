@@ -1,4 +1,4 @@
-"""F1 excuses a planned split of the crosslinks only if no earlier handoff avoids it."""
+"""A planned split of the crosslinks excuses no late handoff (F1)."""
 
 import pytest
 
@@ -21,25 +21,21 @@ def is_excused(builder):
     return check.passed and "1 late: the crosslinks were disconnected" in check.notes
 
 
-def test_planned_split_that_an_earlier_handoff_avoids_violates_f1(builder):
-    isolate_aggregator(builder, 290)
+@pytest.mark.parametrize("start_s", [0.5, 290])
+def test_planned_split_violates_f1(builder, start_s):
+    isolate_aggregator(builder, start_s)
     builder.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
 
 
-def test_split_before_the_terms_first_quorum_write_is_excused(builder):
-    isolate_aggregator(builder, 0.5)
-    assert is_excused(builder)
-
-
-@pytest.mark.parametrize(("setting_count", "expected"), [(4, False), (5, True)])
-def test_split_is_excused_if_every_other_satellite_sets_in_it(builder, setting_count, expected):
+@pytest.mark.parametrize("setting_count", [4, 5])
+def test_planned_split_violates_f1_although_other_satellites_set_in_it(builder, setting_count):
     isolate_aggregator(builder, 290)
     builder.contacts = [
         (*row[:2], 304, *row[3:]) if row[2] == 250 else row for row in builder.contacts
     ]
     for satellite in range(1, setting_count + 1):
         builder.add_ground_contact(0, satellite, 200, 302)
-    assert is_excused(builder) == expected
+    builder.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
 
 
 def test_split_that_the_plan_may_not_show_is_excused(builder):

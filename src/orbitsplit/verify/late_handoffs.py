@@ -20,7 +20,6 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
-from orbitsplit.verify.planned_splits import is_split_avoidable
 from orbitsplit.verify.run_records import RunRecords
 
 # A term over no region need not end for a pass that is further ahead.
@@ -58,10 +57,15 @@ def find_exemption(
     ):
         return "a satellite fault intervened"
     if is_excusable and is_disconnected(records, set_us, set_us):
-        is_foreseeable = not (has_arrived or has_unreliable_crosslinks(records))
-        if is_foreseeable and is_split_avoidable(records, contacts, term, held_until_us):
-            return None
-        return "the crosslinks were disconnected"
+        is_planned = not (
+            has_unreliable_crosslinks(records)
+            or has_fault_intervened(records, offers, term.time_us, held_until_us)
+            or any(
+                first_us <= held_until_us and term.time_us <= last_us
+                for first_us, last_us in records.exempt_periods
+            )
+        )
+        return "the crosslinks were disconnected" if has_arrived or not is_planned else None
     links = records.scenario.links
     has_message_loss = (
         has_unreliable_crosslinks(records)
