@@ -16,7 +16,7 @@ writes for each relay the ranges in which a training could have started, with it
 duration. It sends nothing, draws nothing and adds no slot. It is part of the checkpointed
 `Simulation`, and its file is in `links/`, so syncs, replays, forks and copies needed no new code.
 
-A row holds the trainings whose required exchanges *end* in its period. So the writer never looks
+A row holds the trainings whose first step *ends* in its period. So the writer never looks
 ahead to a fault that has not fired, and no row depends on another. `verify` reads the rows in one
 pass. Any slice by time or by relay can be judged alone, which a streaming
 or parallel verifier needs ([streaming-verification.md](streaming-verification.md)).
@@ -28,8 +28,10 @@ or parallel verifier needs ([streaming-verification.md](streaming-verification.m
 | Who writes | Each cell | Not built. A cell exists only while its relay runs, and knows only the sensors that the protocol invited. |
 | What is logged | Each sensor's changes | Not built. 20,000 sensors with hourly wakes have 6.7 million in a week, and both checkers would need the link model. |
 | How long a sensor must stay | A whole training | It would excuse sensors whose wakes fit several steps but not all, although those give results. |
-| | One step | It would require a relay to invite a sensor at the instant of an unannounced arrival. |
-| | Three exchanges | Chosen. At first it applied to wakes too, which was wrong: with 6 s awake in each 60 s, a relay was in 25 of 25 versions, the log showed no sensor, and a planted stall passed. A relay knows the wakes, so one step now suffices for a brief one. |
+| | One step | Chosen in the end, because one step gives a result. It can require a relay to invite a sensor at the instant of an unannounced arrival; such a miss is reported. |
+| | Three exchanges | Chosen at first. It excused every stall among sensors that restarted or moved sooner, although their relays were in each version of the control. For a time it applied to wakes too, which was wrong: with 6 s awake in each 60 s, a relay was in 25 of 25 versions, the log showed no sensor, and a planted stall passed. A relay knows the wakes, so one step now suffices for a brief one. |
+| A step that fits in no wake | Usable only if the timeout outlasts the sleeps | It excused an idle relay whose control was in over 10 versions: the computation can cover a sleep. The recorder now also follows the link model from up to 32 slots of each wake. Of 21 duty cycles and timeouts, the 9 without a logged sensor had no contribution, and the other 12 had some. In 7 of those a relay missed the slots, which is reported. |
+| The fastest sensor | Compared at equal ends of the first step | Wrong by up to 1 s against the slot-by-slot test, once only one step was required. It is compared at equal starts. |
 | A slowed link | End the sensor's period at each change of rate | Not built: a slowdown every few seconds would excuse everything. The recorder keeps a start time for each rate factor. |
 | Loss | Only real delays | A relay that did not train has none, so its cycle would assume a lossless link. The log has the mean, and a cell logs what exceeded it for every sensor of a step. |
 | A step timeout | Compare it with the mean loss included | Wrong: with a timeout equal to the step, a loss fraction of 1e-4 made every sensor unusable. The lossless step is compared. |
@@ -61,6 +63,9 @@ history as under 15c6c52e.
 
 They exempt nothing now. Of the pinned geometries, 3462, 10435 and 10557 then fail their verdicts.
 Their test also shows that each has no other violation.
+
+F1 kept an excuse for a planned split unless one earlier handoff would have avoided it. A search over several handoffs was not built:
+the promise has no exemption for a planned split, avoidable or not, so the search is gone.
 
 ## Tests
 

@@ -22,4 +22,4 @@ The expected failure that pinned this used a sensor of 400 s, with which the rel
 
 ## Test
 
-`tests/verify/test_known_verdict_errors.py`, `test_slow_trainings.py`, and `tests/protocol/test_stragglers.py`.
+`tests/verify/test_usable_sensors.py`, `test_slow_trainings.py`, and `tests/protocol/test_stragglers.py`.

@@ -87,7 +87,7 @@ The last three arguments show that no protocol can do without those allowances. 
 None of 500 seeds from 23000000 has a violation with these checks. Their sensors have equal speeds, so they do not test the second one's strictness.
 The tests are `tests/verify/test_planned_splits.py`, `test_slow_trainings.py` and `test_inclusion_waits.py`.
 
-Sleep, batteries and `round.step_timeout_s` still count by their setting alone; `tests/verify/test_known_verdict_errors.py` has an expected failure. So does mobility in the independent checker.
+Sleep, batteries and `round.step_timeout_s` still count by their setting alone; `tests/verify/test_usable_sensors.py` has an expected failure. So does mobility in the independent checker.
 
 Also:
 

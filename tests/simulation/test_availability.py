@@ -69,7 +69,7 @@ def compute_expected_trainings_us(world, commands, depleted_us):
             durations_us = compute_step_durations(
                 world.scenario, world.learner, *traits
             ).list_durations(world.scenario.training.steps_per_round)
-            required_count = sum(durations_us[:3]) // SLOT_US
+            required_count = durations_us[0] // SLOT_US
             for slot in range(SLOT_COUNT - required_count):
                 slots = slice(max(slot - 2, 0), slot + required_count + 1)
                 if factors[slots].min() >= factor and not np.ptp(move_counts[slots]):

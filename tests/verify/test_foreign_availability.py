@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 from tests.seeded.agreement import check_promises, export_in_process, inclusion
-from tests.verify.test_known_verdict_errors import run_trial, set_relay_0_selection
+from tests.verify.test_usable_sensors import run_trial, set_relay_0_selection
 
 from orbitsplit.records.layout import AVAILABILITY_LOG
 from orbitsplit.verify import verify_run

@@ -3,7 +3,7 @@
 import pytest
 from tests.protocol.harness import WINDOW_S
 from tests.seeded.agreement import list_checker_violations
-from tests.verify.test_known_verdict_errors import run_trial
+from tests.verify.test_usable_sensors import run_trial
 
 from orbitsplit.protocol.training import trainer
 from orbitsplit.units import SECOND_US

@@ -56,6 +56,12 @@ class Sensors:
         phase_us = (time_us - self.wake_time_us.item(sensor)) % self.duty_period_us.item(sensor)
         return phase_us < self.awake_us.item(sensor)
 
+    def compute_phases_us(
+        self, sensors: NDArray[np.int64], times_us: NDArray[np.int64]
+    ) -> NDArray[np.int64]:
+        """Return for how long before `times_us` each of `sensors` last woke."""
+        return (times_us - self.wake_time_us[sensors]) % self.duty_period_us[sensors]
+
     def find_next_wake_us(self, sensor: int, time_us: int) -> int:
         """Return the first time after `time_us` at which the sensor wakes, or NEVER_US."""
         period_us = self.duty_period_us.item(sensor)

@@ -15,11 +15,13 @@ from orbitsplit.fleet.moves import Integers
 from orbitsplit.records.events import SensorAvailability, SensorsDepleted, SensorsRecharged
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import ConditionCommand, MoveSensors, unpack_nodes
-from orbitsplit.simulation.exchange_times import compute_training_times
+from orbitsplit.simulation.exchange_times import UNUSABLE_US, compute_training_times
+from orbitsplit.simulation.sensor_transfer import add_sleep_times
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, SECOND_US
+from orbitsplit.units import NEVER_US, SECOND_US, round_up, to_microseconds
 
 MAX_ROW_PERIOD_US = 900 * SECOND_US  # It bounds the moves and wakes that are in memory at once.
+PHASE_COUNT = 32  # of a wake's slots, from which a step that is longer than the wake is tried
 
 
 class _Spans(NamedTuple):
@@ -31,9 +33,11 @@ class _Spans(NamedTuple):
     end_us: Integers
     association_us: Integers
     first_step_us: Integers
-    required_us: Integers
     training_us: Integers
     slack_us: Integers
+    invitation_us: Integers
+    activations_us: Integers
+    latency_us: Integers
 
     def select_rows(self, rows: Integers | NDArray[np.bool_]) -> "_Spans":
         return _Spans(*(column[rows] for column in self))
@@ -104,19 +108,20 @@ class AvailabilityRecorder:
             )
 
     def _create_rows(self, until_us: int, version: int) -> Iterator[SensorAvailability]:
-        """A row has the trainings whose required exchanges end in its period, so none looks ahead."""
+        """A row has the trainings whose first step ends in its period, so none looks ahead."""
         while (start_us := self._time_us) < until_us:
             self._time_us = end_us = min(until_us, start_us + MAX_ROW_PERIOD_US)
-            spans = self._split_at_sleeps(self._list_spans(start_us, end_us, version), start_us)
+            spans = self._list_spans(start_us, end_us, version)
+            spans = self._split_at_sleeps(spans, start_us, version)
             known_us = spans.start_us + spans.association_us * (spans.start_us > 0)
-            spans = spans._replace(start_us=np.maximum(known_us + spans.required_us, start_us))
+            spans = spans._replace(start_us=np.maximum(known_us + spans.first_step_us, start_us))
             spans = _select_fastest(spans, start_us, end_us)
             yield SensorAvailability(
                 start_us,
                 end_us,
                 spans.relay.tolist(),
-                (spans.start_us - spans.required_us - start_us).tolist(),
-                (spans.end_us - spans.required_us - start_us).tolist(),
+                (spans.start_us - start_us).tolist(),
+                (spans.end_us - start_us).tolist(),
                 spans.training_us.tolist(),
             )
 
@@ -154,7 +159,7 @@ class AvailabilityRecorder:
         self._attached_us[movers[is_last]] = moves_us[is_last]
         return attachments
 
-    def _split_at_sleeps(self, spans: _Spans, start_us: int) -> _Spans:
+    def _split_at_sleeps(self, spans: _Spans, start_us: int, version: int) -> _Spans:
         """Return the parts of `spans` in which their sensors are awake, from the wake before `start_us`."""
         traits = self._world.sensors
         if not traits.has_duty_cycle:
@@ -165,50 +170,107 @@ class AvailabilityRecorder:
         sleep_us, wake_us = period_us - awake_us, np.maximum(awake_us, 1)
         is_bridged = can_sleep & (awake_us <= spans.first_step_us)
         is_bridged &= (spans.first_step_us // wake_us + 1.0) * sleep_us <= spans.slack_us
+        # Otherwise it can complete from some slots of a wake, unless a sleep outlasts it.
+        is_phased = can_sleep & ~is_bridged & (awake_us <= spans.first_step_us)
+        is_phased &= (sleep_us <= spans.first_step_us) & (spans.first_step_us < UNUSABLE_US)
+        phased = list(self._list_phased_steps(spans.select_rows(is_phased), start_us, version))
         if is_bridged.any():
             can_sleep &= ~is_bridged
             sleep_us *= is_bridged
             spans = spans._replace(
                 association_us=spans.association_us + sleep_us,
-                required_us=spans.required_us + (spans.required_us // wake_us + 1) * sleep_us,
+                first_step_us=spans.first_step_us + (spans.first_step_us // wake_us + 1) * sleep_us,
                 training_us=spans.training_us + (spans.training_us // wake_us + 1) * sleep_us,
             )
-        # A relay invites a sensor when it wakes, so one step's time suffices for a brief wake.
-        is_brief = can_sleep & (awake_us <= spans.association_us + spans.required_us)
-        spans = spans._replace(
-            association_us=np.where(is_brief, 0, spans.association_us),
-            required_us=np.where(is_brief, spans.first_step_us, spans.required_us),
-        )
-        first_us -= (first_us - traits.wake_time_us[spans.sensor]) % period_us
-        counts = np.maximum(-((first_us - spans.end_us) // period_us), 0)
-        counts = np.where(can_sleep, counts * (awake_us > spans.required_us), 1)
-        rows = np.repeat(np.arange(len(counts)), counts)
-        wake_indices = np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]
-        wakes_us = np.where(can_sleep[rows], first_us[rows] + wake_indices * period_us[rows], 0)
+        # A relay invites a sensor when it wakes, so a brief wake needs no round trip before that.
+        is_brief = can_sleep & (awake_us <= spans.association_us + spans.training_us)
+        spans = spans._replace(association_us=np.where(is_brief, 0, spans.association_us))
+        max_counts = np.where(can_sleep, NEVER_US * (awake_us > spans.first_step_us), 1)
+        rows, wakes_us = self._list_wakes(spans, first_us, max_counts)
+        wakes_us *= can_sleep[rows]
         sleeps_us = np.where(can_sleep[rows], wakes_us + awake_us[rows], NEVER_US)
         spans = spans.select_rows(rows)
-        return spans._replace(
+        spans = spans._replace(
             start_us=np.maximum(spans.start_us, wakes_us + -wakes_us % self._world.timing.slot_us),
             end_us=np.minimum(spans.end_us, sleeps_us),
         )
+        return _Spans(*map(np.concatenate, zip(spans, *phased, strict=True))) if phased else spans
+
+    def _list_wakes(
+        self, spans: _Spans, since_us: Integers, max_counts: Integers | int
+    ) -> tuple[Integers, Integers]:
+        """Return the row and the time of each span's wakes, from the last one at `since_us`."""
+        traits = self._world.sensors
+        period_us = traits.duty_period_us[spans.sensor]
+        first_us = since_us - traits.compute_phases_us(spans.sensor, since_us)
+        counts = np.clip(-((first_us - spans.end_us) // period_us), 0, max_counts)
+        rows = np.repeat(np.arange(len(counts)), counts)
+        wake_indices = np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]
+        return rows, first_us[rows] + wake_indices * period_us[rows]
+
+    def _list_phased_steps(self, spans: _Spans, start_us: int, version: int) -> Iterator[_Spans]:
+        """Yield a span for each wake's first slot from which a step completes across the sleeps.
+
+        Only `round.step_timeout_s` limits that step, because a relay could otherwise wait.
+        """
+        if not len(spans.sensor):
+            return
+        traits, slot_us = self._world.sensors, self._world.timing.slot_us
+        timeout_s = self._world.get_phase(version).scenario.round.step_timeout_s
+        timeout_us = round_up(to_microseconds(timeout_s), slot_us) if timeout_s else NEVER_US
+        spans = spans._replace(start_us=spans.start_us + spans.association_us)
+        wake_counts = spans.first_step_us // np.maximum(traits.awake_us[spans.sensor], slot_us) + 3
+        since_us = start_us - wake_counts * traits.duty_period_us[spans.sensor]
+        rows, wakes_us = self._list_wakes(spans, np.maximum(since_us, spans.start_us), NEVER_US)
+        spans = spans.select_rows(rows)
+        for index in range(PHASE_COUNT):
+            awake_us = traits.awake_us[spans.sensor]
+            times_us = wakes_us + np.maximum(awake_us // PHASE_COUNT, slot_us) * index
+            times_us += -times_us % slot_us
+            is_open = (spans.start_us <= times_us) & (times_us < wakes_us + awake_us)
+            arrivals_us, starts_us = times_us, times_us
+            for link_us in (spans.invitation_us, spans.activations_us):
+                finishes_us = add_sleep_times(traits, spans.sensor, starts_us, starts_us + link_us)
+                arrivals_us = finishes_us + spans.latency_us
+                arrivals_us += -arrivals_us % slot_us
+                is_open &= traits.compute_phases_us(spans.sensor, arrivals_us) < awake_us
+                starts_us = arrivals_us + traits.step_us[spans.sensor]
+            steps_us = arrivals_us - times_us
+            is_open &= steps_us <= timeout_us
+            stretch = np.maximum(steps_us / spans.first_step_us, 1)
+            yield spans._replace(
+                start_us=times_us,
+                end_us=np.minimum(arrivals_us + 1, spans.end_us),
+                association_us=np.zeros_like(times_us),
+                first_step_us=steps_us,
+                training_us=(spans.training_us * stretch).astype(np.int64),
+            ).select_rows(is_open)
+            spans, wakes_us = spans.select_rows(~is_open), wakes_us[~is_open]
 
 
 def _select_fastest(spans: _Spans, start_us: int, end_us: int) -> _Spans:
-    """Return the disjoint parts of `spans` that are their relay's fastest, by relay and time.
+    """Return the disjoint ranges of the trainings' starts, each with its relay's fastest span.
 
-    All of `spans` lie in the range, or are empty.
+    `spans` are ranges of the first steps' ends. All of them lie in the range, or are empty.
     """
-    # Most spans are no faster than one that fills the range, and need not be sorted.
+    # Most spans are in no part faster than one that fills the range, and need not be sorted.
     whole = np.flatnonzero((spans.start_us == start_us) & (spans.end_us == end_us))
-    limits_us = np.full(spans.relay.max(initial=0) + 1, NEVER_US)
-    np.minimum.at(limits_us, spans.relay[whole], spans.training_us[whole])
-    whole = whole[spans.training_us[whole] == limits_us[spans.relay[whole]]]
-    is_kept = (spans.start_us < spans.end_us) & (spans.training_us < limits_us[spans.relay])
-    is_kept[whole[np.unique(spans.relay[whole], return_index=True)[1]]] = True
+    whole = whole[np.lexsort((spans.training_us[whole], spans.relay[whole]))]
+    whole = whole[np.diff(spans.relay[whole], prepend=-1) != 0]
+    is_kept = np.zeros(len(spans.relay), bool)
+    for durations_us in (spans.first_step_us, spans.training_us - spans.first_step_us):
+        limits_us = np.full(spans.relay.max(initial=0) + 1, NEVER_US)
+        limits_us[spans.relay[whole]] = durations_us[whole]
+        is_kept |= durations_us < limits_us[spans.relay]
+    is_kept &= spans.start_us < spans.end_us
+    is_kept[whole] = True
     spans = spans.select_rows(is_kept)
+    spans = spans._replace(
+        start_us=spans.start_us - spans.first_step_us, end_us=spans.end_us - spans.first_step_us
+    )
     spans = spans.select_rows(np.argsort(spans.training_us, kind="stable"))
     # Each relay gets its own part of one time axis.
-    offsets_us = spans.relay * (end_us - start_us + 1)
+    offsets_us = spans.relay * (end_us - spans.start_us.min(initial=start_us) + 1)
     keys_us = np.append(spans.start_us + offsets_us, spans.end_us + offsets_us)
     edges_us, indices = np.unique(keys_us, return_inverse=True)
     firsts, ends = indices.reshape(2, -1)

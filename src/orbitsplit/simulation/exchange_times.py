@@ -12,19 +12,19 @@ from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.world import World
 from orbitsplit.units import round_up, to_microseconds
 
-# One completed step gives a result. Two more exchanges cover an attempt that the relay began
-# before the sensor became usable.
-REQUIRED_EXCHANGE_COUNT = 3
 UNUSABLE_US = 2**60  # longer than any job, and safe to add to NEVER_US
 _Value = TypeVar("_Value", float, FloatArray)
 
 
 class TrainingTimes(NamedTuple):
     association_us: Integers  # one round trip, after which a relay knows of a returned sensor
-    first_step_us: Integers
-    required_us: Integers  # for which the sensor must stay usable, or UNUSABLE_US
+    first_step_us: Integers  # or UNUSABLE_US. One completed step gives a result.
     training_us: Integers  # of all steps
     slack_us: Integers  # by which its first step can be delayed before it times out
+    # The link's time for each message of the first step, and its latency.
+    invitation_us: Integers
+    activations_us: Integers
+    latency_us: Integers
 
 
 def compute_mean_loss_us(transmission_us: _Value, loss_fraction: _Value, timeout_us: int) -> _Value:
@@ -87,17 +87,14 @@ def compute_training_times(
     )
     step_counts = training.count_steps(clip_counts[sensors])
     training_us = first_us + (step_counts - 1) * middle_us + last_us
-    required_us = np.where(
-        step_counts >= REQUIRED_EXCHANGE_COUNT,
-        first_us + (REQUIRED_EXCHANGE_COUNT - 1) * middle_us,
-        training_us,
-    )
     if not timeout_s:  # The default follows the planned rate, so a slowed link has no slack.
         timeout_us = lossless_us * STEP_TIMEOUT_FACTOR * (rate_factor == 1)
     return TrainingTimes(
         2 * (latency_us // slot_us + 1) * slot_us,
         np.minimum(first_us, UNUSABLE_US).astype(np.int64),
-        np.minimum(required_us, UNUSABLE_US).astype(np.int64),
         np.minimum(training_us, UNUSABLE_US).astype(np.int64),
         np.maximum(timeout_us - first_us, 0).astype(np.int64),
+        np.ceil(sizes.invitation * byte_us).astype(np.int64),
+        np.ceil(sizes.activations * byte_us).astype(np.int64),
+        latency_us,
     )

@@ -48,7 +48,7 @@ class LivenessMonitor:
         gap_start_us = self._get_gap_start_us(since_us)
         time_us = max(row.time_us, gap_start_us)
         periods = sorted((start_us, end_us) for _, start_us, end_us, _ in row.iterate_periods())
-        # A row's periods precede its range by the duration of the required exchanges.
+        # A row's periods precede its range by the duration of a first step.
         usable_us, covered_us = 0, gap_start_us
         for start_us, end_us in periods:
             usable_us += max(end_us - max(start_us, covered_us), 0)

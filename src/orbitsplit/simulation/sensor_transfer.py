@@ -3,6 +3,9 @@
 import math
 from typing import NamedTuple
 
+import numpy as np
+
+from orbitsplit.fleet.moves import Integers
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.protocol.training.steps import FromSensor, ToSensor
 from orbitsplit.units import NEVER_US, round_up
@@ -57,6 +60,19 @@ def add_sleep_time(sensors: Sensors, sensor: int, start_us: int, finish_us: int)
     period_count, phase_us = divmod(start_us - wake_us, period_us)
     added_count, phase_us = divmod(min(phase_us, awake_us) + finish_us - start_us, awake_us)
     return int(wake_us + (period_count + added_count) * period_us + phase_us)
+
+
+def add_sleep_times(
+    sensors: Sensors, indices: Integers, starts_us: Integers, finishes_us: Integers
+) -> Integers:
+    """Like `add_sleep_time`, for the sensors `indices`, which have duty cycles."""
+    awake_us, phases_us = sensors.awake_us[indices], sensors.compute_phases_us(indices, starts_us)
+    total_us = np.minimum(phases_us, awake_us) + finishes_us - starts_us
+    added_counts, rests_us = np.divmod(total_us, np.maximum(awake_us, 1))
+    ends_us = starts_us - phases_us + added_counts * sensors.duty_period_us[indices] + rests_us
+    return np.where(
+        sensors.compute_phases_us(indices, finishes_us) < awake_us, ends_us, finishes_us
+    )
 
 
 def _measure_awake_us(sensors: Sensors, sensor: int, start_us: int, end_us: int) -> int:

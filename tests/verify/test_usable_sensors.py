@@ -50,7 +50,6 @@ def test_idle_relay_violates_f2_although_no_step_fits_in_a_wake(tmp_path, monkey
     assert get_f2_result(run_trial(tmp_path, BRIEF_SLEEPS)) == "violated"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log ignores a step's phase")
 def test_idle_relay_violates_f2_if_a_step_completes_only_from_some_phases(tmp_path, monkeypatch):
     set_relay_0_selection(monkeypatch, [])
     assert get_f2_result(run_trial(tmp_path, LONGER_SLEEPS)) == "violated"
@@ -62,3 +61,25 @@ def test_relay_that_invites_only_its_slowest_sensor_violates_f2(tmp_path, monkey
     run_directory = run_trial(tmp_path, {"sensors.path": str(tmp_path / "sensors.csv")}, 3600)
     assert get_f2_result(run_directory) == "violated"
     assert any("relay-0 waited" in text for text in list_checker_violations(run_directory))
+
+
+def test_idle_relay_violates_f2_if_its_sensors_stay_for_only_one_step(tmp_path, monkeypatch):
+    """Each sensor restarts after 9 s, which is too brief for a second exchange."""
+    restarts = {"targets": ["sensors"], "at_s": 9, "every_s": 10, "duration_s": 1}
+    settings = {"faults": [restarts], "training.steps_per_round": 4}
+    assert get_f2_result(run_trial(tmp_path / "control", settings)) == "kept"
+    set_relay_0_selection(monkeypatch, [])
+    assert get_f2_result(run_trial(tmp_path / "idle", settings)) == "violated"
+
+
+def test_no_sensor_is_usable_if_each_step_would_end_in_a_sleep(tmp_path):
+    settings = {"sensors.awake_fraction": 1 / 3, "sensors.duty_period_s": 3}
+    run = Run(run_trial(tmp_path, settings))
+    assert len(RunRecords(run).manifests) == 1
+    assert not any(row.relays for row in run.read_availability())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a relay does not choose that slot")
+def test_relay_uses_the_few_slots_from_which_a_step_spans_a_sleep(tmp_path):
+    settings = {"sensors.awake_fraction": 4 / 8.4, "sensors.duty_period_s": 8.4}
+    assert get_f2_result(run_trial(tmp_path, settings)) == "kept"
