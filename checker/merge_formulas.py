@@ -26,7 +26,7 @@ class PayloadFormat:
         default_bit_count = 20 + max(0, math.floor(math.log2(0.1 / change_bound)))
         names = sorted(tensors.keys() - set(facts.get("frozen_names", ())))
         names = [name for name in names if not name.startswith(BROADCAST_PREFIX)]
-        self.training = training
+        self.training, self.has_int8 = training, training.get("update_bits") == 8
         self.shapes = {name: tensors[name].shape for name in names if name not in buffer_names}
         self.scales = dict.fromkeys(names, 2 ** training.get("fixed_point_bits", default_bit_count))
         self.wide_names, self.fine_names = [], sorted(facts.get("fine_buffer_names", ()))
@@ -53,11 +53,16 @@ class PayloadFormat:
         for name in self.fine_names:
             values = payload[name] * self.scales[name]
             words[-1, name] = np.rint(2**31 * (values - np.rint(values)))
-        return {key: value.astype(np.int64) for key, value in words.items()}
+        words = {key: value.astype(np.int64) for key, value in words.items()}
+        return decode_int8_words(payload[ENCODED_NAME], words) if self.has_int8 else words
 
     def encode_payload(self, payload):
-        """Return the bytes on the link, or None if the user's codec decodes them to other words."""
+        """Return the bytes on the link, or None if they decode to other words."""
         words = self.compute_words(payload)
+        if self.has_int8:
+            changes = self.compute_changes(words, 1)
+            is_equal = all(np.array_equal(payload[name], changes[name]) for name in changes)
+            return payload[ENCODED_NAME].tobytes() if is_equal else None
         if "update_codec_factory" not in self.training:
             return b"".join(value.astype("<i4").tobytes() for value in words.values())
         data = payload[ENCODED_NAME].tobytes()
@@ -77,6 +82,20 @@ class PayloadFormat:
             / scale
             for name, scale in self.scales.items()
         }
+
+
+def decode_int8_words(data, shaped_words):
+    """Return the words in the bytes `data`: each tensor's step, their int8 multiples, and the extras."""
+    exact_keys = [key for key in shaped_words if key[1].startswith(EXTRAS_PREFIX)]
+    keys = [key for key in shaped_words if key not in exact_keys]
+    steps = np.frombuffer(data, "<i4", len(keys)).tolist() + [1] * len(exact_keys)
+    words, offset = {}, 4 * len(keys)
+    for key, step in zip(keys + exact_keys, steps, strict=True):
+        dtype = "<i4" if key in exact_keys else "i1"
+        values = np.frombuffer(data, dtype, shaped_words[key].size, offset)
+        words[key] = step * values.astype(np.int64).reshape(shaped_words[key].shape)
+        offset += values.nbytes
+    return words
 
 
 def list_payload_formats(run, tensors, version):

@@ -400,9 +400,9 @@ class Merger:
         return self.layout.view_tensors(change)
 
     def format_payload(self, payload: Buffer) -> bytes:
-        """Return a safetensors file of `decode_change`, and of the bytes of the user's codec."""
+        """Return a safetensors file of `decode_change`, and of the bytes of any other codec than int32."""
         tensors = self.decode_change(payload)
-        if isinstance(self.codec, PluginPayloadCodec):
+        if not isinstance(self.codec, Int32PayloadCodec):
             tensors[ENCODED_PAYLOAD_NAME] = np.frombuffer(payload, np.uint8)
         return format_tensors(tensors)
 
