@@ -1,5 +1,6 @@
-"""Rule 5's deadline for a contribution, and its restarts."""
+"""Rule 5's deadline for a contribution, and the restarts of that and of a fetch."""
 
+from collections.abc import Iterable
 from functools import partial
 
 import numpy as np
@@ -7,7 +8,7 @@ import numpy as np
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.carriers.bounds import DeliveryBounds
 from orbitsplit.verify.carriers.core import Core
-from orbitsplit.verify.carriers.disturbances import Attempt, Disturbances
+from orbitsplit.verify.carriers.disturbances import Attempt, Disturbance, Disturbances
 from orbitsplit.verify.carriers.remaining_links import LinkLosses, RemainingLinks
 from orbitsplit.verify.carriers.route_table import create_grid
 from orbitsplit.verify.links import Contacts, FloatArray
@@ -39,26 +40,49 @@ class Attempts:
     def list_attempts(
         self, relay: int, ready_us: float, end_us: float, is_header: bool
     ) -> list[Attempt]:
-        """Return the bound from `ready_us`, and its restarts until one reaches `end_us`.
-
-        Each disturbance counts once, because the later bounds are over the links that remain.
-        """
+        """Return the bound from `ready_us`, and its restarts until one reaches `end_us`."""
         attempts, causes = [self.create_attempt(relay, ready_us)], set[object]()
         while (attempt := attempts[-1]).deadline_us < end_us:
-            times_us: dict[object, float] = {}
-            for time_us, cause in (
-                *self.disturbances.list_route_disturbances(attempt, is_header),
-                *self.disturbances.list_core_disturbances(attempt),
-            ):
-                if cause not in causes:
-                    times_us[cause] = min(time_us, times_us.get(cause, time_us))
-            if not times_us:
+            found = self.disturbances.list_route_disturbances(attempt, is_header)
+            found += self.disturbances.list_core_disturbances(attempt)
+            if (issued_us := self._find_status_us(found, causes, attempt.arrival_us)) is None:
                 break
-            causes.update(times_us)
-            # A status from W/2 after the planned arrival shows that the payload has not arrived.
-            issued_us = max(attempt.arrival_us, *times_us.values()) + self._window_us / 2
-            (shown_us,) = self.bounds.compute_download_us(relay, np.array([issued_us]))
-            attempts.append(
-                self.create_attempt(relay, float(shown_us))._replace(first_ready_us=ready_us)
-            )
+            attempts.append(self._restart_attempt(attempt, issued_us))
         return attempts
+
+    def find_upload_restart_us(
+        self, relay: int, ready_us: float, end_us: float, is_header: bool
+    ) -> float:
+        """Return the issue of the status that shows the last disturbance by `end_us`, or 0."""
+        attempt, causes, last_us = self.create_attempt(relay, ready_us), set[object](), 0.0
+        while attempt.ready_us <= end_us:
+            found = self.disturbances.list_route_disturbances(attempt.end_at(end_us), is_header)
+            if (issued_us := self._find_status_us(found, causes, attempt.arrival_us)) is None:
+                break
+            attempt, last_us = self._restart_attempt(attempt, issued_us), issued_us
+        return last_us
+
+    def find_fetch_restart_us(self, relay: int, start_us: float, end_us: float) -> float:
+        """Return the issue of the status that shows the last disturbance in the range, or 0."""
+        found = self.disturbances.list_download_disturbances(relay, start_us, end_us)
+        return self._find_status_us(found, set(), 0) or 0.0
+
+    def _find_status_us(
+        self, found: Iterable[Disturbance], causes: set[object], arrival_us: float
+    ) -> float | None:
+        """Return when a status can show those of `found` that are not in `causes`, and add them.
+
+        Each cause counts once, because the later bounds are over the links that remain. Only a status
+        from W/2 after `arrival_us` shows that a payload has not arrived.
+        """
+        times_us: dict[object, float] = {}
+        for time_us, cause in found:
+            if cause not in causes:
+                times_us[cause] = min(time_us, times_us.get(cause, time_us))
+        causes.update(times_us)
+        return max(arrival_us, *times_us.values()) + self._window_us / 2 if times_us else None
+
+    def _restart_attempt(self, attempt: Attempt, issued_us: float) -> Attempt:
+        (shown_us,) = self.bounds.compute_download_us(attempt.relay, np.array([issued_us]))
+        restarted = self.create_attempt(attempt.relay, float(shown_us))
+        return restarted._replace(first_ready_us=attempt.first_ready_us)

@@ -1,11 +1,10 @@
 """P4's rules 1 to 4 with carriers. U and D are the times of a cycle's transfers.
 
-Each involved router that is lost adds W/2. A relay has no cycle while a disturbance of its route has
-started its bound again.
+Each involved router that is lost adds W/2. A disturbance of a relay's route starts its cycle or
+its fetch again, with the first status that can show it.
 """
 
 import itertools
-from collections.abc import Iterator
 
 import numpy as np
 
@@ -57,8 +56,8 @@ class CarriedProgress:
             first_us, last_us = edges_us[gap : gap + 2]
             for column in columns:
                 start_us, end_us = starts_us[late[column]], ends_us[late[column]]
-                if measure_overlap_us(outages, start_us, end_us) <= window_us and not all(
-                    self._is_disturbed(relay, start_us, end_us)
+                if measure_overlap_us(outages, start_us, end_us) <= window_us and any(
+                    self._has_restarted_cycle(relay, start_us, end_us)
                     for relay in np.flatnonzero(late_cycles[:, column]).tolist()
                 ):
                     results.report_miss(
@@ -135,15 +134,26 @@ class CarriedProgress:
     def _find_half_fetched_us(
         self, commit_us: float, fetches_us: FloatArray, end_us: float
     ) -> float:
-        """Return infinity if that is not W before `end_us`. A disturbed fetch does not count."""
-        list_disturbances = self._attempts.disturbances.list_download_disturbances
-        order = np.argsort(fetches_us)
-        fetched_us: Iterator[float] = (
-            fetches_us[relay]
-            for relay in order[fetches_us[order] + self._window_us < end_us].tolist()
-            if not list_disturbances(relay, commit_us, fetches_us[relay] + self._window_us)
-        )
-        return next(itertools.islice(fetched_us, (len(order) - 1) // 2, None), np.inf)
+        """Return when half of the relays could have the version, if that is W before `end_us`."""
+        last_us = end_us - self._window_us
+        restarted_us = [
+            self._restart_fetch_us(relay, commit_us, fetched_us, last_us)
+            for relay, fetched_us in enumerate(fetches_us.tolist())
+        ]
+        return sorted(restarted_us)[(len(restarted_us) - 1) // 2]
+
+    def _restart_fetch_us(
+        self, relay: int, commit_us: float, fetched_us: float, last_us: float
+    ) -> float:
+        """Return `fetched_us` after the fetch's restarts, or any time from `last_us` on."""
+        while fetched_us < last_us and (
+            issued_us := self._attempts.find_fetch_restart_us(relay, commit_us, fetched_us)
+        ):
+            (restarted_us,) = self._bounds.compute_download_us(relay, np.array([issued_us]))
+            if restarted_us <= fetched_us:
+                break
+            fetched_us = restarted_us
+        return fetched_us
 
     def _find_eligible_rules(
         self, starts_us: FloatArray, ends_us: FloatArray, selected: np.ndarray
@@ -183,15 +193,23 @@ class CarriedProgress:
         trained_us = sensors.compute_results_s(fetched_s, planned_s) * SECOND_US
         return self._bounds.compute_upload_us(relay, trained_us) + self._write_us
 
-    def _is_disturbed(self, relay: int, start_us: float, end_us: float) -> bool:
-        """Return whether a disturbance struck the relay's fetch, or work that it had outstanding."""
-        attempts, disturbances = self._attempts, self._attempts.disturbances
-        return bool(disturbances.list_download_disturbances(relay, start_us, end_us)) or any(
-            disturbances.list_route_disturbances(attempt, wait.is_header)
-            for wait in self._waits.get(relay, ())
-            if wait.ready_us <= end_us and start_us <= find_wait_end_us(self._records, wait)
-            for attempt in [attempts.create_attempt(relay, wait.ready_us).end_at(end_us)]
-        )
+    def _has_restarted_cycle(self, relay: int, start_us: float, end_us: float) -> bool:
+        """Return whether the relay's cycle from `start_us` ends by `end_us`, after its restarts.
+
+        Until the cycle ends, a disturbance can strike its fetch, or work that the relay has outstanding.
+        """
+        attempts, restart_us = self._attempts, start_us
+        while (cycle_us := self._finish_cycles_us(relay, np.array([restart_us]))[0]) <= end_us:
+            issued_us = [
+                attempts.find_upload_restart_us(relay, wait.ready_us, cycle_us, wait.is_header)
+                for wait in self._waits.get(relay, ())
+                if wait.ready_us <= cycle_us and start_us <= find_wait_end_us(self._records, wait)
+            ]
+            issued_us.append(attempts.find_fetch_restart_us(relay, start_us, cycle_us))
+            if max(issued_us) <= restart_us:
+                return True
+            restart_us = max(issued_us)
+        return False
 
     def _sum_recoveries_us(self, starts_us: FloatArray, ends_us: FloatArray) -> FloatArray:
         """Return W/2 for each loss that still costs time in a range."""
