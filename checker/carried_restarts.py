@@ -23,6 +23,12 @@ class Bound(NamedTuple):
     deadline_s: float
 
 
+def select_first_times(disturbances, used_causes):
+    """Return by cause the first time of each that is not in `used_causes`."""
+    ordered = sorted(disturbances, key=itemgetter(1), reverse=True)
+    return {cause: time_s for cause, time_s in ordered if cause not in used_causes}
+
+
 class Restarts:
     def __init__(self, run):
         self.run, self.exemptions = run, list_exemptions(run)
@@ -63,8 +69,7 @@ class Restarts:
                 *self.iterate_route_disturbances(relay, ready_s, bound, is_header),
                 *self.iterate_core_disturbances(ready_s, bound.deadline_s),
             ]
-            found.sort(key=itemgetter(1), reverse=True)
-            if not (times_s := {cause: time_s for cause, time_s in found if cause not in used}):
+            if not (times_s := select_first_times(found, used)):
                 break
             used |= times_s.keys()
             issued_s = max(bound.arrival_s, *times_s.values()) + self.run.window_s / 2
@@ -72,6 +77,25 @@ class Restarts:
                 self.compute_bound(relay, self.routes.compute_download_s(relay, issued_s))
             )
         return bounds
+
+    def iterate_fetch_statuses(self, relay, start_s, end_s):
+        """Yield when a status that shows each disturbance of a fetch is issued."""
+        found = self.iterate_fetch_disturbances(relay, start_s, end_s)
+        for time_s in select_first_times(found, ()).values():
+            yield time_s + self.run.window_s / 2
+
+    def iterate_upload_statuses(self, relay, ready_s, end_s, is_header):
+        """Yield the same for each restart of a contribution's bound by a disturbance until `end_s`."""
+        start_s, used = ready_s, set()
+        while start_s <= end_s:
+            bound = self.compute_bound(relay, start_s)
+            bound = bound._replace(deadline_s=min(bound.deadline_s, end_s))
+            found = self.iterate_route_disturbances(relay, ready_s, bound, is_header)
+            if not (times_s := select_first_times(found, used)):
+                return
+            used |= times_s.keys()
+            yield (issued_s := max(bound.arrival_s, *times_s.values()) + self.run.window_s / 2)
+            start_s = self.routes.compute_download_s(relay, issued_s)
 
     def iterate_core_disturbances(self, start_s, end_s):
         cold_starts = [(row["time_s"],) * 2 for row in self.run.fleet_events["cold_started"]]

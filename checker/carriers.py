@@ -121,17 +121,18 @@ class Fleet:
                 return False
             if self.routes.compute_upload_s(relay, trained_s) + write_s + after_s > end_s:
                 return False
-        restarts = self.restarts
-        if any(restarts.iterate_fetch_disturbances(relay, start_s, end_s)):
-            return False
-        for wait in self.waits[relay]:
-            if wait.ready_s <= end_s and start_s <= wait.end_s:
-                bound = restarts.compute_bound(relay, wait.ready_s)
-                bound = bound._replace(deadline_s=min(bound.deadline_s, end_s))
-                if any(
-                    restarts.iterate_route_disturbances(relay, wait.ready_s, bound, wait.is_header)
-                ):
-                    return False
+        first_s, previous_s = start_s, -math.inf
+        while first_s > previous_s:  # Each disturbance before its end starts the cycle again.
+            trained_s = self.finish_training(relay, self.routes.compute_download_s(relay, first_s))
+            if (last_s := self.routes.compute_upload_s(relay, trained_s) + write_s) > end_s:
+                return False
+            statuses_s = list(self.restarts.iterate_fetch_statuses(relay, start_s, last_s))
+            for wait in self.waits[relay]:
+                if wait.ready_s <= last_s and start_s <= wait.end_s:
+                    statuses_s += self.restarts.iterate_upload_statuses(
+                        relay, wait.ready_s, last_s, wait.is_header
+                    )
+            previous_s, first_s = first_s, max([first_s, *statuses_s])
         return True
 
     def list_own_faults(self, relay, kinds):
@@ -188,10 +189,12 @@ def check_delivery(run):
                     relay, issued_s + fleet.sum_recoveries_s(commit_s, issued_s + window_s)
                 ),
             )
-            is_disturbed = fetched_s + window_s < received_s and any(
-                fleet.restarts.iterate_fetch_disturbances(relay, commit_s, fetched_s + window_s)
-            )
-            fetches_s.append(math.inf if is_disturbed else fetched_s)
+            previous_s = -math.inf
+            while previous_s < fetched_s < received_s - window_s:
+                statuses_s = fleet.restarts.iterate_fetch_statuses(relay, commit_s, fetched_s)
+                restarted_s = [find_fetch_s(relay, status_s) for status_s in statuses_s]
+                previous_s, fetched_s = fetched_s, max([fetched_s, *restarted_s])
+            fetches_s.append(fetched_s)
         half_s = sorted(fetches_s)[(len(fetches_s) - 1) // 2]
         if (deadline_s := advance_clock(fleet.exemptions, half_s, window_s)) < received_s:
             yield f"no relay had version {version}, of {commit_s} s, by {deadline_s:.1f} s"

@@ -1,0 +1,73 @@
+"""With carriers, a disturbance starts a cycle or a fetch again, and excuses no longer stall."""
+
+import pytest
+from tests.protocol.harness import WINDOW_S
+from tests.seeded.promises import ViolationError
+from tests.verify.test_carriers import postpone_method, run_trial
+
+from orbitsplit.protocol.custody.forwarder import Forwarder
+from orbitsplit.protocol.custody.relay import CarriedRelay
+from orbitsplit.units import SECOND_US
+from orbitsplit.verify import verify_run
+
+SATELLITES = [f"satellite-{index}" for index in range(6)]
+FAULTS = {
+    "relay_crash": {"kind": "crash", "targets": ["relays"]},
+    "relay_pause": {"kind": "pause", "targets": ["relays"]},
+    "relay_outage": {"kind": "link_outage", "targets": ["relays"]},
+    "slowed_relays": {"kind": "link_outage", "targets": ["relays"], "rate_factor": 0.5},
+    "carrier_crash": {"kind": "crash", "targets": SATELLITES},
+    "carrier_pause": {"kind": "pause", "targets": SATELLITES},
+    "carrier_outage": {"kind": "link_outage", "targets": SATELLITES},
+    "station_outage": {"kind": "link_outage", "targets": ["stations"]},
+    "partition": {"kind": "partition", "targets": SATELLITES},
+}
+CONDITIONS = {
+    name: {"faults": [fault | {"at_s": 10.9 * WINDOW_S, "duration_s": 1}]}
+    for name, fault in FAULTS.items()
+} | {"failed_contacts": {"links.contact_failure_fraction": 0.05}}
+
+
+def list_violated_rules(directory, settings):
+    directory.mkdir()
+    with pytest.raises(ViolationError):
+        run_trial(directory, settings, "ring")
+    results = verify_run(directory / "run").get_check("P4").measures["rule_results"]
+    return {int(rule) for rule, result in results.items() if result == "violated"}
+
+
+@pytest.mark.parametrize("condition", CONDITIONS)
+def test_disturbance_excuses_no_commit_gap_and_no_late_delivery(tmp_path, monkeypatch, condition):
+    settings = CONDITIONS[condition]
+    assert run_trial(tmp_path, settings, "ring").get_check("P4").result == "kept"
+    with monkeypatch.context() as patch:
+        postpone_method(patch, Forwarder, "_forward_bundles")
+        assert list_violated_rules(tmp_path / "uploads", settings) & {1, 2}
+    postpone_method(monkeypatch, CarriedRelay, "_adopt_version")
+    assert 4 in list_violated_rules(tmp_path / "versions", settings)
+
+
+@pytest.mark.parametrize("kind", ["pause", "link_outage"])
+def test_repeated_disturbances_excuse_no_stall(tmp_path, monkeypatch, kind):
+    fault = {
+        "kind": kind,
+        "targets": ["relays"],
+        "duration_s": 1,
+        "every_s": 2 * WINDOW_S,
+        "at_s": 5,
+    }
+    postpone_method(monkeypatch, CarriedRelay, "_adopt_version")
+    rules = list_violated_rules(tmp_path / "stall", {"faults": [fault]})
+    assert 4 in rules and rules & {1, 2}
+
+
+@pytest.mark.parametrize(("end_in_windows", "is_excused"), [(13.9, True), (17, False)])
+def test_lost_payloads_start_the_cycle_again(tmp_path, monkeypatch, end_in_windows, is_excused):
+    """The carriers crash with the payloads that they withhold."""
+    end_us = round(end_in_windows * WINDOW_S * SECOND_US)
+    postpone_method(monkeypatch, Forwarder, "_forward_bundles", end_us=end_us)
+    fault = FAULTS["carrier_crash"] | {"at_s": 10.9 * WINDOW_S, "duration_s": 1, "disk": "empty"}
+    if is_excused:
+        assert run_trial(tmp_path, {"faults": [fault]}, "ring").get_check("P4").result == "kept"
+    else:
+        assert list_violated_rules(tmp_path / "stall", {"faults": [fault]}) & {1, 2}
