@@ -369,7 +369,10 @@ def test_carriers_meet_every_deadline(seed):
 
 
 def test_statuses_leave_a_slow_link_to_the_version():
-    Trial(FIRST_GROUND_SEED + 3220).run()
+    """With a staleness limit of 1 and buffers of one payload, some relays are in no version."""
+    with pytest.raises(ViolationError) as error:
+        Trial(FIRST_GROUND_SEED + 3220).run()
+    assert all("is in none of the" in text for text in error.value.args)
 
 
 @pytest.mark.parametrize("tier", ["crosslink", "station", "terrestrial"])

@@ -80,6 +80,10 @@ class DeliveryBounds:
         first_us = find_minimum_from(rows["end_us"] - 1, rows["start_us"] * 1.0, times_us)
         return np.maximum(first_us, times_us)
 
+    def list_pass_starts_us(self, relay: int) -> IntArray:
+        """Return the distinct starts of the relay's uplinks in ascending order."""
+        return np.unique(self._select_passes(relay, is_upload=True)["start_us"])
+
     def _time_shared_transfers(self, rows: Rows, is_upload: bool) -> FloatArray:
         """Return what each link between routers is charged. One version serves all relays."""
         relay_count, byte_count = self._node_table.relay_count, self._byte_counts[is_upload]

@@ -11,6 +11,7 @@ import numpy as np
 from orbitsplit.units import SECOND_US
 from orbitsplit.verify.availability import RelayAvailability
 from orbitsplit.verify.carriers.attempts import Attempts
+from orbitsplit.verify.carriers.left_out import check_left_out_relays
 from orbitsplit.verify.carriers.relay_progress import find_wait_end_us
 from orbitsplit.verify.carriers.waits import Wait
 from orbitsplit.verify.inclusion_bound import ATTEMPT_COUNT, has_inclusion_bound
@@ -34,7 +35,7 @@ class CarriedInclusion:
             return
         relays = range(records.node_table.relay_count)
         absent_relays = set(filter(records.availability.has_opportunity, relays)).difference(
-            relay for relay, _, _ in records.iterate_inclusions(records.latest_version)
+            relay for relay, _, _ in records.iterate_inclusions(records.final_version)
         )
         for relay, edges_us in enumerate(iterate_wait_edges_us(records, (0, records.stop_us))):
             sensors = records.availability.select_relay(relay, assumes_sensors=False)
@@ -53,11 +54,7 @@ class CarriedInclusion:
             if relay in absent_relays and (ends_us <= deadlines_us).all():
                 unjudged_relays.append(relay)
             fractions.append(((ends_us - starts_us) / (deadlines_us - starts_us)).max(initial=0))
-        if unjudged_relays:
-            check.omissions.append(
-                f"the inclusion of {len(unjudged_relays):,} relays that are in no version, such as "
-                f"relay-{unjudged_relays[0]}, because training stopped before their bound"
-            )
+        check_left_out_relays(records, self._attempts.bounds, unjudged_relays, check)
         check.notes.append(f"waits for inclusion used at most {max(fractions):.0%} of their bound")
         check.measures["max_bound_fraction"] = float(max(fractions))
 
