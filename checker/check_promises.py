@@ -201,6 +201,7 @@ def list_checks(run):
     if not run.has_carriers:
         return CHECKS
     added = [carriers.check_outcomes, carriers.check_trainings, carriers.check_resources]
+    added.append(carriers.check_left_out_relays)
     return [CARRIED_CHECKS.get(check, check) for check in CHECKS] + added
 
 

@@ -16,7 +16,7 @@ with mock.patch.object(sys, "path", [str(Path(__file__).parents[2] / "checker"),
     check_promises, inclusion = map(importlib.import_module, ("check_promises", "inclusion"))
 
 P4_CHECKS = ("commit_gaps", "open_rounds", "delivery", "outcomes", "trainings")
-F2_CHECKS = ("inclusion_waits", "depletions", "resources")
+F2_CHECKS = ("inclusion_waits", "left_out_relays", "depletions", "resources")
 # By subject: the patterns of the two checkers' messages. Their groups identify the wait.
 SUBJECTS = {
     "the commit gap until {} s": (  # The first one starts at 0, or when the reader has version 0.
@@ -30,6 +30,7 @@ SUBJECTS = {
     "the wait of relay-{} from {} s": (
         r"relay-(\d+) had contact, but was in no version from ([\d.]+) s",
         r"relay-(\d+) waited from ([\d.]+) s",
+        r"relay-(\d+) had at least \d+ passes from (0) s",
     ),
 }
 
