@@ -6,12 +6,13 @@ from typing import Any
 from orbitsplit.records.events import BATTERIES_DEPLETED
 
 # By key of summary.json, what it means for the results if that list has an entry.
-FAULT_WARNINGS = {
+SUMMARY_WARNINGS = {
     "unplanned_faults": (
         "after a killed process or a cold start, the results can differ from an uninterrupted run "
         "with this seed"
     ),
     "unfired_faults": "these [[faults]] never fired, so the results do not show their effect",
+    "unmerged_relays": "the final model has learned nothing from these relays' sensors",
 }
 
 

@@ -17,7 +17,7 @@ import typer
 import orbitsplit
 from orbitsplit.backends.termination import raise_on_termination
 from orbitsplit.cli.conversions import export_contacts, import_recordings
-from orbitsplit.cli.formatting import FAULT_WARNINGS, describe_outcome, format_status
+from orbitsplit.cli.formatting import SUMMARY_WARNINGS, describe_outcome, format_status
 from orbitsplit.cli.inference import export_model, print_evaluation, write_detections
 from orbitsplit.cli.parameters import (
     Cluster,
@@ -179,7 +179,7 @@ def launch_job(
     print(f"Job {describe_outcome(summary)}")
     if "first_migrated_version" in summary:
         print(f"Formulas: {summary['formulas']}")
-    for key, consequence in FAULT_WARNINGS.items():
+    for key, consequence in SUMMARY_WARNINGS.items():
         if summary.get(key):
             print(f"Warning: summary.json lists {len(summary[key])} {key}; {consequence}")
     _exit_with_result([summary["status"]], result.verdict, result.report_path)
@@ -229,7 +229,7 @@ def launch_sweep(
         print(
             "Warning: the jobs ran under different releases' formulas; see formulas in results.csv"
         )
-    for key, consequence in FAULT_WARNINGS.items():
+    for key, consequence in SUMMARY_WARNINGS.items():
         if names := [job.name for job in result.jobs if (job.summary or {}).get(key)]:
             print(f"Warning: summary.json lists {key} in {', '.join(names)}; {consequence}")
     _exit_with_result(statuses, result.verdict, result.report_path)

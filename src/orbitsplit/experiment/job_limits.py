@@ -15,11 +15,12 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.preview.carriers import explain_exclusion
 from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes, estimate_node_disk_bytes
 from orbitsplit.experiment.privacy_budget import check_accountant
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
-from orbitsplit.protocol.custody.forecast import explain_excluded_regions, forecast_regions
+from orbitsplit.protocol.custody.forecast import forecast_regions
 from orbitsplit.protocol.timing import (
     compute_step_durations,
     compute_step_timeout_us,
@@ -87,7 +88,7 @@ def check_new_job(world: World) -> None:
         raise InfeasibleError(reason)
     check_crosslinks(world)
     if world.node_table.has_carriers:
-        refuse_exclusion(world.scenario, explain_excluded_regions(world, forecast_regions(world)))
+        refuse_exclusion(world.scenario, explain_exclusion(world, forecast_regions(world)))
 
 
 def check_replica_set(world: World) -> None:

@@ -74,6 +74,7 @@ class Results:
         )
         self.versions: list[dict[str, Any]] = []  # the digest and the first columns of metrics.csv
         self.manifest_chain = b""
+        self._first_versions: dict[str, int] = {}  # by the name of a relay that is in one
         self.evaluations = EvaluationList()
         # The results describe `final_version`. Later versions commit only to drain the fleet.
         self.final_version: int | None = None
@@ -192,6 +193,14 @@ class Results:
         totals = sum_history(Run(self._directory), times_us, NEVER_US)
         return list_uploaded_bytes(totals), totals.row_counts[Transmission]
 
+    def list_unmerged_relays(self) -> list[str]:
+        """Return those that are in no version up to the final one. Central training uses no relay."""
+        node_table, final_version = self._world.node_table, self.final_version
+        if not final_version or self._world.scenario.training.scheme == "central":
+            return []
+        names = map(node_table.format_name, node_table.relays)
+        return [name for name in names if self._first_versions.get(name, math.inf) > final_version]
+
     def compute_privacy_budget(self) -> dict[str, Any]:
         """Return nothing if a log is damaged, which a failed job must still be able to report."""
         if (privacy := self._world.scenario.privacy).clip_norm:
@@ -273,6 +282,8 @@ class Results:
         self.manifest_chain = extend_manifest_chain(self.manifest_chain, manifest_file)
         manifest = json.loads(manifest_file)
         contributions = manifest["contributions"]
+        for entry in contributions:
+            self._first_versions.setdefault(entry["relay"], number)
         stalenesses = [number - 1 - entry["base_version"] for entry in contributions]
         clip_count = sum(entry["clip_count"] for entry in contributions)
         if number and (training := self._world.scenario.training).scheme == "central":

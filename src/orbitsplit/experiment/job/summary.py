@@ -306,6 +306,7 @@ def summarize_job(
             if world.scenario.energy.deplete_batteries
             else {}
         ),
+        **({"unmerged_relays": relays} if (relays := results.list_unmerged_relays()) else {}),
         "handoff_count": causes.count("handoff"),
         "rotation_count": causes.count("rotation"),
         "takeover_count": causes.count("takeover"),

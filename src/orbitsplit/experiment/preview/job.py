@@ -261,6 +261,8 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
             f"{len(unserved)} relays, first {unserved[0]}, cannot fetch a version and upload a "
             f"contribution in the first {preview['horizon_s']:,.0f} s"
         )
+    if message := preview.get("ground", {}).get("early_stop"):
+        warnings.append(message)
     longest_s = max(
         (item["longest_cycle_s"] or 0 for item in preview.get("ground", {}).get("regions", ())),
         default=0,

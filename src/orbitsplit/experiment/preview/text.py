@@ -191,10 +191,16 @@ def _describe_cycles(region: dict[str, Any]) -> str:
     if region["max_staleness"] is None:
         return "none within a day"
     refused = f", {region['refused_fraction']:.0%} refused" if region["refused_fraction"] else ""
+    version = region["first_merge_version"]
+    first = (
+        f"; first in version {version}, after {format_duration(region['first_merge_s'])}"
+        if version
+        else ""
+    )
     return (
         f"median {format_duration(region['median_cycle_s'])}, longest "
         f"{format_duration(region['longest_cycle_s'])}; staleness {region['median_staleness']}, at "
-        f"most {region['max_staleness']}; {region['merges_per_relay_day']:.0f} merges a day{refused}"
+        f"most {region['max_staleness']}; {region['merges_per_relay_day']:.0f} merges a day{refused}{first}"
     )
 
 

@@ -30,6 +30,10 @@ def list_job_notices(run: Run, summary: Mapping[str, Any]) -> list[str]:
     if indices := summary.get("unfired_faults"):
         names = join_names([f"faults[{index}]" for index in indices], MAX_NAME_COUNT)
         notices.append(f"{names} never fired, so no result or verdict shows the effect.")
+    if relays := summary.get("unmerged_relays"):
+        notices.append(
+            f"The final model has no contribution of {join_names(relays, MAX_NAME_COUNT)}."
+        )
     if summary.get("digests_may_differ"):
         notices.append(_format_machine_notice("This job", [summary]))
     cold_starts = [
@@ -71,6 +75,10 @@ def list_sweep_notices(jobs: Sequence[JobResult], groups: Sequence[JobGroup]) ->
         )
     if names := name_jobs(lambda job: job.summary.get("unfired_faults")):
         notices.append(f"A fault never fired in {names}, so no result or verdict shows its effect.")
+    if names := name_jobs(lambda job: job.summary.get("unmerged_relays")):
+        notices.append(
+            f"Some relays are in no version of {names}; see starved_relay_count in results.csv."
+        )
     if names := name_jobs(lambda job: job.summary.get("digests_may_differ")):
         notices.append(_format_machine_notice(names, [job.summary for job in jobs]))
     if names := name_jobs(lambda job: job.summary.get("cold_start_count")):

@@ -24,6 +24,7 @@ class RegionForecast:
     stalenesses: list[int] = field(default_factory=list)  # of their contributions
     refused_count: int = 0
     merges_per_relay_day: float = 0.0
+    first_merge: tuple[int, float] | None = None  # the version, and the contribution's arrival
 
 
 def estimate_version_period_us(environment: Environment) -> int:
@@ -91,6 +92,7 @@ def forecast_regions(environment: Environment) -> list[RegionForecast]:
             forecasts[region].merges_per_relay_day += (
                 FORECAST_US / max(end_us, 1) / len(regions[region])
             )
+            forecasts[region].first_merge = forecasts[region].first_merge or (latest + 1, time_us)
             open_count += region_sizes[region] / len(regions[region])
             if required_count and open_count > required_count - 0.5:
                 closes_us.append(time_us)
