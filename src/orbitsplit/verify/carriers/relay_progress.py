@@ -64,7 +64,7 @@ def check_trainings(
     """A relay that has a version, no outstanding work and usable sensors gets a result."""
     selected: dict[int, RelayAvailability] = {}
     limit_us = to_microseconds(records.facts.training_duration_s) + records.pass_window_us
-    for relay, free_us, result_us in _iterate_idle_periods(records, waits):
+    for relay, free_us, result_us in iterate_idle_periods(records, waits):
         result_us = min(result_us, records.stop_us)
         if result_us - free_us <= limit_us:
             continue
@@ -112,7 +112,7 @@ def _find_training_deadline_us(
     return result_us if records.faults.has_crashed(node, free_us, deadline_us) else deadline_us
 
 
-def _iterate_idle_periods(
+def iterate_idle_periods(
     records: RunRecords, waits: dict[int, list[Wait]]
 ) -> Iterator[tuple[int, int, int]]:
     """Yield a relay, when it could train on a new version, and when it had a result."""

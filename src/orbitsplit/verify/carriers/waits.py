@@ -25,6 +25,7 @@ class Wait(NamedTuple):
     base_version: int
     ready_us: int
     outcome_us: int
+    is_refused: bool  # or superseded or lost
     is_header: bool  # The core may have needed only its header.
     next_version: int  # the lowest that the relay can train on next
     adopted_us: int  # that version or a later one
@@ -39,7 +40,7 @@ class RelayTimes:
         ends = [row for row in window.get_rows(events.TrainingFinished) if row.clip_count]
         self._adoptions = [_create_table([(r.relay, r.version, r.time_us) for r in adoptions], 3)]
         self._ends = [_create_table([(row.relay, row.time_us) for row in ends], 2)]
-        self._results = [_create_table(list(_iterate_results(window)), 6)]
+        self._results = [_create_table(list(_iterate_results(window)), 7)]
 
     def add_times(self, later: "RelayTimes") -> None:
         self._adoptions += later._adoptions
@@ -62,10 +63,18 @@ class RelayTimes:
             adopted_us, ends_us = np.append(adopted_us, NEVER_US), np.append(ends_us, NEVER_US)
             results = results[np.argsort(results[:, 1], kind="stable")]
             waits[relay] = [
-                Wait(base, ready_us, outcome_us, bool(is_header), version, *later_us)
-                for (base, ready_us, outcome_us, is_header, version), *later_us in zip(
+                Wait(
+                    base,
+                    ready_us,
+                    outcome_us,
+                    bool(is_refused),
+                    bool(is_header),
+                    version,
+                    *later_us,
+                )
+                for (base, ready_us, outcome_us, is_refused, is_header, version), *later_us in zip(
                     results.tolist(),
-                    adopted_us[np.searchsorted(versions, results[:, 4])].tolist(),
+                    adopted_us[np.searchsorted(versions, results[:, 5])].tolist(),
                     ends_us[np.searchsorted(ends_us, results[:, 1], "right")].tolist(),
                     strict=True,
                 )
@@ -74,7 +83,7 @@ class RelayTimes:
 
 
 def _iterate_results(window: Window) -> Iterator[tuple[int, ...]]:
-    """Yield the relay and the first five fields of each `Wait`."""
+    """Yield the relay and the first six fields of each `Wait`."""
     outcomes: defaultdict[tuple[int, int], list[events.ContributionRow]] = defaultdict(list)
     for row_type in _OUTCOME_TYPES:
         for outcome in window.get_rows(row_type):
@@ -93,12 +102,20 @@ def _iterate_results(window: Window) -> Iterator[tuple[int, ...]]:
         if window.records.scenario.round.commit_rule == "all":
             next_version = getattr(first, "version", next_version)
         outcome_us = first.time_us if first else NEVER_US
-        is_header = not isinstance(first, events.ContributionAcknowledged | None)
+        is_header = is_refused = not isinstance(first, events.ContributionAcknowledged | None)
         if isinstance(first, events.ContributionRefused) and first.reason == "stale":
             # A status shows that, unless the relay has forgotten an outcome of a later base.
             node = window.records.node_table.get_relay_node(row.relay)
             is_header = window.records.faults.has_crashed(node, 0, first.time_us)
-        yield row.relay, row.base_version, row.time_us, outcome_us, is_header, next_version
+        yield (
+            row.relay,
+            row.base_version,
+            row.time_us,
+            outcome_us,
+            is_refused,
+            is_header,
+            next_version,
+        )
 
 
 def _create_table(rows: list[tuple[int, ...]], column_count: int) -> IntArray:
