@@ -31,6 +31,7 @@ class Wait(NamedTuple):
     ready_s: float
     end_s: float  # of the wait for the outcome and for a later version
     is_header: bool
+    refused_s: float  # -1 without a refusal
     free_s: float  # when it has both
     adopted_s: float
 
@@ -85,7 +86,9 @@ class Fleet:
             restarts = self.list_own_faults(result["client"], ["crash"])
             restarts += self.run.fleet_events["cold_started"]
             is_header = any(row["time_s"] <= outcome["time_s"] for row in restarts)
-        return Wait(result["base_version"], result["time_s"], end_s, is_header, free_s, adopted_s)
+        is_refused = "event" in outcome and outcome["event"] != "contribution_acknowledged"
+        times_s = outcome["time_s"] if is_refused else -1, free_s, adopted_s
+        return Wait(result["base_version"], result["time_s"], end_s, is_header, *times_s)
 
     def compute_write_s(self):
         """Return a quorum write across the widest group of the core's nodes at the start."""
@@ -134,6 +137,31 @@ class Fleet:
                     )
             previous_s, first_s = first_s, max([first_s, *statuses_s])
         return True
+
+    def iterate_idle_periods(self, relay):
+        """Yield from when the relay needed its memory, when it could train, and its next result."""
+        results_s = [row["time_s"] for row in self.sensors.trainings[relay] if row["clip_count"]]
+        periods = [  # A crash can have erased an earlier adoption's row.
+            (row["time_s"],) * 2
+            for row in self.adoptions[relay][:1]
+            if row["time_s"] < min(results_s, default=math.inf)
+        ]
+        periods += [(min(wait.adopted_s, wait.ready_s), wait.free_s) for wait in self.waits[relay]]
+        for since_s, free_s in periods:
+            yield since_s, free_s, min([self.stop_s, *(s for s in results_s if s > free_s)])
+
+    def list_setbacks_s(self, relay, start_s, resumed_s, end_s):
+        """Return when work was refused, a training was slow, or the wait's first fetch disturbed."""
+        limit_s = self.run.info["training_duration_s"] + self.run.window_s
+        causes = dict(self.restarts.iterate_fetch_disturbances(relay, start_s, resumed_s))
+        causes |= self.restarts.iterate_core_disturbances(start_s, resumed_s)
+        times_s = [start_s] * len(causes)
+        times_s += [wait.ready_s for wait in self.waits[relay] if wait.refused_s >= start_s]
+        return times_s + [
+            free_s
+            for _, free_s, result_s in self.iterate_idle_periods(relay)
+            if result_s > start_s and min(result_s, end_s) > free_s + limit_s
+        ]
 
     def list_own_faults(self, relay, kinds):
         return [
@@ -226,15 +254,7 @@ def check_trainings(run):
         usable = select_spans([(a, b, 0) for a, b, _ in sensors.periods[relay]], min)
         edges_s = [0, *(edge_s for span in usable for edge_s in span[:2]), math.inf]
         unusable = [(a, b, 0) for a, b in zip(edges_s[::2], edges_s[1::2], strict=True) if a < b]
-        results_s = [row["time_s"] for row in sensors.trainings[relay] if row["clip_count"]]
-        periods = [  # A crash can have erased an earlier adoption's row.
-            (row["time_s"],) * 2
-            for row in fleet.adoptions[relay][:1]
-            if row["time_s"] < min(results_s, default=math.inf)
-        ]
-        periods += [(min(wait.adopted_s, wait.ready_s), wait.free_s) for wait in fleet.waits[relay]]
-        for since_s, free_s in periods:
-            result_s = min([fleet.stop_s, *(time_s for time_s in results_s if time_s > free_s)])
+        for since_s, free_s, result_s in fleet.iterate_idle_periods(relay):
             run.counts["trainings"] += 1
             if result_s <= free_s + run.window_s:
                 continue
@@ -259,19 +279,19 @@ def check_trainings(run):
 
 
 def check_inclusion_waits(run):
-    """F2 with carriers: a relay that can train is included within four attempts."""
+    """F2 with carriers: a relay that can train is included by the commit after two to four attempts."""
     if not has_wait_bound(run):
         return
     fleet = get_fleet(run)
     commits_s = [*sorted(fleet.commit_times_s.values()), math.inf]
     cold_starts_s = [row["time_s"] for row in run.fleet_events["cold_started"]]
-    shortest_s = ATTEMPT_COUNT * (2 * run.window_s + run.info["round_duration_s"])
+    first_s = run.window_s + run.info["round_duration_s"]
     for relay, starts_s in list_wait_starts(run, fleet.commit_times_s).items():
         edges_s = sorted(
             s for s in {0, fleet.stop_s, *cold_starts_s, *starts_s} if s <= fleet.stop_s
         )
         for start_s, end_s in pairwise(edges_s):
-            if end_s - start_s <= shortest_s:
+            if end_s - start_s <= first_s + run.window_s:
                 continue
             run.counts["long waits"] += 1
             faults = fleet.list_own_faults(relay, ("crash", "pause"))
@@ -282,13 +302,23 @@ def check_inclusion_waits(run):
                         relay, wait.ready_s, wait.end_s, wait.is_header
                     )
                     added_s += [bound.start_s for bound in bounds[:-1]]
-            time_s, count = start_s, 0
-            while time_s < end_s and count < ATTEMPT_COUNT + sum(s <= time_s for s in added_s):
+            issued_s = first_s
+            if results_s := [
+                item.ready_s for item in fleet.waits[relay] if item.ready_s <= start_s
+            ]:
+                issued_s = fleet.restarts.compute_bound(relay, max(results_s)).issued_s
+            time_s, count = fleet.routes.compute_download_s(relay, max(issued_s, start_s)), 1
+            setbacks_s = added_s + fleet.list_setbacks_s(relay, start_s, time_s, end_s)
+            while time_s < end_s and count < sum(s <= time_s for s in added_s) + min(
+                2 + sum(s <= time_s for s in setbacks_s), ATTEMPT_COUNT
+            ):
                 ready_s = fleet.finish_training(relay, time_s) + run.window_s
                 bound = fleet.restarts.compute_bound(relay, ready_s)
                 commit_s = commits_s[bisect.bisect_left(commits_s, bound.arrival_s)]
                 time_s = fleet.routes.compute_download_s(relay, max(bound.issued_s, commit_s))
                 count += 1
+            if 2 + sum(s <= time_s for s in setbacks_s) < ATTEMPT_COUNT:
+                time_s = commits_s[bisect.bisect_left(commits_s, time_s)]
             if time_s < end_s:
                 yield f"{relay} waited from {start_s} s to {end_s} s, but was due at {time_s} s"
 
