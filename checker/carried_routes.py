@@ -1,6 +1,6 @@
 """U and D of docs/reference/ground.md, by Dijkstra's algorithm over the contacts, in continuous time.
 
-Each hop also has the W / 64 that the documented grid can add to it.
+`verify` rounds each hop up to its grid, so a miss of less than that is reported only here.
 """
 
 import bisect
@@ -153,7 +153,7 @@ class Routes:
         fraction = (entries or [{}])[-1].get("loss_fraction", settings["loss_fraction"])
         if tier == "relay":
             fraction = get_loss_fraction(run, min(link))
-        return run.window_s / 16 + 2 * latency_s + self.step_s, 1 / (1 - fraction)
+        return run.window_s / 16 + 2 * latency_s, 1 / (1 - fraction)
 
     def time_transfer(self, link, span, kind, portion_count):
         """Return the time of one transfer of every relay that can share `link`, without a loss."""
