@@ -165,13 +165,18 @@ class CarriedProgress:
         records, bounds = self._records, self._bounds
         relay_count = records.node_table.relay_count
         covered_counts, in_view_counts = np.zeros((2, len(starts_us)))
+        for relay in range(relay_count):
+            contact_us = bounds.list_covered_starts(relay, starts_us)
+            in_view_counts += contact_us == starts_us
+            covered_counts += contact_us <= starts_us + self._window_us
+        gap_counts = np.cumsum(np.append(0, 2 * in_view_counts < relay_count))
+        is_continuous = gap_counts[np.searchsorted(starts_us, ends_us, "right")] == gap_counts[:-1]
         has_cycle = np.zeros(len(starts_us), np.bool_)
         cycles = np.zeros((relay_count, len(selected)), np.bool_)
         recoveries_us = self._sum_recoveries_us(starts_us, ends_us)
         for relay in range(relay_count):
             contact_us = bounds.list_covered_starts(relay, starts_us)
-            in_view_counts += contact_us == starts_us
-            covered_counts += (fits := contact_us <= starts_us + self._window_us)
+            fits = is_continuous | (contact_us <= starts_us + self._window_us)
             # Each W/2 is spent at the start or at the end, whichever delays the cycle more.
             fits &= self._finish_cycles_us(relay, starts_us) + recoveries_us <= ends_us
             if len(delayed := np.flatnonzero(fits & (recoveries_us > 0))):
@@ -180,8 +185,6 @@ class CarriedProgress:
                 fits[delayed] = delayed_us <= ends_us[delayed]
             has_cycle |= fits
             cycles[relay] = fits[selected]
-        gap_counts = np.cumsum(np.append(0, 2 * in_view_counts < relay_count))
-        is_continuous = gap_counts[np.searchsorted(starts_us, ends_us, "right")] == gap_counts[:-1]
         is_eligible = has_cycle & (2 * covered_counts >= relay_count)
         return np.where(is_eligible, 2 - is_continuous, 0), cycles
 
