@@ -115,6 +115,22 @@ class Fleet:
         options = self.sensors.list_options(relay, time_s, self.sensors.delays[relay], min_s)
         return min((end_s for _, end_s in options), default=math.inf)
 
+    def is_covered(self, start_s, end_s):
+        """Return whether half of the relays have contact throughout the range, as in rule 1."""
+        passes = [
+            [
+                span
+                for spans in self.routes.links[relay].values()
+                for span in spans
+                if start_s < span[1] and span[0] <= end_s
+            ]
+            for relay in self.run.relays
+        ]
+        return all(
+            2 * sum(is_in_contact(own, time_s, time_s) for own in passes) >= len(passes)
+            for time_s in {start_s, *(span[1] for own in passes for span in own if span[1] < end_s)}
+        )
+
     def has_cycle(self, relay, start_s, end_s, write_s):
         recovery_s = self.sum_recoveries_s(start_s, end_s)
         for before_s, after_s in {(recovery_s, 0), (0, recovery_s)}:
@@ -191,7 +207,10 @@ def check_commit_gaps(run):
                 end_s < next_s
                 and 2 * len(relays) >= len(run.relays)
                 and measure_relay_outage_s(run, faults, start_s, end_s) <= window_s
-                and any(fleet.has_cycle(relay, start_s, end_s, write_s) for relay in relays)
+                and any(
+                    fleet.has_cycle(relay, start_s, end_s, write_s)
+                    for relay in (run.relays if fleet.is_covered(start_s, end_s) else relays)
+                )
             ):
                 yield f"no commit from {previous_s} s to {next_s} s; eligible from {start_s:.1f} s"
                 break
