@@ -170,7 +170,8 @@ class RunRecords:
     @cached_property
     def durable_frozen_part(self):
         """Return the frozen and local tensors, which only five disks have, if three copies agree."""
-        copies = Counter(path.read_bytes() for path in self.directory.glob("nodes/*/frozen.bin"))
+        paths = (self.directory / "nodes" / name / "frozen.bin" for name in self.satellites)
+        copies = Counter(path.read_bytes() for path in paths if path.exists())
         return next((content for content, count in copies.items() if count >= 3), None)
 
     def recover_from_disks(self, satellites):

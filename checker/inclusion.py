@@ -67,8 +67,7 @@ def count_attempt_versions(run):
     if settings["commit_rule"] != "buffer":
         return 1
     group_count = math.ceil(len(run.relays) / (ATTEMPT_COUNT * settings["buffer_size"]))
-    limit = run.info.get("max_staleness_versions", settings["max_staleness_versions"])
-    return group_count * (limit + 2)
+    return group_count * (settings["max_staleness_versions"] + 2)
 
 
 def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
