@@ -85,12 +85,11 @@ class Disturbances:
         return found
 
     def list_core_disturbances(self, attempt: Attempt) -> list[Disturbance]:
-        """Return the aggregator's faults, the exemptions and the cold starts."""
-        core, cold_starts_us = self._core, self._records.faults.cold_starts_us
-        periods = [*core.exempt_periods, *zip(cold_starts_us, cold_starts_us, strict=True)]
+        """Return the aggregator's faults and the exemptions."""
+        core = self._core
         return [
             Disturbance(period[1], period)
-            for period in periods
+            for period in core.exempt_periods
             if period[0] <= attempt.deadline_us and attempt.first_ready_us <= period[1]
         ] + [
             Disturbance(start_us, cause)
@@ -110,6 +109,11 @@ class Disturbances:
             and fault.kind in ("crash", "pause")
             and fault.time_us <= end_us
             and start_us <= fault.end_us
+        ]
+        found += [  # A cold start restarts the relay too.
+            Disturbance(time_us, (time_us, time_us))
+            for time_us in self._records.faults.cold_starts_us
+            if start_us <= time_us <= end_us
         ]
         if not len(self._rows):
             return found
