@@ -98,8 +98,7 @@ class Restarts:
             start_s = self.routes.compute_download_s(relay, issued_s)
 
     def iterate_core_disturbances(self, start_s, end_s):
-        cold_starts = [(row["time_s"],) * 2 for row in self.run.fleet_events["cold_started"]]
-        for period in (*self.exemptions, *cold_starts):
+        for period in self.exemptions:
             if period[0] <= end_s and start_s <= period[1]:
                 yield period, period[1]
         terms = self.run.fleet_events["term_started"]
@@ -119,6 +118,9 @@ class Restarts:
             is_own = relay in fault["nodes"] and fault["kind"] in ("crash", "pause")
             if is_own and fault["time_s"] <= end_s and start_s <= fault["end_s"]:
                 yield fault["index"], fault["end_s" if fault["kind"] == "crash" else "time_s"]
+        for row in self.run.fleet_events["cold_started"]:  # It restarts every relay.
+            if start_s <= row["time_s"] <= end_s:
+                yield "cold start at {time_s}".format_map(row), row["time_s"]
         last_uses_s = {relay: end_s}
         for source, destination, first_s, last_s in reversed(self.transfers["version"]):
             if start_s <= last_s and first_s <= min(last_uses_s.get(destination, -1), end_s):

@@ -3,6 +3,7 @@
 import pytest
 from tests.protocol.harness import WINDOW_S
 from tests.seeded.promises import ViolationError
+from tests.seeded.trial import Trial
 from tests.verify.test_carriers import postpone_method, run_trial
 
 from orbitsplit.protocol.custody.forwarder import Forwarder
@@ -71,3 +72,8 @@ def test_lost_payloads_start_the_cycle_again(tmp_path, monkeypatch, end_in_windo
         assert run_trial(tmp_path, {"faults": [fault]}, "ring").get_check("P4").result == "kept"
     else:
         assert list_violated_rules(tmp_path / "stall", {"faults": [fault]}) & {1, 2}
+
+
+def test_cold_start_starts_the_cycle_again():
+    """No relay may adopt a version until it has a status from after the resume at 455.5 s."""
+    Trial(3399000078).run(compares_checkers=True)
