@@ -361,7 +361,7 @@ def create_known_miss(seed, cause):
         create_known_miss(3048001114, "moved_sensors_wait_for_a_slow_download"),
         create_known_miss(3399000032, "outage_ends_just_before_the_deadline"),
         create_known_miss(3147002020, "later_carrier_has_a_full_buffer"),
-        create_known_miss(3149000014, "staleness_limit_below_the_cycle"),
+        create_known_miss(3000003220, "staleness_limit_below_the_cycle"),
     ],
 )
 def test_carriers_meet_every_deadline(seed):
