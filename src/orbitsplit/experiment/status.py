@@ -113,6 +113,8 @@ def _read_run_status(directory: Path) -> dict[str, Any]:
     machines = list_job_machines(directory, heartbeat)
     if heartbeat and heartbeat.activity.lost_workers and not machines:  # between two attempts
         return status | {"state": "pending", "processes": []}
+    if status["state"] in (*COMPLETE_STATUSES, "failed"):  # as before an extension or a retry
+        status["state"] = "running"
     return status | {"machines": machines}
 
 
@@ -148,6 +150,9 @@ def _read_sweep_status(directory: Path) -> dict[str, Any]:
     }
     if is_live:
         state = "running"
+        for job in jobs.values():
+            if job["state"] == "interrupted":  # This launcher will continue it.
+                job |= {"state": "pending", "waiting_for": None}
     elif _has_open_job(jobs):
         state = "interrupted"
     else:

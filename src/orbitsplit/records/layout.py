@@ -96,6 +96,8 @@ LEASE_DIRECTORY = ".orbitsplit-leases"  # what the commands of `sweep --join` sh
 EPOCH_DIRECTORY = f"{LEASE_DIRECTORY}/jobs"
 EPOCH_CHECKPOINT_NAME = "checkpoint"
 CACHE_DIRECTORY = ".orbitsplit-cache"
+# For `watch`, in the cache or a joined command's directory: by job, the latest metrics and settings.
+PROGRESS_DIRECTORY = "progress"
 TRASH_DIRECTORY = ".orbitsplit-trash"
 STAGING_DIRECTORY = ".orbitsplit-staging"
 

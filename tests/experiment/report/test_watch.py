@@ -13,7 +13,9 @@ from urllib.parse import quote
 
 import pytest
 
+from orbitsplit import read_status
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.output_directory import lock_directory
 from orbitsplit.experiment.watch.samples import sample_metrics
 from orbitsplit.experiment.watch.server import WatchServer
 
@@ -37,13 +39,14 @@ def request_page(server, path, host="localhost", method="GET"):
         return response.status, response.read().decode()
 
 
-def test_page_follows_a_live_sweep(browser, repository_directory, version_gate, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--join"]], ids=str)
+def test_page_follows_a_live_sweep(browser, repository_directory, version_gate, tmp_path, options):
     (path := tmp_path / "sweep.toml").write_text(
         f'base = "{repository_directory}/tests/scenarios/tiny.toml"\n[grid]\nseed = [1, 2]\n'
         "[stop]\ntarget_macro_recall = 0.99\n"
     )
     version_gate.allow_versions(2)
-    arguments = ["sweep", path, "--output", tmp_path / "sweep", "--processes=1"]
+    arguments = ["sweep", path, "--output", tmp_path / "sweep", "--processes=1", *options]
     with contextlib.ExitStack() as stack:
 
         def start_command(arguments, **options):
@@ -129,6 +132,23 @@ def test_page_says_what_a_pending_job_waits_for(finished_sweep, tmp_path):
     with serve_directory(directory) as server:
         for path in ("/", f"/jobs/{quote(name)}"):
             assert "aiting for a command; none is running" in request_page(server, path)[1]
+
+
+def test_interrupted_job_of_a_repeated_sweep_is_pending(finished_sweep, tmp_path):
+    directory = shutil.copytree(finished_sweep.path, tmp_path / "sweep")
+    (directory / "jobs" / finished_sweep.jobs[0].name / "summary.json").unlink()
+    with serve_directory(directory) as server:
+        assert "repeat the command" in request_page(server, "/")[1]
+        with lock_directory(directory):
+            page = request_page(server, "/")[1]
+    assert "repeat the command" not in page
+    assert "waiting for the sweep" in page
+
+
+def test_job_is_not_finished_while_it_is_extended(copy_job):
+    ((directory := copy_job("unreachable")) / "summary.json").unlink()
+    with lock_directory(directory):
+        assert read_status(directory)["state"] == "running"
 
 
 def test_single_run_is_served_until_it_is_damaged(copy_job, tmp_path):

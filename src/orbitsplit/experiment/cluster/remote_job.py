@@ -19,14 +19,17 @@ from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
-from orbitsplit.experiment.executor import TaskOutcome, TaskResult
+from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.pooling.remaining_time import RemainingTime
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import (
+    CACHE_DIRECTORY,
     CHECKPOINT_COPY_DIRECTORY,
     MACHINE_FILE,
     METRICS_FILE,
+    PROGRESS_DIRECTORY,
     RUN_FILE,
+    SCENARIO_FILE,
     STATUS_FILE,
 )
 from orbitsplit.records.machine import MachineIdentity
@@ -306,7 +309,7 @@ class RemoteJob:
                 return False
             with _report_storage_error("the job's progress cannot be stored"):
                 if (self._directory / RUN_FILE).exists():
-                    files = _separate_from_records(files)
+                    files = _separate_from_records(files, self.task)
                 for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
                     write_volatile(self._directory / name, files[name])
         attempt.has_inputs = True
@@ -380,11 +383,19 @@ class RemoteJob:
         return TaskResult(task=self.task, outcome=outcome, reason=reason)
 
 
-def _separate_from_records(files: dict[str, bytes]) -> dict[str, bytes]:
-    """Return the progress of a job whose earlier records are here, which the worker has overtaken."""
-    files = {name: content for name, content in files.items() if name != METRICS_FILE}
+def _separate_from_records(files: dict[str, bytes], task: Task) -> dict[str, bytes]:
+    """Return the progress of a job whose earlier records are here, which the worker has overtaken.
+
+    Its metrics go to the cache directory instead.
+    """
+    files, relative_path = dict(files), f"{PROGRESS_DIRECTORY}/{Path(task.directory).name}"
+    if metrics := files.pop(METRICS_FILE, None):
+        (directory := Path(task.cache_directory, relative_path)).mkdir(parents=True, exist_ok=True)
+        write_volatile(directory / SCENARIO_FILE, Path(task.directory, SCENARIO_FILE).read_bytes())
+        write_volatile(directory / METRICS_FILE, metrics)
     with contextlib.suppress(KeyError, msgspec.DecodeError):  # A power loss may have emptied it.
         status = msgspec.json.decode(files[STATUS_FILE])
+        status["progress_directory"] = f"{CACHE_DIRECTORY}/{relative_path}"
         files[STATUS_FILE] = msgspec.json.encode(status | {"is_ahead_of_records": True})
     return files
 

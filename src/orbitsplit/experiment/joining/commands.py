@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.experiment.joining.journal import Joined, Journal, Left
+from orbitsplit.experiment.joining.progress import ProgressCopier
 from orbitsplit.experiment.output_directory import is_locked, lock_directory
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import LEASE_DIRECTORY
@@ -23,6 +24,7 @@ COMMAND_DIRECTORY = f"{LEASE_DIRECTORY}/commands"
 COUNTER_FILE = "heartbeat"
 ACTIVITY_FILE = "activity.json"
 MAX_HEARTBEAT_INTERVAL_S = 1.0
+PROGRESS_INTERVAL_S = 2.0
 HEARTBEATS_PER_TIMEOUT = 10
 SILENT_HEARTBEAT_COUNT = 4  # A command that has missed so many gets no share of the jobs.
 # A multiple of the lease's timeout. The fetch of a large job blocks the loop too.
@@ -58,6 +60,7 @@ class Heartbeat:
         self.command_id = uuid.uuid4().hex[:16]
         self.directory = get_command_directory(sweep_directory, self.command_id)
         self.set_activity(Activity())
+        self.job_directories: dict[str, Path] = {}  # of its local jobs, whose progress it copies
         self._stall_timeout_s = STALL_TIMEOUT_FACTOR * lease_timeout_s
         self._interval_s = get_heartbeat_interval_s(lease_timeout_s)
         self._is_closed = threading.Event()
@@ -71,6 +74,8 @@ class Heartbeat:
             self.close()
             raise
         threading.Thread(target=self._write_heartbeats, daemon=True).start()
+        with contextlib.suppress(RuntimeError):  # The process limit allows no further thread.
+            threading.Thread(target=self._copy_progress, daemon=True).start()
 
     def set_activity(self, activity: Activity) -> None:
         """A command that holds jobs must keep calling it, or its counter stops."""
@@ -92,6 +97,12 @@ class Heartbeat:
                     published = activity
             if self._is_closed.wait(self._interval_s):
                 return
+
+    def _copy_progress(self) -> None:
+        """It has its own thread, so that a long file delays no heartbeat."""
+        copier = ProgressCopier(self.directory)
+        while not self._is_closed.wait(PROGRESS_INTERVAL_S):
+            copier.copy_progress(self.job_directories)
 
     def _is_stalled(self) -> bool:
         idle_s = time.monotonic() - self._activity_s

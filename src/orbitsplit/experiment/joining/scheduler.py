@@ -158,6 +158,9 @@ class JoinedScheduler(Scheduler):
         if time.monotonic() >= self._activity_s:
             self._activity_s = time.monotonic() + min(ACTIVITY_INTERVAL_S, self._delay_s)
             self.membership.heartbeat.set_activity(self._describe_own_activity())
+            self.membership.heartbeat.job_directories = {
+                name: held.job.directory for name, held in self._held.items() if held.is_local
+            }
         self.pool_exchange.exchange_states(self._create_pool_task)
 
     def _create_pool_task(self, job_name: str) -> Task:

@@ -7,10 +7,15 @@ from typing import Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.joining.checkpoints import list_checkpoints
-from orbitsplit.experiment.joining.commands import CommandMonitor, describe_command, read_activity
+from orbitsplit.experiment.joining.commands import (
+    COMMAND_DIRECTORY,
+    CommandMonitor,
+    describe_command,
+    read_activity,
+)
 from orbitsplit.experiment.joining.generation import get_generation_path
 from orbitsplit.experiment.joining.journal import JOURNAL_DIRECTORY, REPORT_LEASE, Joined, Journal
-from orbitsplit.records.layout import JOB_DIRECTORY
+from orbitsplit.records.layout import JOB_DIRECTORY, PROGRESS_DIRECTORY
 from orbitsplit.records.run import Run
 
 
@@ -78,6 +83,8 @@ class JoinedStatus:
             status = activity.jobs.get(name, {})
             if "version" not in status:
                 status = self._read_progress(name) | {"state": "starting"}
+            path = f"{COMMAND_DIRECTORY}/{lease.command_id}/{PROGRESS_DIRECTORY}/{name}"
+            status = status | {"progress_directory": path}
             return status | {"machines": [holder.host], "launcher_pid": holder.pid}
         if name not in state.ended_names:
             return None

@@ -1,7 +1,7 @@
 """The metric that a job's target names, which the learning curves show."""
 
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple
 
 from orbitsplit.records.run import Run
 
@@ -23,18 +23,23 @@ _LOCAL_DEFAULT = Target("local_macro_recall", "Local macro recall")
 
 
 def read_target(run: Run) -> Target:
+    has_local_tensors = bool(run.info.get("model", {}).get("local_names"))
+    is_validated = run.info.get("stop_split") == "validation"
+    return select_target(run.settings["stop"], has_local_tensors, is_validated)
+
+
+def select_target(stop: Mapping[str, Any], has_local_tensors: bool, is_validated: bool) -> Target:
     """Return the column on which the job stops, or the test set's macro recall if there is none."""
-    stop = run.settings["stop"]
     metric = stop.get("target_metric", "macro_recall")
     value = stop.get("target_value", 0) if "target_metric" in stop else stop["target_macro_recall"]
     if not value:
-        return _LOCAL_DEFAULT if run.info.get("model", {}).get("local_names") else Target()
+        return _LOCAL_DEFAULT if has_local_tensors else Target()
     name, _, index = metric.rpartition("_")
     name = name if index.isdecimal() else metric
     label = _METRIC_LABELS.get(name, name.replace("_", " "))
     if index.isdecimal():
         label += f" of class {index}"
-    if run.info.get("stop_split") == "validation":
+    if is_validated:
         metric, label = f"validation_{metric}", f"validation {label}"
     return Target(metric, label[0].upper() + label[1:], float(value))
 

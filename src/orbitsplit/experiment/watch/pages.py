@@ -22,14 +22,24 @@ from orbitsplit.experiment.report.page import (
 )
 from orbitsplit.experiment.report.states import format_state
 from orbitsplit.experiment.report.sweep_jobs import JobResult, group_jobs
-from orbitsplit.experiment.report.targets import Target, read_target, select_common_target
+from orbitsplit.experiment.report.targets import (
+    Target,
+    read_target,
+    select_common_target,
+    select_target,
+)
 from orbitsplit.experiment.status import describe_pending_job, read_status
 from orbitsplit.experiment.watch.samples import sample_metrics
-from orbitsplit.records.layout import JOB_DIRECTORY, SWEEP_FILE
+from orbitsplit.records.layout import JOB_DIRECTORY, METRICS_FILE, RUN_FILE, SWEEP_FILE
 from orbitsplit.records.run import Run
 
 MAX_CURVE_COUNT = 200
 MAX_REGION_COUNT = 24
+_VALIDATION_COLUMN = "validation_macro_recall"
+_LOCAL_NOTICE = (
+    'With model.local, "macro recall" is that of the shared version, in which the local tensors '
+    "are untrained. The local and the regions' results are those of the relays' own models."
+)
 Status = Mapping[str, Any]
 
 
@@ -37,22 +47,24 @@ def build_live_page(directory: Path, job_name: str | None) -> Page | None:
     """Return the page of `directory`, or of its job `job_name`. Return None if it has no such job."""
     status = read_status(directory)
     if "jobs" not in status:
-        return (
-            None
-            if job_name is not None
-            else _build_job_page(directory, status, _describe_wait(status, status))
+        if job_name is not None:
+            return None
+        job_directory = _find_metrics_directory(directory, "", status)
+        return _build_job_page(
+            directory.name, job_directory, status, _describe_wait(status, status)
         )
     if job_name is None:
         return _build_sweep_page(directory, status)
     if (job := status["jobs"].get(job_name)) is None:
         return None
     parent = Cell(f"Sweep {directory.name}", link="/")
-    return _build_job_page(
-        directory / JOB_DIRECTORY / job_name, job, _describe_wait(job, status), parent
-    )
+    job_directory = _find_metrics_directory(directory, f"{JOB_DIRECTORY}/{job_name}", job)
+    return _build_job_page(job_name, job_directory, job, _describe_wait(job, status), parent)
 
 
-def _build_job_page(directory: Path, status: Status, wait: str, parent: Cell | None = None) -> Page:
+def _build_job_page(
+    job_name: str, directory: Path, status: Status, wait: str, parent: Cell | None = None
+) -> Page:
     metrics = sample_metrics(directory) if _has_own_results(status) else []
     blocks = [build_job_curves(metrics, _read_target(directory))] if metrics else []
     columns = [
@@ -68,11 +80,12 @@ def _build_job_page(directory: Path, status: Status, wait: str, parent: Cell | N
         ]
         blocks.append(Curves("recall_by_region", "Recall by region, on its own species", curves))
     return Page(
-        title=f"Job {directory.name}",
+        title=f"Job {job_name}",
         description=wait[:1].upper() + wait[1:] + "." * bool(wait),
         facts=_format_progress(status) | {"Aggregator": Cell(status["aggregator"] or MISSING_TEXT)},
         blocks=[*blocks],
         listings={},
+        notices=[_LOCAL_NOTICE] * _has_local_tensors(directory),
         parent=parent,
         is_live=True,
     )
@@ -81,7 +94,9 @@ def _build_job_page(directory: Path, status: Status, wait: str, parent: Cell | N
 def _build_sweep_page(directory: Path, status: Status) -> Page:
     jobs = status["jobs"]
     paths = {
-        name: directory / JOB_DIRECTORY / name for name in jobs if _has_own_results(jobs[name])
+        name: _find_metrics_directory(directory, f"{JOB_DIRECTORY}/{name}", job)
+        for name, job in jobs.items()
+        if _has_own_results(job)
     }
     shown = sorted(paths, key=lambda name: jobs[name]["state"] != "running")[:MAX_CURVE_COUNT]
     targets = [_read_target(paths[name]) for name in shown]
@@ -127,6 +142,7 @@ def _build_sweep_page(directory: Path, status: Status) -> Page:
             ),
         ],
         listings={},
+        notices=[_LOCAL_NOTICE] * ("local_" in target.column),
         is_live=True,
     )
 
@@ -138,16 +154,38 @@ def _read_settings(directory: Path, jobs: Mapping[str, Status]) -> dict[str, dic
     return {name: entries.get(name, {}).get("settings", {}) for name in jobs}
 
 
+def _find_metrics_directory(output_directory: Path, job_path: str, status: Status) -> Path:
+    """A job's own directory lacks its latest metrics with `--join`, and in a cluster's extension."""
+    path = status.get("progress_directory")
+    is_copied = path and (output_directory / path / METRICS_FILE).is_file()
+    return output_directory / (str(path) if is_copied else job_path)
+
+
 def _has_own_results(status: Status) -> bool:
     """The directory of a pending job may have the results of former settings."""
     return status["state"] != "pending" or status["version"] is not None
 
 
 def _read_target(directory: Path) -> Target:
+    """A job on another machine has no run.json here until its end."""
     try:
-        return read_target(Run(directory))
+        run = Run(directory)
+        if (directory / RUN_FILE).is_file():
+            return read_target(run)
+        is_validated = any(
+            _VALIDATION_COLUMN in row for row in sample_metrics(directory, (_VALIDATION_COLUMN,))
+        )
+        return select_target(run.settings["stop"], _has_local_tensors(directory), is_validated)
     except InputError:  # The job has not started.
         return Target()
+
+
+def _has_local_tensors(directory: Path) -> bool:
+    try:
+        settings = Run(directory).settings
+    except InputError:  # The job has not started.
+        return False
+    return bool(settings["model"].get("local")) and settings["training"]["scheme"] != "central"
 
 
 def _create_curve(
