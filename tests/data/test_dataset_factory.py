@@ -3,6 +3,7 @@
 import shutil
 
 import numpy as np
+import onnxruntime
 import pytest
 from tests.data.array_studies import ARRAYS, write_arrays, write_factory_study
 from tests.experiment.studies import (
@@ -15,7 +16,7 @@ from tests.experiment.studies import (
     write_study,
 )
 
-from orbitsplit import InputError, evaluate_run, verify_run
+from orbitsplit import InputError, evaluate_run, export_run, verify_run
 
 pytest.importorskip("torch")
 
@@ -42,6 +43,15 @@ def create():
 """
 
 
+POOLING_MODEL = """
+from torch import nn
+
+def create(shape, class_count):  # It accepts clips of any size.
+    layers = nn.Conv2d(1, 4, 3), nn.AdaptiveAvgPool2d(1), nn.Flatten(), nn.Linear(4, class_count)
+    return nn.Sequential(*layers)
+"""
+
+
 def write_clip_file_study(directory, top_level="np.arange(320)", order="ORDER"):
     write_arrays(directory / "clips", dict(enumerate(ARRAYS["train_images"])))
     files = {"clips.py": CLIP_FILE_FACTORY.format(top_level=top_level, order=order)}
@@ -59,6 +69,16 @@ def test_data_set_equals_its_arrays(tmp_path):
     (moved / "clips.py").unlink()
     assert verify_run(moved / "run").passed
     assert evaluate_run(moved / "run") == evaluate_run(expected)
+
+
+def test_export_takes_the_clips_of_the_data_set_even_if_its_files_are_gone(tmp_path):
+    study = write_files(write_factory_study(tmp_path), {"model.py": POOLING_MODEL})
+    run = run_study(study, overrides={"model.factory": f"{study}/model.py:create"})
+    for name in ("present", "absent"):
+        export_run(run, tmp_path / name)
+        session = onnxruntime.InferenceSession(tmp_path / name / "model.onnx")
+        assert session.get_inputs()[0].shape[1:] == [1, 12, 12]
+        shutil.rmtree(study / "recordings", ignore_errors=True)
 
 
 def test_changed_recording_is_refused(tmp_path):

@@ -45,23 +45,15 @@ def evaluate_run(
     classifier = load_classifier(run, version, factory, path, relay)
     is_strict = path is not None  # The run's own data set has passed its job's checks.
     settings = Data(path=str(path)) if path else find_data_settings(run)
-    source = Path(settings.path) if settings.path else settings.synthetic
-    stored, names, origin = (
-        _read_factory_split(run, settings, split)
-        if settings.factory
-        else read_split(source, split, is_strict)
-    )
+    stored, names, origin = read_run_split(run, classifier, settings, split, is_strict)
     images, labels, _ = stored
-    if settings.factory:
-        mean, deviation = classifier.preprocessing.mean, classifier.preprocessing.standard_deviation
-        inputs = dataclasses.replace(images, mean=mean, deviation=deviation)
-        check_samples({split: sample_split(Split(inputs, labels))}, run.info)
     try:
         if is_strict or split != "test":
             _check_clips(classifier, split, stored, origin)
         flags = _convert_labels(labels, names, classifier.class_names)
     except InputError as error:
-        raise InputError(f"{settings.factory or source}: {error}") from error
+        source = settings.factory or settings.path or settings.synthetic
+        raise InputError(f"{source}: {error}") from error
     logits = classifier.compute_logits(images)
     evaluation = compute_evaluation(logits, flags, classifier.preprocessing.is_multilabel)
     return {
@@ -93,10 +85,13 @@ def _summarize_relay(run: Run, relay: int, recalls: list[float]) -> dict[str, An
     }
 
 
-def _read_factory_split(
-    run: Run, settings: Data, split: str
+def read_run_split(
+    run: Run, classifier: Classifier, settings: Data, split: str, is_strict: bool = False
 ) -> tuple[StoredSplit, tuple[str, ...] | None, ClipOrigin | None]:
-    """Run the job's stored `data.factory`."""
+    """Return a split of the data set of `settings`, whose `factory` runs from the job's snapshot."""
+    if not settings.factory:
+        source = Path(settings.path) if settings.path else settings.synthetic
+        return read_split(source, split, is_strict)
     prefixes = ("data.factory", "data.arguments.")
     with open_stored_code(
         Scenario(data=settings), run.path, lambda key: key.startswith(prefixes)
@@ -106,7 +101,11 @@ def _read_factory_split(
             with convert_datasets(code.scenario.data, None, [split]) as directory:
                 return read_split(directory, split, is_strict=False)
 
-        return code.call_function(convert_split)
+        stored, names, origin = code.call_function(convert_split)
+    mean, deviation = classifier.preprocessing.mean, classifier.preprocessing.standard_deviation
+    inputs = dataclasses.replace(stored.images, mean=mean, deviation=deviation)
+    check_samples({split: sample_split(Split(inputs, stored.labels))}, run.info)
+    return stored, names, origin
 
 
 def _replace_nan(value: float) -> float | None:

@@ -13,8 +13,8 @@ import torch
 from numpy.typing import NDArray
 from torch import nn
 
-from orbitsplit.data.datasets import read_split
 from orbitsplit.errors import InputError
+from orbitsplit.inference.evaluation import read_run_split
 from orbitsplit.inference.loading import Classifier, find_data_settings
 from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.records.run import Run
@@ -31,10 +31,7 @@ _TIE_DIRECTION_COUNT = 4
 def select_clips(run: Run, classifier: Classifier) -> torch.Tensor:
     """Return some of the run's test clips or, if its data set is gone, noise on their scale."""
     try:
-        settings = find_data_settings(run)
-        images = read_split(Path(settings.path) if settings.path else settings.synthetic, "test")[
-            0
-        ][0]
+        images = read_run_split(run, classifier, find_data_settings(run), "test")[0].images
         return torch.from_numpy(images[np.linspace(0, len(images) - 1, CLIP_COUNT, dtype=int)])
     except InputError:
         mean, deviation = classifier.preprocessing.get_training_moments() or (0.0, 1.0)

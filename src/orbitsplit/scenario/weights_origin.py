@@ -49,7 +49,7 @@ def _read_origin(run: Run, data: Data) -> dict[str, Any]:
         digest = data.path and hash_input(Path(data.path))
         run_digest = run.info["provenance"]["input_sha256"].get("data.path")
         has_same_clips = (digest, data.synthetic) == (run_digest, run_data.synthetic)
-        if has_same_clips and data.standardize == run_data.standardize:
+        if has_same_clips and not data.factory and data.standardize == run_data.standardize:
             del table["standardize"]  # The job computes the run's values again.
         return table
     if run_data.standardize:
