@@ -102,6 +102,16 @@ def test_carrier_keeps_a_payload_from_its_own_receipt_to_the_next(world):
     assert not carrier.disk
 
 
+def test_carrier_forwards_interleaved_uploads_payload_by_payload(world):
+    carrier = Node(world, 0, SatelliteCarrier)
+    for offset in (0, 500):
+        for relay in range(2):
+            part = m.UploadPart(create_header(relay, PAYLOAD), offset, PAYLOAD[offset:][:500])
+            carrier.deliver_message(world.node_table.relays[relay], part)
+    bundles = carrier.run_for(WINDOW_S, m.CustodyTransfer)[0].bundles
+    assert [bundle.header.relay for bundle in bundles] == [0, 0, 1, 1]
+
+
 def test_full_buffer_gives_no_receipt_and_evicts_nothing(world):
     carrier = Node(world, 0, SatelliteCarrier)
     assert [len(upload_payload(carrier, relay)) for relay in (0, 0, 1, 2)] == [1, 1, 1, 0]
@@ -357,8 +367,15 @@ def create_known_miss(seed, cause):
         pytest.param(3649001176, id="replacement_fits_the_pass_without_slack"),
         pytest.param(3649500008, id="prefetches_precede_an_idle_relay"),
         pytest.param(3047000039, id="almost_complete_download_is_discarded"),
+        pytest.param(3520010215, id="replacement_delays_an_idle_relay_of_a_small_region"),
+        pytest.param(3020000045, id="interleaved_bundles_fill_a_stations_pass"),
+        pytest.param(3770000213, id="deferred_relay_waits_for_a_carrier_with_crosslinks"),
         pytest.param(3299000067, id="deferred_relay_skips_carriers_with_space"),
-        create_known_miss(3048001114, "moved_sensors_wait_for_a_slow_download"),
+        pytest.param(3048001114, id="moved_sensors_wait_for_a_slow_download"),
+        pytest.param(3149000014, id="staleness_limit_of_one"),
+        create_known_miss(3520010027, "moved_sensors_wait_for_a_later_status"),
+        create_known_miss(3370000305, "first_pass_arrives_just_after_the_best"),
+        create_known_miss(3120010312, "concurrent_uploads_share_a_slow_station_link"),
         create_known_miss(3399000032, "outage_ends_just_before_the_deadline"),
         create_known_miss(3147002020, "later_carrier_has_a_full_buffer"),
         create_known_miss(3000003220, "staleness_limit_below_the_cycle"),

@@ -12,6 +12,7 @@ from orbitsplit.contacts.carrier_routes import CarrierRoutes
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol.access.gateway_selection import rank_by_hash
 from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.custody.reservations import count_region_relays
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
@@ -51,11 +52,12 @@ def choose_carrier(
     limits: Mapping[int, Limit],
     is_optional: bool = False,
     pass_count: int = 1,
+    has_priority: bool = False,
 ) -> Choice:
     """Keep `deadline_us` if any pass can still meet it. `limits` is by satellite.
 
     An upload that `is_optional` is not made if no pass can. A new deadline admits the best
-    `pass_count` passes.
+    `pass_count` passes, and allows for the region's uploads unless this one `has_priority`.
     """
     now_us, window_us = context.now_us, context.timing.pass_window_us
     options = _list_options(context, context.get_upward_routes(), byte_count, limits, pass_count)
@@ -69,7 +71,7 @@ def choose_carrier(
     if deadline_us < earliest_us and is_optional:
         return Choice(None, deadline_us, NEVER_US)
     if deadline_us < earliest_us:
-        loaded_us = min(item.loaded_arrival_us for item in options)
+        loaded_us = earliest_us if has_priority else min(item.loaded_arrival_us for item in options)
         # The bound allows W/16 for each of the last two hops, and a late round takes a tick of it.
         slack_us = max(window_us // 8 - context.timing.tick_us, 0)
         deadline_us = (earliest_us if loaded_us == NEVER_US else loaded_us) + slack_us
@@ -108,9 +110,8 @@ def _list_options(
     Those before the last of the best `pass_count` arrivals, or of the best two, are included.
     """
     environment, now_us, timing = context.environment, context.now_us, context.timing
-    links, regions = environment.scenario.links, environment.relays.region_index
-    region = regions[environment.node_table.get_relay_index(context.node)]
-    region_byte_count = byte_count * int((regions == region).sum())
+    links = environment.scenario.links
+    region_byte_count = byte_count * count_region_relays(environment, context.node)
     shared_us = compute_transmission_us(region_byte_count, links.satellite_uplink_kbit_s)
     receipt_us = compute_receipt_us(environment.scenario, timing) + timing.link_timeout_us
     delay_us = timing.link_timeout_us + timing.poll_us  # for the grant, and the poll of the upload

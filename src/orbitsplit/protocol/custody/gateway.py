@@ -18,7 +18,11 @@ from orbitsplit.protocol.custody.buffer import Buffer
 from orbitsplit.protocol.custody.distributor import Distributor
 from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.protocol.custody.partial_sums import split_payload
-from orbitsplit.protocol.custody.reservations import count_reserved_bytes, has_small_buffers
+from orbitsplit.protocol.custody.reservations import (
+    count_region_relays,
+    count_reserved_bytes,
+    has_small_buffers,
+)
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US, round_up
 
@@ -44,6 +48,7 @@ class CarrierGateway:
         self._queries: dict[int, m.StatusQuery] = {}  # by node, until the reply or the pass's end
         self._loss_counts: dict[int, int] = {}  # by node
         self._first_uploads: dict[int, m.ContributionHeader] = {}  # by node, that it has granted
+        self._prefetches: set[int] = set()  # the nodes whose last download was one
         self._sent_version = -1  # the latest that fitted a pass
 
     def announce_restart(self) -> None:
@@ -168,6 +173,9 @@ class CarrierGateway:
         if (part := self._distributor.create_part(relay.request)) is None:
             return
         del self._downlink.waiting[relay.node]
+        self._prefetches.discard(relay.node)
+        if relay.request.is_prefetch:
+            self._prefetches.add(relay.node)
         booking = self._plan_download(relay, part)
         latest = self._distributor.create_part(replace(relay.request, partial_version=-1))
         if latest and latest.version > part.version:
@@ -186,7 +194,8 @@ class CarrierGateway:
     def _replace_download(self) -> None:
         """Send the latest version in place of an earlier one, if it fits the pass only that way.
 
-        P4's rule 4 needs one relay, so only the download with the longest rest is replaced.
+        P4's rule 4 needs one relay, so only the download with the longest rest is replaced. That
+        delays an idle relay's training, so its region must suffice to make the delivery due.
         """
         context, downlink, now_us = self._context, self._downlink, self._context.now_us
         bookings = [item for item in downlink.bookings.items() if item[1].end_us > now_us]
@@ -197,6 +206,9 @@ class CarrierGateway:
             return
         for node, running in sorted(bookings, key=lambda item: -item[1].end_us):
             if node in downlink.waiting or not context.device.is_transmitting(node):
+                continue
+            region_count = count_region_relays(context.environment, node)
+            if node not in self._prefetches and 2 * region_count < context.environment.relays.count:
                 continue
             relay = WaitingRelay(node, request, now_us, running.kbit_s, running.pass_end_us)
             booking = self._plan_download(relay, part)

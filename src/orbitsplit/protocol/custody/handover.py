@@ -42,7 +42,8 @@ class Handover:
         self.first_arrival_us = NEVER_US  # the earliest planned one of any attempt
         self._copies: list[Copy] = []  # that are not overdue
         self._suspects: set[int] = set()
-        self._pass_count = 1  # that share the region's uploads, once a full buffer has deferred it
+        # After the first full buffer, one deadline admits all the passes that its region needs.
+        self._has_met_full_buffer, self._pass_count = False, 1
         self._restart_upload()
 
     def _restart_upload(self) -> None:
@@ -98,7 +99,8 @@ class Handover:
             end_us = self._uplink.end_us
             self._limits[satellite] = Limit(deferral.retry_us, deferral.arrival_us, end_us)
             self._uplink, self._timeout_us = None, 0
-            if self._pass_count == 1 and deferral.retry_us > end_us:
+            if deferral.retry_us > end_us and not self._has_met_full_buffer:
+                self._has_met_full_buffer = True
                 self._pass_count = count_region_passes(self._context)
                 self._deadline_us = self._deadline_us if self._pass_count == 1 else 0
 
@@ -148,9 +150,18 @@ class Handover:
             self._deadline_us = self._find_copy_deadline_us()
             for copy in self._copies:
                 limits |= dict.fromkeys(copy.carriers, Limit(NEVER_US, 0, NEVER_US))
+        # Carriers admit the longest wait first, and the stored parts are useless without the rest.
+        has_priority = self._has_met_full_buffer and self._stored_count > 0
         uplink, self._deadline_us, self._timeout_us, alternative_us = choose_carrier(
-            context, byte_count, self._deadline_us, limits, is_cautious, self._pass_count
+            context,
+            byte_count,
+            self._deadline_us,
+            limits,
+            is_cautious,
+            self._pass_count,
+            has_priority,
         )
+        self._pass_count = 1
         self._select_uplink(uplink)
         if uplink is None:
             return self._timeout_us

@@ -14,6 +14,7 @@ from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
 from orbitsplit.protocol.custody.forecast import estimate_version_period_us
 from orbitsplit.protocol.custody.handover import Handover
+from orbitsplit.protocol.custody.reservations import count_region_relays
 from orbitsplit.protocol.custody.status import derive_refusal
 from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.training.trainer import TrainingResult
@@ -40,7 +41,7 @@ class CarriedRelay(Relay):
         # P4's rule 4 needs relays that fetch each version even while they are busy.
         regions = context.environment.relays.region_index
         stride = -(-len(regions) // PROMPT_RELAY_COUNT)
-        self._region_relay_count = int((regions == regions[self._relay]).sum())
+        self._region_relay_count = count_region_relays(context.environment, context.node)
         self._prefetches = (regions[: self._relay] == regions[self._relay]).sum() % stride == 0
 
     def handle_message(self, sender: int, message: m.LinkMessage) -> None:

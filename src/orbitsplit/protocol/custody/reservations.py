@@ -53,10 +53,14 @@ def count_region_passes(context: NodeContext) -> int:
 
     A carrier with a crosslink can empty its buffer during one pass.
     """
-    environment, regions = context.environment, context.environment.relays.region_index
+    environment = context.environment
     if environment.plan.has_crosslinks(environment.scenario.links):
         return 1
-    region = regions[environment.node_table.get_relay_index(context.node)]
     buffer_byte_count = environment.scenario.constellation.buffer_bytes
     payload_count = buffer_byte_count // environment.learner.max_update_byte_count
-    return min(-(-int((regions == region).sum()) // payload_count), MAX_PASS_COUNT)
+    return min(-(-count_region_relays(environment, context.node) // payload_count), MAX_PASS_COUNT)
+
+
+def count_region_relays(environment: Environment, relay_node: int) -> int:
+    regions = environment.relays.region_index
+    return int((regions == regions[environment.node_table.get_relay_index(relay_node)]).sum())
