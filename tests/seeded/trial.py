@@ -178,6 +178,9 @@ class Trial:
     def _run_faults(self):
         while self._simulation.now_us < self._fault_end_us:
             self._simulation.run_slot()
+            if self._simulation.stop_reason and self._simulation.progress.is_round_empty():
+                # As `Drain.is_finished` would, after the batteries have stopped the training.
+                self._simulation._drain.empty_round_us = self._simulation.now_us
             if limit := self._max_transmission_count:
                 require(
                     self._count_transmissions() <= limit,
