@@ -17,4 +17,6 @@ It already limited a training to 1.5W so that slow sensors delay no commit, but 
 
 If all sensors wake together for one training only, every training would be shortened. So a relay never shortens two in succession: a commit that is reported as seconds late costs less than clips that are never learned.
 
+Before dawn a relay also tried to train at the end of every charge period with any gain, although no sensor could pay yet. It now waits until the gains reach the least shortfall of its sensors.
+
 **Tests.** `tests/simulation/test_commit_at_dawn.py`, and `test_wait_for_sensors_shortens_only_the_next_training` in `tests/protocol/test_stragglers.py`.

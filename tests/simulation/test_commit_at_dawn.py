@@ -3,6 +3,8 @@
 import pytest
 
 import orbitsplit
+from orbitsplit.fleet.power import CHARGE_PERIOD_US
+from orbitsplit.records.events import TrainingStarted
 
 SETTINGS = {
     "fleet.sensors_per_relay": 5,
@@ -28,3 +30,7 @@ def test_first_commit_at_dawn_meets_its_deadline(tmp_path, step_time_sigma, seed
     run = orbitsplit.run_job(scenario, tmp_path / "run", process_limit=1, report=False)
     assert run.summary["max_commit_gap_s"] > 4 * 3600
     assert run.verdict.passed, run.verdict.format_text()
+    starts = [row for row in run.read_history() if isinstance(row, TrainingStarted)]
+    # Each relay's forecast of the first charge is a lower bound, which can be early once.
+    sensor_counts = [row.sensor_count for row in starts if row.time_us % CHARGE_PERIOD_US == 0]
+    assert sensor_counts.count(0) <= 3

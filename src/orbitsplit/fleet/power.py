@@ -101,14 +101,16 @@ class PowerSupply:
         gains_nj: FloatArray = self._flows.compute_gains_nj(*self._coordinates, day).sum(axis=1)
         return gains_nj
 
-    def find_next_gain_us(self, sensors: Sequence[int], time_us: int) -> int:
-        """Return when one of `sensors` next gains charge, or a day later if none does by then."""
+    def find_next_gain_us(self, sensors: Sequence[int], time_us: int, min_nj: float) -> int:
+        """Return when one of `sensors` can have gained over `min_nj`, or a day later at most."""
         period = self.get_period(time_us)
         end = period + BLOCK_PERIOD_COUNT
         for site in set(map(self._get_site, sensors)):
+            total_nj = 0.0
             for later in range(period, end):
                 block, index = divmod(later, BLOCK_PERIOD_COUNT)
-                if _list_site_gains_nj(self._flows, site, block)[index] > 0:
+                total_nj += max(_list_site_gains_nj(self._flows, site, block)[index], 0)
+                if total_nj > min_nj:
                     end = later + 1
                     break
         return end * CHARGE_PERIOD_US

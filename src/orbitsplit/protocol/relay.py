@@ -66,6 +66,7 @@ class Relay:
         self._is_training_abandoned = False
         self.abandon_us = NEVER_US  # from then on, it ends a training that has gone stale
         self._has_failed = False  # Its last attempt completed no step.
+        self.shortfall_nj = 0.0  # `BatteryReports.shortfall_nj` at the end of the last training
         self._lacks_sensors = False  # That attempt has left no usable one.
         self._held: AdoptedVersion | None = None  # it has no contribution yet
         contribution, payload = read_contribution(context.read)
@@ -191,7 +192,9 @@ class Relay:
         environment, horizon_us = context.environment, context.now_us + context.timing.round_us
         wake_us = min(
             environment.mobility.find_next_arrival_us(self._relay, started_us, horizon_us),
-            find_next_attempt_us(environment, self._relay, started_us, context.now_us),
+            find_next_attempt_us(
+                environment, self._relay, started_us, context.now_us, self.shortfall_nj
+            ),
         )
         context.set_timer(self._handle_wake, wake_us)
 

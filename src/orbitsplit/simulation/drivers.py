@@ -300,6 +300,7 @@ class RelayDriver(Driver):
             self.cell.clear_result()
             self._record_result()
             lacks_sensors = self._result is None and not self.cell.has_usable_sensor(now_us)
+            self.machine.shortfall_nj = self.cell.trainer.batteries.shortfall_nj
             self.machine.finish_training(self._result, lacks_sensors)
             if reports := self.cell.trainer.batteries.take_new_reports():
                 self.context.emit_observation(BatteriesObserved(now_us, reports))

@@ -10,6 +10,7 @@ from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.training.round_costs import compute_round_costs, is_short
 from orbitsplit.records.events import BatteriesReported
 
+SHORTFALL_TOLERANCE = 0.001  # for the rounding of the charges
 Reports = dict[int, tuple[int, float]]  # by sensor: a time and its level
 
 
@@ -20,6 +21,7 @@ class BatteryReports:
         self._levels: dict[int, float] = {}  # by sensor, as last reported
         self._forecasts: dict[int, tuple[int, float]] = {}  # by sensor: a period, and its deficit
         self._new_reports: Reports = {}
+        self.shortfall_nj = 0.0  # at the last estimate, the least that a sensor lacked for a round
 
     def add_report(self, row: BatteriesReported) -> None:
         power = self._environment.power
@@ -52,6 +54,7 @@ class BatteryReports:
         )
         costs, end = compute_round_costs(environment, base_version), power.get_period(now_us)
         required_nj, levels = costs.compute_required_nj(phase.get_step_count(0, now_us)), {}
+        shortfalls_nj = []
         for sensor in environment.mobility.list_attached(self._relay, now_us):
             period, deficit_nj = forecasts.get(sensor, (0, 0.0))
             if period < end:
@@ -62,4 +65,6 @@ class BatteryReports:
             capacity_nj = power.capacities_nj.item(sensor)
             can_pay = not is_short(deficit_nj, capacity_nj, required_nj)
             levels[sensor] = 1 - deficit_nj / capacity_nj if can_pay else 0.0
+            shortfalls_nj.append(deficit_nj + required_nj - capacity_nj)
+        self.shortfall_nj = max(min(shortfalls_nj, default=0) * (1 - SHORTFALL_TOLERANCE), 0)
         return levels

@@ -11,8 +11,10 @@ from orbitsplit.protocol.timing import compute_step_durations, compute_step_time
 from orbitsplit.units import NEVER_US, round_up
 
 
-def find_next_attempt_us(environment: Environment, relay: int, since_us: int, now_us: int) -> int:
-    """Return when a sensor of `relay` first wakes, gets its first clip or gains charge after `since_us`."""
+def find_next_attempt_us(
+    environment: Environment, relay: int, since_us: int, now_us: int, shortfall_nj: float
+) -> int:
+    """Return when a sensor of `relay` first wakes, gets a clip or gains `shortfall_nj` after `since_us`."""
     traits, partition, times_us = environment.sensors, environment.partition, [NEVER_US]
     has_panels = environment.scenario.energy.has_flows() and environment.power.has_panels
     if not (traits.has_duty_cycle or has_panels or partition.times_us is not None):
@@ -22,7 +24,7 @@ def find_next_attempt_us(environment: Environment, relay: int, since_us: int, no
         times_us += [traits.find_next_wake_us(sensor, since_us) for sensor in sensors]
     times_us += filter(since_us.__lt__, map(partition.first_times_us.item, sensors))
     if has_panels:
-        times_us.append(environment.power.find_next_gain_us(sensors, since_us))
+        times_us.append(environment.power.find_next_gain_us(sensors, since_us, shortfall_nj))
     return min(times_us)
 
 
