@@ -5,7 +5,6 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.rows import Rows, create_rows, select_rows
 from orbitsplit.records.events import ContactFailed, FaultFired, TransmissionLost
 from orbitsplit.records.node_table import NodeTable
@@ -34,7 +33,7 @@ class RemainingLinks:
         failed = _list_failed_contacts(records)
         self.planned = np.concatenate([rows, failed])
         _count_sharers(self.planned, records.node_table)
-        rows = _cut_at_failures(self.planned[: len(rows)].copy(), records)
+        rows = self.planned[: len(rows)]
         disturbed = [failed]
         for cause, fault in enumerate(records.faults.faults):
             is_brief = fault.kind == "crash" and any(map(records.node_table.is_router, fault.nodes))
@@ -113,28 +112,6 @@ class LinkLosses:
 def index_router_tiers(node_table: NodeTable, source: Any, destination: Any) -> Any:
     """Return the index in `ROUTER_TIERS` of each link between routers."""
     return 2 - node_table.is_satellite(source) - node_table.is_satellite(destination)
-
-
-def _cut_at_failures(rows: Rows, records: RunRecords) -> Rows:
-    """End each crosslink where a node found it closed in the current hour.
-
-    A long one is drawn again at each full hour, and contacts.csv keeps the earlier draw's end, which
-    holds only for the messages that were already queued.
-    """
-    is_satellite = records.node_table.is_satellite
-    is_long = rows["start_us"] // BLOCK_US < rows["end_us"] // BLOCK_US
-    indices = defaultdict(list)  # by the pair of satellites
-    for index in np.flatnonzero(
-        is_long & is_satellite(rows["source"]) & is_satellite(rows["destination"])
-    ):
-        indices[frozenset(rows[index].tolist()[:2])].append(index)
-    for failure in records.get_rows(ContactFailed):
-        closed_us = max(failure.start_us, failure.time_us)
-        if closed_us // BLOCK_US == failure.time_us // BLOCK_US:
-            for index in indices[frozenset((failure.source_node, failure.destination_node))]:
-                if rows["start_us"][index] < closed_us < rows["end_us"][index]:
-                    rows["end_us"][index] = closed_us
-    return rows
 
 
 def _list_failed_contacts(records: RunRecords) -> Rows:
