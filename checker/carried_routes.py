@@ -52,17 +52,6 @@ def list_failed_contacts(run):
     return failed
 
 
-def list_closing_times_s(run):
-    """Return by link when a node found it closed. contacts.csv can end a redrawn crosslink later."""
-    times_s = defaultdict(list)
-    for row in run.fleet_events["contact_failed"]:
-        link, closed_s = (row["source"], row["destination"]), max(row["start_s"], row["time_s"])
-        if get_tier(link) == "crosslink" and closed_s // 3600 == row["time_s"] // 3600:
-            times_s[link].append(closed_s)
-            times_s[link[::-1]].append(closed_s)
-    return times_s
-
-
 def list_deposing_replicas(run, aggregator, fault, time_s):
     """Return the replicas that `fault` separates from `aggregator`, if they are a quorum."""
     rows = [row for row in run.fleet_events["replicas_changed"] if row["time_s"] <= time_s]
@@ -99,13 +88,9 @@ class Routes:
         self.step_s = run.window_s / STEPS_PER_WINDOW
         self.links = defaultdict(dict)  # by source and destination: (start, end, rate, is_slowed)
         failed = {} if has_faults else list_failed_contacts(run)
-        closing_times_s = list_closing_times_s(run) if has_faults else {}
         for link in {*run.contacts, *failed}:
             planned = sorted([*map(tuple, run.contacts.get(link, ())), *failed.get(link, ())])
-            spans = [
-                (a, min([b, *(s for s in closing_times_s.get(link, ()) if a < s)]), kbit_s, kbit_s)
-                for a, b, kbit_s in planned
-            ]
+            spans = [(*span, span[2]) for span in planned]
             for first_s, last_s, factor, _ in list_link_faults(run, link) if has_faults else ():
                 spans = apply_faults(spans, [(first_s, last_s, factor)])
             if link[1] != excluded_node:
