@@ -80,6 +80,34 @@ def list_relay_outages(records: RunRecords) -> list[Interval]:
     return invert_intervals(intersect_majority(relays, starts_us, ends_us, node_table.relay_count))
 
 
+def list_refused_periods(
+    records: RunRecords, horizon: Interval
+) -> defaultdict[int, list[Interval]]:
+    """Return by relay when its result on the latest version was one that is refused as not valid.
+
+    A relay trains once on each version. P5 checks a norm, but only the relay sees its other
+    defects. So those count only under a `corrupt_update`, or on a failed job's last version.
+    """
+    periods = defaultdict(list)
+    faults = [row for row in records.get_rows(TrainingFaultFired) if row.scale != 1]
+    for row in records.work.outcomes.invalid_results:
+        start_us = records.commit_times_us.get(row.base_version, NEVER_US)
+        end_us = records.commit_times_us.get(row.base_version + 1, NEVER_US)
+        if row.reason not in DEFECTS or end_us < horizon[0] or horizon[1] < start_us:
+            continue
+        node = records.node_table.get_relay_node(row.relay)
+        if (
+            row.reason == NORM_LIMIT
+            or (records.state == "failed" and end_us == NEVER_US)
+            or any(
+                node in item.nodes and item.time_us <= row.time_us and start_us < item.end_us
+                for item in faults
+            )
+        ):
+            periods[row.relay].append((start_us, end_us))
+    return periods
+
+
 class Deadlines:
     """The deadlines of the waits within `period`, under `log_gaps` and any exemptions.
 
@@ -347,30 +375,4 @@ class Deadlines:
 
     @cached_property
     def _refused_periods(self) -> defaultdict[int, list[Interval]]:
-        """By relay, when the latest version was one on which its result was refused as not valid.
-
-        A relay trains once on each version. P5 checks a norm, but only the relay sees its other
-        defects. So those count only under a `corrupt_update`, or on a failed job's last version.
-        """
-        records, periods = self._records, defaultdict(list)
-        faults = [row for row in records.get_rows(TrainingFaultFired) if row.scale != 1]
-        for row in records.work.outcomes.invalid_results:
-            start_us = records.commit_times_us.get(row.base_version, NEVER_US)
-            end_us = records.commit_times_us.get(row.base_version + 1, NEVER_US)
-            if (
-                row.reason not in DEFECTS
-                or end_us < self._horizon[0]
-                or self._horizon[1] < start_us
-            ):
-                continue
-            node = records.node_table.get_relay_node(row.relay)
-            if (
-                row.reason == NORM_LIMIT
-                or (records.state == "failed" and end_us == NEVER_US)
-                or any(
-                    node in item.nodes and item.time_us <= row.time_us and start_us < item.end_us
-                    for item in faults
-                )
-            ):
-                periods[row.relay].append((start_us, end_us))
-        return periods
+        return list_refused_periods(self._records, self._horizon)

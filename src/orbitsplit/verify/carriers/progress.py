@@ -13,7 +13,11 @@ from orbitsplit.verify.carriers.attempts import Attempts
 from orbitsplit.verify.carriers.relay_progress import find_wait_end_us
 from orbitsplit.verify.carriers.rule_results import RuleResults
 from orbitsplit.verify.carriers.waits import Wait
-from orbitsplit.verify.deadlines import list_relay_outages, measure_cycle_costs
+from orbitsplit.verify.deadlines import (
+    list_refused_periods,
+    list_relay_outages,
+    measure_cycle_costs,
+)
 from orbitsplit.verify.intervals import add_running_time, measure_overlap_us
 from orbitsplit.verify.links import BoolArray, FloatArray
 from orbitsplit.verify.messages import format_time
@@ -174,9 +178,12 @@ class CarriedProgress:
         has_cycle = np.zeros(len(starts_us), np.bool_)
         cycles = np.zeros((relay_count, len(selected)), np.bool_)
         recoveries_us = self._sum_recoveries_us(starts_us, ends_us)
+        refused_periods = list_refused_periods(records, (0, records.stop_us))
         for relay in range(relay_count):
             contact_us = bounds.list_covered_starts(relay, starts_us)
             fits = is_continuous | (contact_us <= starts_us + self._window_us)
+            for period in refused_periods[relay]:
+                fits[slice(*np.searchsorted(starts_us, period))] = False
             # Each W/2 is spent at the start or at the end, whichever delays the cycle more.
             fits &= self._finish_cycles_us(relay, starts_us) + recoveries_us <= ends_us
             if len(delayed := np.flatnonzero(fits & (recoveries_us > 0))):
