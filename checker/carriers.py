@@ -19,6 +19,7 @@ from timeliness import (
     get_stop_s,
     is_involved,
     list_node_faults,
+    list_refused_spans,
     measure_relay_outage_s,
 )
 
@@ -54,7 +55,7 @@ class Fleet:
         for row in run.history:
             if row["event"].removeprefix("contribution_") in OUTCOMES:
                 outcomes[row["client"], row["base_version"]].append(row)
-        self.waits = defaultdict(list)
+        self.waits, self.refused_spans = defaultdict(list), list_refused_spans(run)
         for row in run.events["training_finished"]:
             later = (
                 r
@@ -132,6 +133,8 @@ class Fleet:
         )
 
     def has_cycle(self, relay, start_s, end_s, write_s):
+        if is_in_contact(self.refused_spans[relay], start_s, start_s):
+            return False
         recovery_s = self.sum_recoveries_s(start_s, end_s)
         for before_s, after_s in {(recovery_s, 0), (0, recovery_s)}:
             fetched_s = self.routes.compute_download_s(relay, start_s + before_s)
