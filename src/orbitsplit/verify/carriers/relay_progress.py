@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.units import to_microseconds
+from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.availability import RelayAvailability
 from orbitsplit.verify.carriers.attempts import Attempts
 from orbitsplit.verify.carriers.rule_results import RuleResults
@@ -15,8 +15,16 @@ from orbitsplit.verify.run_records import RunRecords
 
 
 def find_wait_end_us(records: RunRecords, wait: Wait) -> int:
-    """A relay needs no version after the stop, nor one that no contribution has caused."""
-    has_version = wait.next_version in records.commit_times_us
+    """A relay needs no version after the stop, nor one that no contribution has caused.
+
+    Refused work causes none, so rule 5 then requires only one that is issued within a round and W,
+    or before the refusal.
+    """
+    commit_us = records.commit_times_us.get(wait.next_version, NEVER_US)
+    limit_us = to_microseconds(records.facts.round_duration_s or 0) + records.pass_window_us
+    has_version = commit_us < (
+        max(wait.ready_us + limit_us, wait.outcome_us) if wait.is_refused else NEVER_US
+    )
     adopted_us = min(wait.adopted_us, records.stop_us) if has_version else 0
     return min(max(wait.outcome_us, adopted_us), records.end_us)
 
