@@ -80,14 +80,19 @@ class Fleet:
             version = outcome.get("version", version)
         rows = self.adoptions[result["client"]]
         adopted_s = min((r["time_s"] for r in rows if r["version"] >= version), default=math.inf)
-        needed_s = min(adopted_s, self.stop_s) if version in self.commit_times_s else 0
+        is_refused = "event" in outcome and outcome["event"] != "contribution_acknowledged"
+        last_commit_s = math.inf
+        if is_refused:  # It causes no version.
+            issued_s = result["time_s"] + self.run.info["round_duration_s"] + self.run.window_s
+            last_commit_s = max(issued_s, outcome["time_s"])
+        is_due = self.commit_times_s.get(version, math.inf) < last_commit_s
+        needed_s = min(adopted_s, self.stop_s) if is_due else 0
         end_s = min(max(outcome["time_s"], needed_s), self.run.summary["simulated_time_s"])
         is_header, free_s = "reason" in outcome, max(outcome["time_s"], adopted_s)
         if outcome.get("reason") == "stale":  # Only a restarted relay sends its header alone.
             restarts = self.list_own_faults(result["client"], ["crash"])
             restarts += self.run.fleet_events["cold_started"]
             is_header = any(row["time_s"] <= outcome["time_s"] for row in restarts)
-        is_refused = "event" in outcome and outcome["event"] != "contribution_acknowledged"
         times_s = outcome["time_s"] if is_refused else -1, free_s, adopted_s
         return Wait(result["base_version"], result["time_s"], end_s, is_header, *times_s)
 

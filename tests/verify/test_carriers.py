@@ -6,6 +6,7 @@ import pytest
 from tests.protocol.harness import WINDOW_S, create_ground_scenario, create_trial
 from tests.seeded.promises import ViolationError
 from tests.seeded.trial import Trial
+from tests.verify.test_refused_relays import CORRUPTION, OUTAGE
 
 from orbitsplit.contacts.stations import AntennaSchedule
 from orbitsplit.protocol.custody.buffer import Buffer
@@ -70,6 +71,20 @@ def test_relays_that_fetch_no_version_are_reported(tmp_path, monkeypatch, relays
     postpone_method(monkeypatch, CarriedRelay, "_adopt_version", lambda item: item._relay in relays)
     with pytest.raises(ViolationError, match=message):
         run_trial(tmp_path, crosslinks="ring")
+
+
+def test_wait_without_a_setback_has_two_attempts(tmp_path, monkeypatch):
+    """The stall of 12W is shorter than four attempts."""
+    postpone_method(monkeypatch, CarriedRelay, "_adopt_version", lambda item: item._relay == 1)
+    with pytest.raises(ViolationError, match="F2: relay-1 had contact, but was in no version"):
+        run_trial(tmp_path, crosslinks="ring")
+
+
+def test_relay_that_is_refused_on_the_latest_version_has_no_cycle(tmp_path):
+    """Only that relay has usable sensors for 6W."""
+    faults = [OUTAGE, CORRUPTION]
+    verdict = run_trial(tmp_path, {"faults": faults, "strategy.max_update_norm": 20}, "ring")
+    assert verdict.get_check("P4").measures["max_gap_s"] > 4 * WINDOW_S
 
 
 def test_idle_relay_is_reported(tmp_path, monkeypatch):
