@@ -29,8 +29,8 @@ Two other effects looked like errors in an earlier campaign. A buffer's change i
 
 ## Each difference traced
 
-Four differences of a later campaign were left untraced, and their seeds were lost. So 18,446 more models took the same comparison, 4,924 of them with one clip.
-18,293 were within 1%, or 10 times the error of PyTorch's float32. PyTorch itself cannot train 128. For each of the other 25, the float64 reference
+Four differences of a later campaign were left untraced, and their seeds were lost. So 18,108 more models took the same comparison, 4,924 of them with one clip.
+17,961 were within 1%, or 10 times the error of PyTorch's float32. PyTorch itself cannot train 124. For each of the other 23, the float64 reference
 listed its decisions within 1e-5 of a tie, and repeated the round with each of them reversed.
 
 | Count | Error in one tensor | Cause |
@@ -38,7 +38,7 @@ listed its decisions within 1e-5 of a tie, and repeated the round with each of t
 | 3 | 14%, 15%, 350% | Ours: [a frozen front was cached in other batches](frozen-front-cached-in-other-batches.md). They now differ as little as PyTorch's float32. |
 | 3 | 1.6%, 2.1%, 15% | A tie. With that decision reversed, float64 is within 0.03% of our result. The 15% is one ReLU, at 2.5e-6 of its tensor's root mean square. |
 | 3 | 1.8%, 29%, 178% | A gradient that a later normalisation cancels. With clips moved by a relative 1e-7, PyTorch's float32 errs by up to 1.8%, 32% and 15%. The last normalises `x - x`, runs in PyTorch alone, and has a true change of 8e-14. |
-| 14 | Refused as `out_of_range` | The change in float64 exceeds the range too |
+| 12 | Refused as `out_of_range` | The change in float64 exceeds the range too |
 | 2 | Refused as `out_of_range` | They normalise a constant, and PyTorch's float32 diverges too |
 
 The wrong guess was that every such difference is a tie: a third of those in range were a defect. A perturbation alone would not have shown the 15% tie either.
