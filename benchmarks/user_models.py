@@ -200,6 +200,27 @@ def create_recurrent_model(input_shape: InputShape, class_count: int) -> nn.Sequ
     )
 
 
+class LstmHead(nn.Module):
+    """Returns the last output of an LSTM over the frames."""
+
+    def __init__(self, feature_count: int, state_count: int) -> None:
+        super().__init__()
+        self.cell = nn.LSTM(feature_count, state_count, batch_first=True)
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        return self.cell(inputs.mT)[0][:, -1]
+
+
+def create_lstm_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return a projection of the bands followed by an LSTM."""
+    channel_count, height, _ = input_shape
+    return nn.Sequential(
+        nn.Sequential(nn.Flatten(1, 2), nn.Conv1d(channel_count * height, 32, 1), nn.ReLU()),
+        LstmHead(32, 96),
+        nn.Linear(96, class_count),
+    )
+
+
 class AttentionBlock(nn.Module):
     """A pre-activation residual block with channel and spatial attention (CBAM)."""
 
