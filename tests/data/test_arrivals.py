@@ -155,6 +155,13 @@ def test_invalid_season_is_refused(build_tiny, seasons, message):
         build_tiny({"data.seasons": seasons})
 
 
+def test_job_that_ends_before_its_first_clip_is_refused(build_tiny):
+    overrides = {"data.seasons": [create_season(2, 3)]}
+    build_tiny(overrides | {"stop.max_time_s": 3 * 86_400})
+    with pytest.raises(InputError, match=r"start_utc = 2027.*by stop\.max_time_s = 86400"):
+        build_tiny(overrides | {"stop.max_time_s": 86_400})
+
+
 @pytest.mark.parametrize(
     ("row", "message"),
     [

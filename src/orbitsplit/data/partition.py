@@ -113,7 +113,18 @@ def build_partition(
                 scenario, dataset, relays.region_names, regions, partition.clip_indices
             )
         parts.append(Arrivals(holders, partition.clip_indices, times_us))
+    _require_clip_before_stop(scenario, min(int(part.times_us.min()) for part in parts))
     return _order_arrivals(parts, sensors.count, settings.max_held_clips)
+
+
+def _require_clip_before_stop(scenario: Scenario, first_arrival_us: int) -> None:
+    max_time_s, first_arrival_s = scenario.stop.max_time_s, first_arrival_us / SECOND_US
+    if max_time_s and first_arrival_s >= max_time_s:
+        raise InputError(
+            f"the first clip arrives {first_arrival_s:,.0f} s after constellation.start_utc = "
+            f"{scenario.constellation.start_utc}, so nothing is trained by stop.max_time_s = "
+            f"{max_time_s:g}; move the start or raise the limit"
+        )
 
 
 def _order_arrivals(parts: list[Arrivals], sensor_count: int, max_count: int | None) -> Partition:
