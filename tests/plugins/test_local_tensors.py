@@ -83,6 +83,38 @@ def has_same_tensors(first, second):
     )
 
 
+def test_metrics_by_region_with_several_labels_and_a_validation_split(run_tiny, tmp_path):
+    """Each relay's clips come from the arrivals' record, and its hits from `torch.topk`."""
+    generator, arrays = np.random.default_rng(0), {}
+    patterns = generator.normal(size=(6, 12, 12))
+    for split in ("train", "validation", "test"):
+        labels = np.eye(6, dtype=np.uint8)[np.arange(120) % 6]
+        labels[::12, 1] = 1
+        images = np.tensordot(labels, patterns, 1) + generator.normal(0, 2, (120, 12, 12))
+        arrays |= {f"{split}_images": images.astype(np.float32), f"{split}_labels": labels}
+    np.savez(path := tmp_path / "clips.npz", **arrays)
+    data = {"path": str(path), "seasons": [{"end_utc": "2027-01-01T00:10:00Z"}]}
+    run = run_tiny("run", HEAD | {"data": data})
+    arrivals = safetensors.numpy.load_file(run.path / "arrivals.safetensors")
+    relay_clips = np.split(arrivals["clip_index"], arrivals["offsets"][8:-1:8])
+    counts = np.array([arrays["train_labels"][clips].sum(axis=0) for clips in relay_clips])
+    assert not counts.all()
+    preprocessing, row = run.load_preprocessing(), run.metrics[4]
+    for split, prefix in (("test", ""), ("validation", "validation_")):
+        images = torch.from_numpy(arrays[f"{split}_images"][:, None] - preprocessing.mean)
+        labels, hits = arrays[f"{split}_labels"], np.zeros((6, 120, 6))
+        for relay in range(6):
+            logits = run.load_model(4, relay=relay)(images / preprocessing.standard_deviation)
+            for clip, flags in enumerate(labels):
+                hits[relay, clip, logits[clip].topk(int(flags.sum())).indices.tolist()] = 1
+        recalls = np.ma.array((hits * labels).sum(axis=1) / labels.sum(axis=0), mask=counts == 0)
+        for name, relays in (("region_south", slice(3, 6)), ("local", slice(6))):
+            macro_recall = recalls[relays].mean(axis=0).mean()
+            accuracy = np.ma.average(recalls[relays], weights=counts[relays])
+            assert row[f"{prefix}{name}_macro_recall"] == pytest.approx(macro_recall)
+            assert row[f"{prefix}{name}_accuracy"] == pytest.approx(accuracy)
+
+
 @pytest.mark.parametrize(
     "local", [[], ["3"], ["0"], ["1.0.bias", "3.weight"], "batch_norm"], ids=str
 )
@@ -295,6 +327,12 @@ def test_sweep_and_many_processes_give_the_same_local_tensors(
         assert list_digests(run) == list_digests(job)
         assert has_same_tensors(run.load_version(4, 5), job.load_version(4, 5))
     assert "final_region_north_macro_recall" in (tmp_path / "sweep/results.csv").read_text()
+    page = (tmp_path / "sweep/report.html").read_text(encoding="utf-8")
+    [shared] = [other for other in jobs if other is not job]
+    recalls = [run.summary["final_local_macro_recall"] for run in (job, shared)]
+    table = page[page.index('id="differences"') :].partition("</table>")[0]
+    assert "Difference in final local macro recall" in table
+    assert f">{recalls[1] - recalls[0]:+.3f}<" in table
     for directory in (tmp_path / "sweep", job.path):
         assert "Results by region" in (directory / "report.html").read_text(encoding="utf-8")
 
@@ -310,6 +348,7 @@ def test_commands_use_the_model_of_the_named_relay(run_tiny, skewed, tmp_path):
     command = [sys.executable, "-m", "orbitsplit", "evaluate", run.path, "--relay", "3", "--json"]
     result = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
     assert result["own_classes"] == [2, 3]
+    assert b"local tensors are untrained" in subprocess.run(command[:5], capture_output=True).stderr
     assert result["own_macro_recall"] == pytest.approx(np.mean(result["recall"][2:]))
     assert result["recall"] != orbitsplit.evaluate_run(run.path, relay=0)["recall"]
     assert orbitsplit.evaluate_run(run.path)["macro_recall"] == run.summary["final_macro_recall"]

@@ -1,6 +1,7 @@
 """The commands that use a trained version."""
 
 import json
+import sys
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any
@@ -43,12 +44,19 @@ def print_evaluation(
 ) -> None:
     """Print a version's metrics on a data set."""
     from orbitsplit.inference.evaluation import evaluate_run
+    from orbitsplit.records.run import load_run
 
     with divert_standard_output(as_json):
         metrics = evaluate_run(
             run, data_path, version=version, split=split.value, factory=factory, relay=relay
         )
     print(json.dumps(metrics, indent=2) if as_json else _format_evaluation(metrics))
+    if relay is None and load_run(run).info["model"].get("local_names"):
+        print(
+            "Warning: this is the shared version, in which the local tensors are untrained "
+            "(model.local); choose a relay's model with --relay",
+            file=sys.stderr,
+        )
 
 
 def _format_evaluation(metrics: dict[str, Any]) -> str:

@@ -13,6 +13,7 @@ from orbitsplit.experiment.report.comparisons import (
     compare_recalls,
     compare_target_times,
     has_one_target,
+    select_recall_column,
 )
 from orbitsplit.experiment.report.page import join_names
 from orbitsplit.experiment.report.sweep_jobs import JobGroup
@@ -41,9 +42,7 @@ def describe_best_setting(groups: Sequence[JobGroup]) -> str:
             compare_target_times,
         )
     else:
-        jobs = [job for group in candidates for job in group.jobs if job.is_complete and job.run]
-        is_local = any(job.run and job.run.info["model"].get("local_names") for job in jobs)
-        column = "local_macro_recall" if is_local else "macro_recall"
+        column = select_recall_column(*candidates)
 
         def compute_mean_recall(group: JobGroup) -> float:
             recalls = collect_values(group, lambda job: job.get_final_metric(column)).values()
@@ -51,7 +50,7 @@ def describe_best_setting(groups: Sequence[JobGroup]) -> str:
 
         best = max(candidates, key=compute_mean_recall)
         result = f"a mean final macro recall of {compute_mean_recall(best):.3f}"
-        result += " on the relays' own species" * is_local
+        result += " on the relays' own species" * (column != "macro_recall")
         rivals, compare = candidates, partial(compare_recalls, column=column)
     if len(groups) == 1:
         return f"The only setting has {result}."

@@ -97,6 +97,13 @@ def compare_recalls(
     return estimate_difference(next(values), next(values)) or _NO_VALUE
 
 
+def select_recall_column(*groups: JobGroup) -> str:
+    """Return the column that ranks them. `macro_recall` has the untrained values of local tensors."""
+    jobs = _list_complete_jobs(*groups)
+    is_local = any(job.run and job.run.info.get("model", {}).get("local_names") for job in jobs)
+    return "local_macro_recall" if is_local else "macro_recall"
+
+
 def has_one_target(*groups: JobGroup) -> bool:
     return len(set(map(_describe_target, _list_complete_jobs(*groups)))) <= 1
 

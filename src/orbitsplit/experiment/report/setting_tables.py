@@ -3,6 +3,7 @@
 import statistics
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 from orbitsplit.experiment.central_reference import (
     CentralReference,
@@ -19,6 +20,7 @@ from orbitsplit.experiment.report.comparisons import (
     compare_target_times,
     compute_deviation,
     has_one_stop_time,
+    select_recall_column,
 )
 from orbitsplit.experiment.report.job_overview import QUANTITY_COLUMNS, format_quantities
 from orbitsplit.experiment.report.page import (
@@ -37,7 +39,8 @@ MAX_PAIRED_GROUP_COUNT = 40  # Up to this, every pair of settings is compared.
 
 
 def build_result_table(groups: Sequence[JobGroup], has_target: bool) -> Table:
-    rows = []
+    rows, column = [], select_recall_column(*groups)
+    label = column.replace("_", " ")
     for group in groups:
         counts = Counter(job.state for job in group.jobs)
         unfinished_count = sum(not job.is_complete for job in group.jobs) - counts["failed"]
@@ -56,13 +59,13 @@ def build_result_table(groups: Sequence[JobGroup], has_target: bool) -> Table:
                 "Fastest (h)": format_hours(min(times_s, default=None)),
                 "Slowest (h)": format_hours(max(times_s, default=None)),
             }
-        recalls, versions = (_list_final_metrics(group, key) for key in ("macro_recall", "version"))
+        recalls, versions = (_list_final_metrics(group, key) for key in (column, "version"))
         stop_times_s = list(collect_values(group, lambda job: job.stop_time_s).values())
         row |= {
             "Mean stop time (h)": format_hours(_compute_mean(stop_times_s)),
             "Mean versions": format_number(_compute_mean(versions), "{:,.1f}"),
-            "Final macro recall": format_recall(_compute_mean(recalls)),
-            "SD of final macro recall": format_recall(_compute_spread(recalls)),
+            f"Final {label}": format_recall(_compute_mean(recalls)),
+            f"SD of final {label}": format_recall(_compute_spread(recalls)),
         }
         rows.append(row)
     caption = (
@@ -73,8 +76,10 @@ def build_result_table(groups: Sequence[JobGroup], has_target: bool) -> Table:
 
 
 def build_difference_table(groups: Sequence[JobGroup], has_target: bool) -> Table:
+    column = select_recall_column(*groups)
+    label, compare_column = column.replace("_", " "), partial(compare_recalls, column=column)
     measures: list[tuple[str, Comparison, str, float, tuple[str, str]]] = [
-        ("final macro recall", compare_recalls, "{:+.3f}", 1.0, ("lower", "higher"))
+        (f"final {label}", compare_column, "{:+.3f}", 1.0, ("lower", "higher"))
     ]
     if has_target:
         time = (
