@@ -48,7 +48,10 @@ class ConvergenceState:
     def restart_progress(self, progress, peak_norm, counted_norm, fraction, staleness):
         floor, dilution = 16, math.sqrt(min(1, 12 / self.fleet_count))
         for name, share in self.shares.items():
-            novelty = self.row_novelty[name] * (1 - fraction * 0.2) + 0 * share
+            novelty = (
+                self.row_novelty[name] * (1 - fraction * min(0.5, 0.2 * (1 + 2 * staleness)))
+                + 0 * share
+            )
             if 1 + progress > 3 and self.norm > max(3 * peak_norm, dilution * self.mean_norm / 2):
                 limit = 60 * self.row_share[name] + 0.1
                 novelty = np.maximum(novelty, 1 - limit / np.maximum(share, limit))

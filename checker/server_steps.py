@@ -141,8 +141,12 @@ class ServerOptimizer:
                 directions[name] = compute_direction(
                     lookahead, shape, roots, 2 * self.is_adaptive, gains[name]
                 )
+        start, restart_decay = self.progress, 0
         if self.is_adaptive and self.revision > 1:
             self.restart_progress(changes, count, fraction, staleness)
+        if self.convergence and self.progress < 16 < start:
+            weight_count = sum(change.ndim >= 2 and change.size > 0 for change in changes.values())
+            restart_decay = 0.14 * min(1, start / 16 - 1) / max(1, weight_count / 4)
         divisor = self.update_progress(fraction, cosines, staleness)
         damping = 1
         if self.convergence and not self.decay_versions:
@@ -157,10 +161,10 @@ class ServerOptimizer:
                     directions[name] -= (1 - 1 / divisor) * parent[name].astype(np.float64)
         if self.convergence:
             self.convergence.finish_version(step_size / self.learning_rate)
-        return {
-            name: step_size * self.mask_tensor(direction, changes[name])
-            for name, direction in directions.items()
-        }
+        steps = {name: step_size * direction for name, direction in directions.items()}
+        for name in steps.keys() - self.upstream_names if restart_decay else ():
+            steps[name] -= restart_decay * parent[name].astype(np.float64)
+        return {name: self.mask_tensor(step, changes[name]) for name, step in steps.items()}
 
     def mask_tensor(self, tensor, change):
         return np.where(change == 0, 0, tensor) if self.revision > 1 else tensor

@@ -341,6 +341,7 @@ def test_server_step_is_recomputed_through_convergence_and_a_migration(
     state, max_novelty = strategy.create_state(parent), 0
     row_scales = np.array([1, 1, 1, 1, 1e-3, 0])
     rounds = [(0.8**index * row_scales, 20) for index in range(60)]
+    rounds += rounds[-1:] * 200  # The restart then shrinks the model.
     rounds += [(0, 20), (1e-5 * row_scales, 3), (1e-4 * row_scales, 33)]
     rounds += [(9, 20), (9, 11), (row_scales, 5), (1, 20)]
     for version, (scales, count) in enumerate(rounds, 1):

@@ -7,6 +7,7 @@ import pytest
 
 from orbitsplit import run_job
 from orbitsplit.learning.layout import format_tensors, parse_tensors
+from orbitsplit.learning.merge.step_gains import ParameterRoles
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
 from orbitsplit.scenario.sections.learning import Strategy
 from orbitsplit.verify.earlier_steps import build_earlier_strategy, estimate_convergence_state
@@ -24,14 +25,14 @@ class Server:
         self.state = self.strategy.create_state({"weight": np.zeros(SHAPE)})
         self.generator = np.random.default_rng(0)
 
-    def commit_versions(self, scales, count=100):
+    def commit_versions(self, scales, count=100, staleness=0):
         """Return the root mean square of each row's last step, in multiples of the learning rate."""
         for scale in scales:
             parameters, self.state = self.strategy.update_parameters(
                 {"weight": np.zeros(SHAPE)},
                 {"weight": scale * self.generator.normal(size=SHAPE)},
                 parse_tensors(format_tensors(self.state)),
-                RoundSummary(1, count, count, 100),
+                RoundSummary(1, count, count, 100, staleness),
             )
         return np.sqrt(np.mean(parameters["weight"] ** 2, axis=1))
 
@@ -64,6 +65,43 @@ def test_only_the_row_of_a_new_class_takes_large_steps(idle_version_count):
     assert 0.1 < sizes[:-1].min() < sizes[:-1].max() < 0.3
     assert server.commit_versions([WITHOUT_LAST_CLASS])[-1] < 0.05  # Its region is absent again.
     assert server.commit_versions([1] * 30).max() < 0.2
+
+
+def test_large_steps_of_a_new_class_end_sooner_with_stale_changes():
+    def measure_decay(staleness):
+        server = Server()
+        server.fit_training_set(WITHOUT_LAST_CLASS)
+        first, last = (server.commit_versions([1] * n, staleness=staleness)[-1] for n in (2, 3))
+        return last / first
+
+    assert measure_decay(0) == pytest.approx(0.8**3, rel=0.2)
+    assert measure_decay(0.5) == pytest.approx(0.6**3, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    ("progress", "has_new_class", "upstream_names", "expected"),
+    [
+        (40, True, (), 0.14),
+        (24, True, (), 0.07),
+        (12, True, (), 0),
+        (40, False, (), 0),
+        (40, True, ("weight",), 0),
+    ],
+)
+def test_restart_for_a_new_class_shrinks_a_long_fitted_model(
+    progress, has_new_class, upstream_names, expected
+):
+    server = Server(build_strategy(Strategy(), ParameterRoles(upstream_names)))
+    server.fit_training_set(WITHOUT_LAST_CLASS if has_new_class else 1)
+    server.state["progress"] = np.array(float(progress))
+    parameters, state = server.strategy.update_parameters(
+        {"weight": np.full(SHAPE, 100.0)},
+        {"weight": 10 * server.generator.normal(size=SHAPE)},
+        server.state,
+        RoundSummary(1, 100, 100, 100),
+    )
+    assert state["progress"] < progress
+    assert 1 - parameters["weight"].mean() / 100 == pytest.approx(expected, abs=0.01)
 
 
 def test_row_of_an_absent_class_is_not_amplified():

@@ -11,6 +11,7 @@ import numpy as np
 from orbitsplit.learning.layout import THREAD_VALUE_COUNT, Array, Tensors
 from orbitsplit.learning.merge.convergence import (
     ConvergenceControl,
+    compute_restart_decay,
     compute_row_shares,
     create_convergence_state,
 )
@@ -250,9 +251,10 @@ class AdaptiveMuon:
         control = ConvergenceControl(state, norm, row_shares, min(count, summary.relay_count))
         if self.decay_versions is not None:
             divisor, progress = 1 + progress / self.decay_versions, progress + participation
-            damping = 1.0
+            damping, restart_decay = 1.0, 0.0
         else:
             progress = control.detect_new_data(progress, participation, summary.mean_staleness)
+            restart_decay = compute_restart_decay(float(state["progress"]), progress, len(shapes))
             if cosines:
                 cosines = {name: cosines[name] for name in mean_change if name in cosines}
                 progress = _advance_schedules(
@@ -275,8 +277,11 @@ class AdaptiveMuon:
                     )
                     direction *= row_gains.reshape(-1, *[1] * (direction.ndim - 1))
                 direction -= weight_decay * parameters[name]
+            direction *= step_size
+            if restart_decay and name not in self.roles.upstream_names:
+                direction -= restart_decay * parameters[name]
             direction *= masks[name]
-            parameters[name] += step_size * direction
+            parameters[name] += direction
 
         _map_tensors(apply_step, directions)
         control.record_step(step_size / self.learning_rate)

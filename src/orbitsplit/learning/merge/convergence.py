@@ -26,8 +26,11 @@ ROW_SHARE_RATE = 0.3  # of the moving average, for each full step
 NEW_ROW_SHARE_RATIO = 60.0
 MIN_NEW_ROW_SHARE = 0.1
 NOVELTY_DECAY_RATE = 0.2
+MAX_NOVELTY_DECAY_RATE = 0.5
 NEW_ROW_STEP_RANGE = (1.6, 6.0)  # in full steps
 NEW_ROW_UNIT_FAN_IN = 2048
+MAX_RESTART_DECAY = 0.14  # of each tensor
+FULL_RESTART_DECAY_WEIGHT_COUNT = 4
 
 _SCALAR_NAMES = ("last_norm", "peak_norm", "fleet_count", "path_length", "mean_log_norm")
 
@@ -70,9 +73,11 @@ class ConvergenceControl:
         has_risen = 1 + progress > CONVERGED_DIVISOR and norm > min_norm
         # A relay whose local steps diverge also raises the norm, so that alone restarts little.
         min_progress = MIN_RESTART_PROGRESS
+        # Stale changes still ask for a new class after it has been learned.
+        decay_rate = min(MAX_NOVELTY_DECAY_RATE, NOVELTY_DECAY_RATE * (1 + 2 * staleness))
         for name, shares in self._row_shares.items():
             novelty = state[f"row_novelty.{name}"].astype(np.float64)
-            novelty *= 1 - participation * NOVELTY_DECAY_RATE
+            novelty *= 1 - participation * decay_rate
             if has_risen:
                 mean_shares = state[f"row_share.{name}"].astype(np.float64)
                 thresholds = NEW_ROW_SHARE_RATIO * mean_shares + MIN_NEW_ROW_SHARE
@@ -116,6 +121,19 @@ class ConvergenceControl:
             mean_shares = state[f"row_share.{name}"].astype(np.float64)
             mean_shares += ROW_SHARE_RATE * length * (shares - mean_shares)
             state[f"row_share.{name}"] = mean_shares.astype(np.float32)
+
+
+def compute_restart_decay(progress: float, restarted_progress: float, weight_count: int) -> float:
+    """Return the fraction by which a restart for new classes shrinks each tensor.
+
+    A fitted model's logits keep growing with `progress`, and a new class must overtake them. They are
+    a product of the weights, so a deeper model shrinks each one less.
+    """
+    if restarted_progress >= MIN_RESTART_PROGRESS:
+        return 0.0
+    growth = min(1.0, max(0.0, progress / MIN_RESTART_PROGRESS - 1))
+    depth = max(1.0, weight_count / FULL_RESTART_DECAY_WEIGHT_COUNT)
+    return MAX_RESTART_DECAY * growth / depth
 
 
 def compute_row_shares(squares: Array, total: float) -> Array:
