@@ -19,3 +19,4 @@ Two smaller faults were of the same kind. InstanceNorm and users' own layers hav
 ## Test
 
 `tests/learning/test_running_statistics.py`. With the fix disabled, its recurrent model has 0.586 against 0.675 with recomputed statistics; with it, 0.708 against 0.723.
+Its model with average pooling had 0.251 against 0.347 until the aggregator corrected the statistics for its step, and now has 0.328 (seed 101).
