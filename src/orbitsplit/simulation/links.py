@@ -78,7 +78,7 @@ class Links:
         self._uploads: dict[int, tuple[int, UploadPart]] = {}
         self._outage_start_us = NEVER_US  # of the first message that the relay's outage has lost
         # The last request of each satellite and type that awaits the outage's end, and its expiry.
-        self._repeated_sends: dict[tuple[int, type], tuple[int, Send]] = {}
+        self._repeated_sends: dict[tuple[int, str], tuple[int, Send]] = {}
 
     def get_wake_us(self) -> int:
         return NEVER_US
@@ -160,10 +160,9 @@ class Links:
         contact = world.plan.get_pass(self._node, satellite, now_us, measure_message(message))
         if is_recent or contact is None or isinstance(message, UploadPart):
             return False
-        self._repeated_sends.pop(
-            (satellite, type(message)), None
-        )  # The order is that of the sends.
-        self._repeated_sends[satellite, type(message)] = (contact.end_us, send)
+        key = (satellite, type(message).__name__)
+        self._repeated_sends.pop(key, None)  # The order is that of the sends.
+        self._repeated_sends[key] = (contact.end_us, send)
         return True
 
     def _record_upload(self, now_us: int, satellite: int, part: UploadPart) -> None:
