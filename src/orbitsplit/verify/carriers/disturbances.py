@@ -157,7 +157,8 @@ class Disturbances:
             return []
         rows = self._rows
         rows = select_rows(rows, (rows["start_us"] <= planned_us) & (issued_us < rows["end_us"]))
-        return [Disturbance(attempt.arrival_us, cause) for cause in set(rows["cause"].tolist())]
+        times_us = np.maximum(rows["start_us"], attempt.arrival_us)
+        return list(map(Disturbance, times_us.tolist(), rows["cause"].tolist()))
 
     def _iterate_returned_stations(self, attempt: Attempt) -> Iterator[Disturbance]:
         """Yield the ended faults of stations that U needs, if no status could show the relay that end."""
