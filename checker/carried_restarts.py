@@ -156,7 +156,7 @@ class Restarts:
             for items in self.disturbed.values():
                 for _, a, b, cause in items:
                     if a <= planned_s and bound.issued_s < b:
-                        yield cause, bound.arrival_s
+                        yield cause, max(a, bound.arrival_s)
 
     def list_holders(self, relay, ready_s, bound, is_header):
         """Return each node that may have held the payload, and from when until when."""

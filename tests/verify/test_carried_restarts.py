@@ -77,3 +77,8 @@ def test_lost_payloads_start_the_cycle_again(tmp_path, monkeypatch, end_in_windo
 def test_cold_start_starts_the_cycle_again():
     """No relay may adopt a version until it has a status from after the resume at 455.5 s."""
     Trial(3399000078).run(compares_checkers=True)
+
+
+def test_no_status_shows_a_fault_before_it_happens():
+    """Relay 0 is down from 31,552 s to 35,152 s, long after its payload could have arrived."""
+    Trial(3010000015).run(compares_checkers=True)
