@@ -68,10 +68,34 @@ In the other only `verify` found an eligible interval, which was not traced; it 
 
 - Work that is refused by its header counts every satellite that its relay saw as a holder, so a crash of any of them starts its bound again.
   Stale work did too, which hid a planted delay of a refusal. A status implies that refusal, so it now counts only after a restart of its relay.
-- With buffers of 1 MB or slow station links, 200 relays' median wait uses 5 to 7% of its bound, and four attempts outlast a job of 11 hours.
-  F2 was `kept` for a relay in no version then, and for one without any route. It is now `partial`.
+- With buffers of 1 MB or slow station links, 200 relays' median wait uses 5 to 7% of its bound. A relay that was included once can then be stale
+  many times within F2's bound.
 - U and D lead to the real aggregator, so a satellite aggregator in a poor position lengthens them.
-- Rules 1, 2 and 4 drop a relay's cycle or fetch if any disturbance strikes it, however brief. The promises only start U and D again.
+- `verify` rounds each hop up to W/64. That skipped a route which `checker/` found in seeds 3010000041 and 3510000107; with W/1024 both agree.
+
+## A review against the promises
+
+| The checkers | Now | Accepts |
+|---|---|---|
+| Rules 1, 2 and 4 dropped a cycle or a fetch that any fault touched, until the relay's wait ended. | It starts again with the status of W/2 after the fault, or after U. Only a fault before its end counts. | Less |
+| Rule 1 needed the relay's contact in the first W, as rule 2 does. | Any relay's cycle counts. | Less |
+| F2 allowed four attempts from any inclusion. | Two, and the next commit. A refusal, a slow training or a disturbance earns each of the others. | Less |
+| F2 was `partial` for a relay in no version. | [Violated](bugs/relays-left-out.md), unless the job is short | Less |
+| `checker/` added W/64 to each hop, and so passed seed 3649500008, which was 5 s late. | It has no grid. | Less |
+| `checker/` counted a frozen part on any node. | Only on the core | Less |
+| A cold start restarted rule 5, but no cycle (seed 3399000078). | Both | More |
+| A status could show a fault before it happened (seed 3010000015). | It is issued W/2 after the fault. | More |
+| A relay had a cycle on a version on which it was refused as not valid, and was owed a later version that nobody could cause. | Neither | More |
+
+A fault could also restart a cycle if it struck at any time in the 3W. That would have kept the old excuse: a fault in the last W/2 moves every cycle out of the interval.
+
+| Longest wait for inclusion, as a share of its bound | Four attempts | Two |
+|---|---|---|
+| 10 relays on rings without stations, 20 versions | 38% | 70% |
+| 50 relays, no crosslinks, two stations, one day | 27% | 62% |
+
+Rule 5 promises an acknowledgement, not a commit, so the two attempts end with the next commit. Giving that commit to four attempts too made the bound
+later than before in seed 3149000014, which an expected failure showed.
 
 ## Real faults, with a third checker
 

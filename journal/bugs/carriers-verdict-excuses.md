@@ -17,3 +17,4 @@ The link model logs the failed contacts that nodes try, and the carriers' losses
 ## Test
 
 `tests/verify/test_carriers.py`: a planted stall under each of twelve conditions, with its control.
+`tests/verify/test_carried_restarts.py` does the same for rules 1, 2 and 4, which dropped any cycle that a fault touched.
