@@ -1,9 +1,11 @@
 """A run of many windows has one verdict: in one process, in several, and if a follower began it."""
 
+import gc
 import io
 import json
 import os
 import shutil
+from collections import Counter
 from pathlib import Path
 from unittest import mock
 
@@ -265,3 +267,33 @@ def test_measures_do_not_depend_on_the_readers(directory, monkeypatch, request):
     monkeypatch.setattr(history_totals, "MAX_HELD_ROW_COUNT", 100)
     request.getfixturevalue("use_readers")
     assert compute_measures(load_run(directory), verdict) == expected
+
+
+def test_index_keeps_no_object_for_each_adoption_disk_change_or_handoff(directory):
+    def count_rows():
+        """Most rows are not tracked by the garbage collector, so this follows the references."""
+        counts, seen, pending = Counter(), set(), [index]
+        while pending:
+            if id(item := pending.pop()) not in seen and not callable(item):
+                seen.add(id(item))
+                counts[type(item)] += 1
+                pending += gc.get_referents(item)
+        return counts
+
+    index = run_index.RunIndex(load_run(directory))
+    counts, relay_count = count_rows(), index.node_table.relay_count
+    assert index.latest_version <= counts[events.RelayAdopted] + 1
+    assert counts[events.RelayAdopted] <= len(index.manifests) + 2 * relay_count
+    assert counts[events.DiskChanged] == counts[events.Transmission] == 0
+    assert len(index.list_disk_rows()) > index.latest_version
+    assert index.get_rows(events.Transmission)
+
+
+@pytest.mark.parametrize(
+    ("version_count", "expected_count"), [(1260, 12), (12_600, 9), (25_000, 3), (200_000, 12)]
+)
+def test_larger_index_leaves_memory_for_fewer_readers(monkeypatch, version_count, expected_count):
+    monkeypatch.setattr(readers, "read_memory_allowance", lambda: mock.Mock(amount=2**40))
+    run = mock.Mock(list_manifest_paths=lambda: range(version_count))
+    run.node_table.relay_count = 200
+    assert readers.count_readers(run, 32) == expected_count

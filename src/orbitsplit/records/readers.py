@@ -11,7 +11,11 @@ from orbitsplit.process_pool import map_in_pool
 from orbitsplit.records.run import Run
 from orbitsplit.system_limits import count_core_share, count_workers, read_memory_allowance
 
-MAX_READER_COUNT = 12  # With these, the check of a job of 200 relays stays below 1 GiB.
+MAX_READER_COUNT = 12
+# With fewer readers for a larger index, a check of 200 relays stays below 1 GiB for about 20 weeks.
+_READER_BUDGET_BYTE_COUNT = 900 * 2**20  # for the index and the readers
+_TYPICAL_READER_BYTE_COUNT = 60 * 2**20
+_INDEX_BYTES_PER_ROUND = 140  # with the pages that the readers copy
 MIN_PARALLEL_ROUND_COUNT = 4000  # of all relays; one process takes about a second for them
 _RELAYS_PER_MERGE = 50  # The check of a version's bytes costs as much as that of their rounds.
 _READER_BYTE_COUNT = 100 * 2**20
@@ -26,11 +30,16 @@ Result = TypeVar("Result")
 def count_readers(run: Run, process_limit: int | None = None) -> int:
     """Return how many processes should read the logs of `run`. Forks do not pay for a small one."""
     relay_count = max(run.node_table.relay_count, _RELAYS_PER_MERGE)
-    if len(run.list_manifest_paths()) * relay_count < MIN_PARALLEL_ROUND_COUNT:
+    round_count = len(run.list_manifest_paths()) * relay_count
+    if round_count < MIN_PARALLEL_ROUND_COUNT:
         return 1
+    index_byte_count = round_count * _INDEX_BYTES_PER_ROUND
+    # If the index alone nearly fills the budget, one reader would be slow for no gain.
+    spare_byte_count = max(_READER_BUDGET_BYTE_COUNT - index_byte_count, index_byte_count // 4)
+    max_count = min(spare_byte_count // _TYPICAL_READER_BYTE_COUNT, MAX_READER_COUNT)
     byte_count = _READER_BYTE_COUNT + relay_count * _BYTES_PER_RELAY
     memory_limit = max(read_memory_allowance().amount // 2 // byte_count, 1)
-    return min(process_limit or count_workers(), MAX_READER_COUNT, memory_limit)
+    return min(process_limit or count_workers(), max_count, memory_limit)
 
 
 @contextlib.contextmanager

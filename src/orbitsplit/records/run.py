@@ -8,7 +8,7 @@ import json
 import numbers
 import os
 import tomllib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import cache, cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -159,27 +159,37 @@ class Run:
     @property
     def final_version(self) -> int | None:
         """The version that the job's results describe; while it trains, the last one evaluated."""
-        metrics = self.training_metrics
-        return metrics[-1]["version"] if metrics else None
+        rows = self.iterate_metrics(("version", "is_drain"))
+        versions = [row["version"] for row in rows if not row["is_drain"]]
+        return versions[-1] if versions else None
 
     @property
     def metrics(self) -> list[dict[str, Any]]:
         """The complete rows of `metrics.csv`. Numbers are converted, and blank cells are None."""
+        return list(self.iterate_metrics())
+
+    def iterate_metrics(self, columns: Collection[str] | None = None) -> Iterator[dict[str, Any]]:
+        """Yield the rows of `metrics`, with at least those of `columns` that the file has."""
+        try:
+            stream = io.TextIOWrapper(io.BytesIO(self._read_metric_lines()), "utf-8")
+            for cells in csv.DictReader(stream):
+                is_whole = columns is None or "is_drain" not in cells
+                keys = cells if is_whole else filter(cells.__contains__, columns or ())
+                row = {key: parse_cell(cells[key]) for key in keys}
+                if "is_drain" not in cells:  # format 1
+                    target_version = (self.summary or {}).get("target_version")
+                    is_drain = is_drain_version(row, self.settings["stop"], target_version)
+                    row["is_drain"] = int(is_drain)
+                yield row
+        except (OSError, ValueError, csv.Error) as error:
+            raise InputError(f"{self.path / METRICS_FILE}: {error}") from error
+
+    def _read_metric_lines(self) -> bytes:
         path = self.path / METRICS_FILE
         if not path.is_file():  # A link to a device could be read without end.
-            return []
-        try:
-            text = path.read_text(encoding="utf-8").partition("\0")[0]  # zeroed by a power loss
-            complete_lines = text.rpartition("\n")[0]
-            rows = list(csv.DictReader(io.StringIO(complete_lines)))
-        except (OSError, ValueError, csv.Error) as error:
-            raise InputError(f"{path}: {error}") from error
-        rows = [{key: parse_cell(cell) for key, cell in row.items()} for row in rows]
-        if rows and "is_drain" not in rows[0]:  # format 1
-            stop, target_version = self.settings["stop"], (self.summary or {}).get("target_version")
-            for row in rows:
-                row["is_drain"] = int(is_drain_version(row, stop, target_version))
-        return rows
+            return b""
+        data = path.read_bytes().partition(b"\0")[0]  # zeroed by a power loss
+        return data.rpartition(b"\n")[0]
 
     @cached_property
     def manifests(self) -> list[dict[str, Any]]:

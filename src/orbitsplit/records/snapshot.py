@@ -19,9 +19,12 @@ class RunSnapshot(Run):
     def __init__(self, path: Path) -> None:
         super().__init__(path)
         self._values: dict[str, Any] = {}
-        for name in ("summary", "status", "metrics"):  # Each is written after what follows it here.
+        for name in ("summary", "status"):  # Each is written after what follows it here.
             with contextlib.suppress(InputError):  # Its first use raises this again.
                 self._get_value(name)
+        self._metric_lines: bytes | None = None  # Parsed, they take ten times the memory.
+        with contextlib.suppress(OSError):  # Likewise.
+            self._read_metric_lines()
         self._manifest_paths = super().list_manifest_paths()
 
     @property
@@ -34,12 +37,13 @@ class RunSnapshot(Run):
         status: dict[str, Any] | None = self._get_value("status")
         return status
 
-    @property
-    def metrics(self) -> list[dict[str, Any]]:
-        return [dict(row) for row in self._get_value("metrics")]
-
     def list_manifest_paths(self) -> list[Path]:
         return list(self._manifest_paths)
+
+    def _read_metric_lines(self) -> bytes:
+        if self._metric_lines is None:
+            self._metric_lines = super()._read_metric_lines()
+        return self._metric_lines
 
     def _get_value(self, name: str) -> Any:
         if name not in self._values:

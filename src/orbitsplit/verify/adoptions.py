@@ -21,7 +21,7 @@ class AdoptionLog:
         self.check = Check("P1", "")
         self.row_count = 0
         self.unstored_rows: list[Adoption] = []  # whose versions have no manifest
-        self.first_relay_rows: dict[int, RelayAdopted] = {}  # the earliest, by version
+        self._first_relay_rows: dict[int, RelayAdopted] = {}  # the earliest, by version
         self._first_rows: dict[_Client, Adoption] = {}
         self._last_rows: dict[_Client, Adoption] = {}
 
@@ -39,15 +39,20 @@ class AdoptionLog:
             tier = "relay" if isinstance(rows[0], RelayAdopted) else "sensor"
             clients = [(tier, index) for index in map(attrgetter(tier), rows)]
         self._check_order(zip(clients, rows, strict=True))
-        self._record_first_rows(row for row in rows if type(row) is RelayAdopted)
+        relay_rows = (row for row in rows if type(row) is RelayAdopted)
+        _record_first_rows(self._first_relay_rows, relay_rows)
 
     def add_log(self, later: "AdoptionLog") -> None:
         self.check.add_findings(later.check)
         self.row_count += later.row_count
         self.unstored_rows += later.unstored_rows
-        self._record_first_rows(later.first_relay_rows.values())
         self._check_order(later._first_rows.items())
         self._last_rows |= later._last_rows
+
+    def move_first_relay_rows(self, first_rows: dict[int, RelayAdopted]) -> None:
+        """Merge them into those of all logs. Otherwise each relay's log keeps one for each version."""
+        _record_first_rows(first_rows, self._first_relay_rows.values())
+        self._first_relay_rows = {}
 
     def _check_versions(
         self, rows: list[Adoption], manifests: Mapping[int, ManifestHeader]
@@ -86,10 +91,11 @@ class AdoptionLog:
                 )
             last_rows[client] = row
 
-    def _record_first_rows(self, rows: Iterable[RelayAdopted]) -> None:
-        for row in rows:
-            if row.time_us <= self.first_relay_rows.get(row.version, row).time_us:
-                self.first_relay_rows[row.version] = row
+
+def _record_first_rows(first_rows: dict[int, RelayAdopted], rows: Iterable[RelayAdopted]) -> None:
+    for row in rows:
+        if row.time_us <= first_rows.get(row.version, row).time_us:
+            first_rows[row.version] = row
 
 
 def format_client(row: Adoption) -> str:

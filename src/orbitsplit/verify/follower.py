@@ -63,6 +63,7 @@ class _Progress:
         self.settings: object = None
         self.headers: dict[Path, ManifestHeader | str] = {}
         self.scans: dict[str, LogScan] = {}
+        self.first_relay_rows: dict[int, events.RelayAdopted] = {}  # of the scanned bytes
         self.checksums: dict[str, int] = {}  # by log, the CRC-32 of the scanned bytes
         self.fault_rows: tuple[list[Any], list[int]] = ([], [])  # the faults and the cold starts
         self.windows: dict[int, _JudgedWindow] = {}
@@ -168,6 +169,10 @@ class _LiveRecords(RunRecords):
             headers[path] = read_header(path)
         return iter(headers.values())
 
+    def _scan_logs(self) -> dict[str, LogScan]:
+        self.first_relay_rows = self._progress.first_relay_rows
+        return super()._scan_logs()
+
     def _scan_log(self, name: str, read_log: LogReader, context: ScanContext) -> LogScan:
         progress, path, until_us = self._progress, self.run.path / name, self._get_until_us()
         scan = progress.scans.setdefault(name, LogScan(name))
@@ -215,6 +220,7 @@ class _EndedRecords(RunRecords):
     def _scan_logs(self) -> dict[str, LogScan]:
         if not self._is_progress_valid():
             self._progress = _Progress()
+        self.first_relay_rows = self._progress.first_relay_rows
         return super()._scan_logs()
 
     def _scan_log(self, name: str, read_log: LogReader, context: ScanContext) -> LogScan:

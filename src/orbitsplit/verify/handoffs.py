@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, to_seconds
 from orbitsplit.verify.contact_table import ContactTable
-from orbitsplit.verify.intervals import merge_intervals, unite_intervals
+from orbitsplit.verify.intervals import Interval, merge_intervals, unite_intervals
 from orbitsplit.verify.late_handoffs import (
     find_exemption,
     has_fault_intervened,
@@ -156,9 +156,9 @@ def _check_offers(records: RunRecords, check: Check) -> int:
 
 def _check_transmissions(records: RunRecords, check: Check) -> None:
     """Require that a handoff transmission reached each successor between offer and term."""
-    transmissions = defaultdict(list)  # by destination
-    for row in records.get_rows(events.Transmission):
-        transmissions[row.destination_node].append(row)
+    transmissions: defaultdict[int, list[Interval]] = defaultdict(list)  # by destination
+    for row in records.iterate_rows(events.Transmission):
+        transmissions[row.destination_node].append((row.time_us, row.end_us))
     offers = defaultdict(list)
     for offer in records.get_rows(events.HandoffStarted):
         offers[offer.successor].append(offer)
@@ -186,8 +186,8 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
             if (offer.satellite, offer.pass_end_us) == (last.satellite, last.pass_end_us)
         )
         if not any(
-            offer_us <= row.time_us and row.end_us <= term.time_us
-            for row in transmissions[term.satellite]
+            offer_us <= start_us and end_us <= term.time_us
+            for start_us, end_us in transmissions[term.satellite]
         ):
             check.add_finding(
                 f"{subject}, but no handoff transmission had reached it "

@@ -9,7 +9,7 @@ only a reboot leaves a gap in the history. The other logs are written after thei
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
 
 from orbitsplit.records import events
@@ -27,7 +27,7 @@ class Interruptions:
         self,
         interruptions: Sequence[LogsInterrupted],
         read_history: Callable[[], Iterable[Row]],
-        event_rows: Mapping[type, list[Row]],
+        read_rows: Callable[[type[Row]], Iterable[Row]],
     ) -> None:
         """The history is read only if a finding could lie in a client's gap."""
         self.periods: list[Interval] = sorted(
@@ -42,7 +42,7 @@ class Interruptions:
         self.has_rebooted = any(row.has_rebooted for row in interruptions)
         self._read_history = read_history
         self._event_times_us = self._find_last_times_us(
-            row for row_type in _EVENT_TYPES for row in event_rows.get(row_type, ())
+            row for row_type in _EVENT_TYPES for row in read_rows(row_type)
         )
 
     def has_gap(self, start_us: int, end_us: int) -> bool:

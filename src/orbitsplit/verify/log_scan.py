@@ -1,14 +1,16 @@
 """The first pass over a log: where each window's rows are, and the few rows that stay in memory."""
 
 import itertools
+from array import array
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from orbitsplit.records import events
-from orbitsplit.records.log import FrameBatch
+from orbitsplit.records.log import FrameBatch, decode_rows, encode_frame
 from orbitsplit.records.row_tables import RowGroups, RowTable
 from orbitsplit.verify.adoptions import ADOPTION_TYPES, AdoptionLog
 from orbitsplit.verify.links import HANDOFF_KINDS, IntArray
@@ -16,6 +18,7 @@ from orbitsplit.verify.manifests import ManifestHeader
 from orbitsplit.verify.window_plan import WindowPlan, read_column
 
 _MAX_SKIPPED_BYTE_COUNT = 2048  # of other windows' frames within one range
+_JOINABLE_RANGE_COUNT = 8  # A new range is compared with this many of the latest.
 # Only a window has these, and the rows with a base version.
 _WINDOWED_TYPES = (
     events.RelayAdopted,
@@ -24,6 +27,7 @@ _WINDOWED_TYPES = (
     events.Transmission,
 )
 _UNREAD_TYPES = (events.BatteriesReported, events.SensorAvailability)
+_STORED_TYPES: dict[type[events.Row], type[events.Row]] = {events.DiskListed: events.DiskChanged}
 
 
 class ScanContext(NamedTuple):
@@ -36,9 +40,10 @@ class LogScan:
     def __init__(self, name: str) -> None:
         self.name = name
         self.end = 0  # the offset up to which the log has been read
-        # By window, the byte ranges that hold its rows. They can hold other rows too.
-        self.ranges: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
-        self.rows: list[events.Row] = []  # of the rare types, in the order written
+        # Triples of a window and a byte range that holds its rows. It can hold other rows too.
+        self.ranges = array("q")
+        # The rare rows by type, encoded: their objects take six times the memory.
+        self._frames: defaultdict[type, bytearray] = defaultdict(bytearray)
         self.moves = RowTable(events.SensorMoved)
         self.adoptions = AdoptionLog()
         self.last_transmission_us = 0  # its start
@@ -69,11 +74,20 @@ class LogScan:
                 last_us = int(read_column(group, "time_us").max())
                 self.last_transmission_us = max(self.last_transmission_us, last_us)
                 kept_indices += indices[[row.kind in HANDOFF_KINDS for row in group]].tolist()
-        self.rows += map(rows.__getitem__, sorted(kept_indices))
+        kept_rows = defaultdict(list)
+        for row in map(rows.__getitem__, sorted(kept_indices)):
+            kept_rows[_STORED_TYPES.get(type(row), type(row))].append(row)
+        for row_type, group in kept_rows.items():
+            self._frames[row_type] += encode_frame(group)
         offsets = np.array([self.end, *batch.ends])
         if located:
             self._add_ranges(np.hstack(located), offsets)
         self.end = int(offsets[-1])
+
+    def iterate_rows(self, row_type: type[events.Row]) -> Iterator[Any]:
+        """Yield those of a rare type in the order written. `DiskChanged` includes `DiskListed`."""
+        data = self._frames.get(row_type)
+        return decode_rows(Path(self.name), bytes(data)) if data else iter(())
 
     def _select_disk_changes(
         self, indices: IntArray, rows: list[events.DiskChanged], context: ScanContext
@@ -110,7 +124,30 @@ class LogScan:
         is_first[1:] = (np.diff(windows) != 0) | (starts[1:] - ends[:-1] > _MAX_SKIPPED_BYTE_COUNT)
         columns = (windows[is_first], starts[is_first], ends[np.roll(is_first, -1)])
         for window, start, end in zip(*(column.tolist() for column in columns), strict=True):
-            ranges = self.ranges[window]
-            if ranges and start - ranges[-1][1] <= _MAX_SKIPPED_BYTE_COUNT:
-                start = ranges.pop()[0]
-            ranges.append((start, end))
+            latest = range(len(self.ranges) - 3, -1, -3)[:_JOINABLE_RANGE_COUNT]
+            index = next((index for index in latest if self.ranges[index] == window), None)
+            if index is not None and start - self.ranges[index + 2] <= _MAX_SKIPPED_BYTE_COUNT:
+                self.ranges[index + 2] = end
+            else:
+                self.ranges.extend((window, start, end))
+
+
+class RangeTable:
+    """The byte ranges of several logs, by window."""
+
+    def __init__(self, scans: list[LogScan]) -> None:
+        self._names = [scan.name for scan in scans]
+        triples = np.frombuffer(b"".join(scan.ranges for scan in scans), np.int64).reshape(-1, 3)
+        logs = np.repeat(np.arange(len(scans)), [len(scan.ranges) // 3 for scan in scans])
+        order = np.argsort(triples[:, 0], kind="stable")
+        self._windows = triples[order, 0]
+        self._ranges = np.column_stack((logs[order], triples[order, 1:]))
+
+    def list_windows(self) -> list[int]:
+        return list(np.unique(self._windows).tolist())
+
+    def list_ranges(self, window: int) -> list[tuple[str, int, int]]:
+        """Return the logs' names and ranges, log by log in the order written."""
+        first, last = (np.searchsorted(self._windows, window, side) for side in ("left", "right"))
+        rows = self._ranges[first:last].tolist()
+        return [(self._names[log], start, end) for log, start, end in rows]

@@ -133,7 +133,7 @@ class _RuleChecker:
             self._check.omissions.append(
                 "rule 4 in the drain, in which the relays of format 1 fetch no version"
             )
-        receptions = list_commit_times(records.adoptions.first_relay_rows.values())
+        receptions = list_commit_times(records.first_relay_rows.values())
         waits: list[tuple[int, int, int]] = []  # version, commit_us and end_us
         for version, commit_us in records.commit_times_us.items():
             if version == 0:

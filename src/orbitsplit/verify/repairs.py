@@ -44,14 +44,15 @@ class CopyState(NamedTuple):
 def check_repairs(records: RunRecords, check: Check, reported_versions: Collection[int]) -> None:
     """Judge each version except `reported_versions`, which already have a violation."""
     # A job of format 1 logs nothing, even of the time before a newer release resumed it.
-    if not any(isinstance(row, DiskChanged) for row in records.disk_rows[:1]):
+    disk_rows = records.list_disk_rows()
+    if not any(isinstance(row, DiskChanged) for row in disk_rows[:1]):
         check.omissions.append(
             "the copies during the run, because its disks' changes are not logged"
         )
         return
     if start_us := records.facts.contacts_start_us:
         check.omissions.append(f"the deadlines of repairs {describe_earlier_contacts(start_us)}")
-    history = _CopyHistory(records)
+    history = _CopyHistory(records, disk_rows)
     # The logs of a live job were read at different moments.
     end_us = records.end_us - (records.pass_window_us if records.state == "unfinished" else 0)
     adoptions = records.list_first_adoptions()
@@ -91,7 +92,7 @@ def check_repairs(records: RunRecords, check: Check, reported_versions: Collecti
 
 
 class _CopyHistory:
-    def __init__(self, records: RunRecords) -> None:
+    def __init__(self, records: RunRecords, disk_rows: list[DiskChanged | DiskListed]) -> None:
         self._records = records
         # By version: the time, the satellite, and "stored", "deleted" or "lost".
         self._changes: defaultdict[int, list[tuple[int, int, str]]] = defaultdict(list)
@@ -104,22 +105,21 @@ class _CopyHistory:
         self._delays: dict[tuple[int, int, frozenset[int]], _Delays] = {}
         digests = set(self._entries)
         crashes = [fault for fault in records.faults.faults if fault.kind == "crash"]
-        rows: list[FaultFired | DiskChanged | DiskListed] = [*crashes, *records.disk_rows]
+        rows: list[FaultFired | DiskChanged | DiskListed] = [*crashes, *disk_rows]
         for row in sorted(rows, key=attrgetter("time_us")):  # A crash precedes its slot's rows.
             if isinstance(row, FaultFired):
                 for satellite in records.faults.list_satellite_victims(row):
-                    self._change_disk(row.time_us, satellite, set(), "lost")
+                    self._change_disk(row.time_us, satellite, set(), self._disks[satellite], "lost")
             elif isinstance(row, DiskListed):
                 listed = digests.intersection(row.digests)
-                self._change_disk(row.time_us, row.satellite, listed, "lost")
+                lost = self._disks[row.satellite] - listed
+                self._change_disk(row.time_us, row.satellite, listed, lost, "lost")
             else:
                 stored, deleted = (
                     digests.intersection(items)
                     for items in (row.stored_digests, row.deleted_digests)
                 )
-                if stored or deleted:
-                    content = (self._disks[row.satellite] | stored) - deleted
-                    self._change_disk(row.time_us, row.satellite, content, "deleted")
+                self._change_disk(row.time_us, row.satellite, stored, deleted, "deleted")
 
     def list_shortages(self, version: int, start_us: int, end_us: int) -> Iterator[CopyState]:
         """Yield the parts of the range in which fewer than three live satellites held `version`."""
@@ -210,14 +210,18 @@ class _CopyHistory:
             rates.append((left_us, right_us, max(factors.values(), default=1.0)))
         return merge_intervals(periods), rates
 
-    def _change_disk(self, time_us: int, satellite: int, content: set[bytes], removal: str) -> None:
+    def _change_disk(
+        self, time_us: int, satellite: int, stored: set[bytes], removed: set[bytes], removal: str
+    ) -> None:
         """A copy is a version's weights and its manifest. Equal versions share only the former."""
-        previous, self._disks[satellite] = self._disks[satellite], content
-        for entry in {entry for digest in content ^ previous for entry in self._entries[digest]}:
+        content = self._disks[satellite]
+        changed = (stored - removed - content) | (removed & content)
+        content ^= changed
+        for entry in {entry for digest in changed for entry in self._entries[digest]}:
             blobs = {entry.digest, entry.manifest_digest}
             if blobs <= content:
                 self._changes[entry.number].append((time_us, satellite, "stored"))
-            elif blobs <= previous:
+            elif all((digest in content) != (digest in changed) for digest in blobs):
                 self._changes[entry.number].append((time_us, satellite, removal))
                 if removal == "lost":
                     self._loss_times_us.append(time_us)

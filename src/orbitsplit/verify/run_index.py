@@ -43,7 +43,7 @@ from orbitsplit.verify.adoptions import AdoptionLog
 from orbitsplit.verify.faults import FaultTimeline
 from orbitsplit.verify.interruptions import Interruptions
 from orbitsplit.verify.links import Transmissions, collect_transmissions
-from orbitsplit.verify.log_scan import LogScan, ScanContext
+from orbitsplit.verify.log_scan import LogScan, RangeTable, ScanContext
 from orbitsplit.verify.manifests import ManifestEntry, ManifestHeader, VersionEntry, read_header
 from orbitsplit.verify.measures import Adoption, list_commit_times
 from orbitsplit.verify.moves import Moves
@@ -127,15 +127,22 @@ class RunIndex:
         self.plan = WindowPlan(
             self.manifests, count_window_versions(self.scenario, self.node_table.relay_count)
         )
+        self.first_relay_rows: dict[int, events.RelayAdopted] = {}  # the earliest, by version
         self.scans = self._scan_logs()
-        self._rows: defaultdict[type, list[Any]] = defaultdict(list)
-        self._collect_rows()
+        self._range_tables = {
+            pattern: RangeTable(self._list_scans(pattern))
+            for pattern in (HISTORY_LOG_PATTERN, LINK_LOG_PATTERN)
+        }
+        self._rows: dict[type, list[Any]] = {}  # of the types that `get_rows` has returned
+        self._event_rows: defaultdict[type, list[Any]] = defaultdict(list)
+        for row in sorted(run.read_events(), key=attrgetter("time_us")):
+            self._event_rows[type(row)].append(row)
 
         self.interruptions = Interruptions(
             self.get_rows(events.LogsInterrupted)
             + ([watermark.create_interruption(NEVER_US)] if watermark else []),
             self._iterate_client_rows,
-            self._rows,
+            self.iterate_rows,
         )
         self.faults = FaultTimeline(
             self.get_rows(events.FaultFired), self.get_rows(events.ColdStarted), self.node_table
@@ -160,8 +167,21 @@ class RunIndex:
         Only a `Window` has the rows with a base version, and the relays' and sensors' adoptions.
         Of the transmissions, these are the handoffs'.
         """
+        if row_type not in self._rows:
+            self._rows[row_type] = list(self.iterate_rows(row_type))
+        return self._rows[row_type]
+
+    def iterate_rows(self, row_type: type[RowType]) -> Iterator[RowType]:
+        """Like `get_rows`, without keeping their objects."""
         assert "base_version" not in row_type.__struct_fields__, row_type
-        return self._rows.get(row_type, [])
+        for scan in self.scans.values():
+            yield from scan.iterate_rows(row_type)
+        yield from self._event_rows.get(row_type, ())
+
+    def list_disk_rows(self) -> list[events.DiskChanged | events.DiskListed]:
+        """Return them in time order. The order across their types matters."""
+        logs = (scan.iterate_rows(events.DiskChanged) for scan in self.scans.values())
+        return sorted(itertools.chain.from_iterable(logs), key=attrgetter("time_us"))
 
     def map_items(
         self, function: Callable[[Item], Result], items: Sequence[Item]
@@ -171,15 +191,11 @@ class RunIndex:
 
     def list_windows(self, pattern: str) -> list[int]:
         """Return the windows that have a row in a log whose name matches `pattern`."""
-        return sorted(set().union(*(scan.ranges for scan in self._list_scans(pattern))))
+        return self._range_tables[pattern].list_windows()
 
     def list_ranges(self, pattern: str, window: int) -> list[tuple[str, int, int]]:
         """Return the name of each log that has rows of `window`, with their byte ranges."""
-        return [
-            (scan.name, *byte_range)
-            for scan in self._list_scans(pattern)
-            for byte_range in scan.ranges.get(window, ())
-        ]
+        return self._range_tables[pattern].list_ranges(window)
 
     def read_near_rows(self, pattern: str, window: int) -> Iterator[list[events.Row]]:
         """Yield batches with the window's stored rows and some others, log by log in the order written."""
@@ -216,7 +232,7 @@ class RunIndex:
 
     def list_first_adoptions(self) -> list[Adoption]:
         """Return the reader's, and the relays' first of each version. A sensor's follows its relay's."""
-        return [*self.get_rows(events.ReaderAdopted), *self.adoptions.first_relay_rows.values()]
+        return [*self.get_rows(events.ReaderAdopted), *self.first_relay_rows.values()]
 
     @cached_property
     def commit_times_us(self) -> dict[int, int]:
@@ -326,9 +342,10 @@ class RunIndex:
         for pattern in _SCAN_ORDER:
             readers = self.run.list_log_readers(pattern)
             names = sorted(readers.keys() - scans.keys())
-            scans.update(
-                zip(names, map_small_items(scan_log, names, self.process_limit), strict=True)
-            )
+            for scan in map_small_items(scan_log, names, self.process_limit):
+                scans[scan.name] = scan
+                if pattern != LINK_LOG_PATTERN:
+                    scan.adoptions.move_first_relay_rows(self.first_relay_rows)
         return dict(sorted(scans.items()))
 
     def _scan_log(self, name: str, read_log: LogReader, context: ScanContext) -> LogScan:
@@ -336,15 +353,6 @@ class RunIndex:
         for batch in read_log():
             scan.add_batch(batch, context)
         return scan
-
-    def _collect_rows(self) -> None:
-        rows = [row for scan in self.scans.values() for row in scan.rows]
-        self.disk_rows = sorted(  # The order across their types matters.
-            (row for row in rows if isinstance(row, events.DiskChanged | events.DiskListed)),
-            key=attrgetter("time_us"),
-        )
-        for row in (*rows, *sorted(self.run.read_events(), key=attrgetter("time_us"))):
-            self._rows[type(row)].append(row)
 
     def _list_scans(self, pattern: str) -> list[LogScan]:
         """`pattern` matches all logs of one directory."""

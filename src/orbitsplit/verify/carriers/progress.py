@@ -108,7 +108,7 @@ class CarriedProgress:
         versions = sorted(set(records.commit_times_us) - {0})
         commits_us = np.array([records.commit_times_us[item] for item in versions], np.float64)
         first_times_us = np.full(max(versions, default=0) + 1, float(records.end_us))
-        for row in records.adoptions.first_relay_rows.values():
+        for row in records.first_relay_rows.values():
             if row.version < len(first_times_us):
                 first_times_us[row.version] = min(first_times_us[row.version], row.time_us)
         received_us = np.minimum.accumulate(first_times_us[::-1])[::-1][versions]
