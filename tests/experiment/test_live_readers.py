@@ -12,7 +12,7 @@ from tests.experiment.interruptions import run_until_killed
 from orbitsplit import load_run, verify_run
 from orbitsplit.experiment.continuation.backup import create_backup, restore_backup
 from orbitsplit.experiment.output_directory import remove_report, remove_temporary_files
-from orbitsplit.experiment.report import charts, job_page, write_report
+from orbitsplit.experiment.report import charts, job_figures, write_report
 from orbitsplit.records import run as run_module
 from orbitsplit.records.export import write_history
 from orbitsplit.verify import checker
@@ -87,7 +87,7 @@ def withhold_last_metrics(directory):
 
 
 def test_figures_and_measures_end_at_one_version(directory, monkeypatch):
-    insert_action(monkeypatch, job_page, "compute_measures", withhold_last_metrics(directory))
+    insert_action(monkeypatch, job_figures, "compute_measures", withhold_last_metrics(directory))
     write_report(directory)
     measures = json.loads((directory / "measures.json").read_text())
     rows = list(csv.DictReader((directory / "figures/recall_by_time.csv").read_text().splitlines()))

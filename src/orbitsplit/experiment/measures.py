@@ -44,7 +44,8 @@ def compute_measures(run: Run, verdict: Mapping[str, Any] | None = None) -> dict
 
 
 def _measure_run(run: Run, verdict: Mapping[str, Any] | None) -> dict[str, Any]:
-    summary, metrics = run.summary or {}, run.metrics
+    summary = run.summary or {}
+    metrics = list(run.iterate_metrics(("version", "time_s", "macro_recall", "is_drain")))
     measures: dict[str, Any] = {
         key: summary.get(key) for key in ("target_version", "target_time_s")
     }

@@ -4,7 +4,7 @@ import csv
 import io
 import itertools
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,8 +16,11 @@ def write_table(path: Path | str, rows: Sequence[Mapping[str, Any]]) -> None:
     write_atomically(Path(path), encode_table(rows))
 
 
-def encode_table(rows: Sequence[Mapping[str, Any]]) -> bytes:
-    columns = list(dict.fromkeys(itertools.chain.from_iterable(rows)))
+def encode_table(rows: Iterable[Mapping[str, Any]], columns: Sequence[str] = ()) -> bytes:
+    """Without `columns`, the table has the union of the rows' keys."""
+    if not columns:
+        rows = list(rows)
+        columns = list(dict.fromkeys(itertools.chain.from_iterable(rows)))
     stream = io.StringIO()
     writer = csv.writer(stream)
     writer.writerow(map(format_cell, columns))

@@ -106,7 +106,7 @@ def test_long_job_has_whole_regions_and_still_true_positions(
     monkeypatch.setattr(time_map, "MAX_ELEMENT_SET_COUNT", 800)
     build_map = time_map.build_time_map
     monkeypatch.setattr(
-        "orbitsplit.experiment.report.job_page.build_time_map",
+        "orbitsplit.experiment.report.job_figures.build_time_map",
         lambda run, entries, _: build_map(run, entries, 60 * 86_400),
     )
     run = orbitsplit.load_run(copy_job(user_names["variants"][0]))

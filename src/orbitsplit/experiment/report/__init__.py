@@ -14,7 +14,7 @@ from orbitsplit.experiment.report.job_page import build_job_page
 from orbitsplit.experiment.report.page import write_page
 from orbitsplit.experiment.report.sweep_jobs import load_jobs
 from orbitsplit.experiment.report.sweep_page import build_sweep_page, save_sweep_charts
-from orbitsplit.experiment.report.verdicts import obtain_verdict
+from orbitsplit.experiment.report.verdicts import obtain_verdict, read_verdict
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.generation import Generation, read_consistently
@@ -42,7 +42,7 @@ def write_report(
     """Write `report.html` and `figures/` into the run or sweep at `path`, and return the former.
 
     A run without a current `verdict.json` is verified here. With `has_current_verdicts`, the caller
-    has just checked that of every job of the sweep, so their records are not read again. With
+    has just checked that of the run or of every job, so no record is hashed again. With
     `figure_list_path`, it has just called `save_sweep_figures`.
     """
     directory = Path(os.path.abspath(path))
@@ -51,19 +51,20 @@ def write_report(
         with use_report_style():
             if not (directory / SWEEP_FILE).is_file():
                 with contextlib.suppress(FileNotFoundError):  # A resume deletes temporary files.
-                    return _write_job_report(directory)
-                return _write_job_report(directory)
+                    return _write_job_report(directory, has_current_verdicts)
+                return _write_job_report(directory, False)
             charts = read_json(figure_list_path, list[SavedChart]) if figure_list_path else None
             return write_page(build_sweep_page(directory, has_current_verdicts, charts), directory)
     except OSError as error:
         raise InputError(f"cannot write the report of {directory}: {error}") from error
 
 
-def _write_job_report(directory: Path) -> Path:
+def _write_job_report(directory: Path, has_current_verdict: bool) -> Path:
     def write_files(_: Generation) -> Path:
         with open_records(directory) as source:
             run = RunSnapshot(load_run(source).path)
-            page = build_job_page(run, obtain_verdict(run))
+            is_current = has_current_verdict and source == directory
+            page = build_job_page(run, read_verdict(source) if is_current else obtain_verdict(run))
             if source != directory:
                 for name in (MEASURES_FILE, *list_entries(source, FIGURE_DIRECTORY).own):
                     (directory / name).parent.mkdir(exist_ok=True)

@@ -7,7 +7,7 @@ import importlib
 import io
 import threading
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -71,7 +71,8 @@ class Chart:
     title: str
     caption: str
     figure: Figure
-    rows: list[dict[str, Any]]
+    rows: Iterable[Mapping[str, Any]]
+    columns: Sequence[str] = ()  # With these, `rows` can be a generator, which a long job's need.
 
 
 @dataclass(frozen=True)
@@ -114,14 +115,20 @@ def save_charts(charts: list[Chart], output_directory: Path) -> list[SavedChart]
     """Write each chart's three files to `figures/` under `output_directory`."""
     directory = output_directory / FIGURE_DIRECTORY
     directory.mkdir(exist_ok=True)
-    importlib.import_module("matplotlib.backends.backend_pdf")  # once, instead of in each child
+    load_pdf_backend()
     return map_in_processes(functools.partial(_save_chart, directory=directory), charts)
+
+
+def load_pdf_backend() -> None:
+    """Call it before forking, or each child imports it."""
+    importlib.import_module("matplotlib.backends.backend_pdf")
 
 
 def _save_chart(chart: Chart, directory: Path) -> SavedChart:
     """The page does not read the files back, since a resume or another report may replace them."""
     png, pdf = _render_figure(chart.figure)
-    contents, files = {"png": png, "pdf": pdf, "csv": encode_table(chart.rows)}, {}
+    table = encode_table(chart.rows, chart.columns)
+    contents, files = {"png": png, "pdf": pdf, "csv": table}, {}
     for suffix, data in contents.items():
         write_atomically(directory / f"{chart.name}.{suffix}", data)
     for suffix in FIGURE_FORMATS:

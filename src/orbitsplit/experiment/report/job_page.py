@@ -8,43 +8,28 @@ import msgspec
 
 from orbitsplit.experiment.measures import (
     TIER_LABELS,
-    compute_measures,
     get_end_time_s,
-    list_class_recalls,
 )
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.privacy_budget import describe_budget
-from orbitsplit.experiment.report.charts import HOUR_S, Chart, save_charts
+from orbitsplit.experiment.report.charts import HOUR_S
 from orbitsplit.experiment.report.event_tables import build_event_tables
+from orbitsplit.experiment.report.job_figures import save_job_figures
 from orbitsplit.experiment.report.job_overview import (
     find_central_recalls,
     find_sweep_link,
     list_aggregation_facts,
     list_result_facts,
 )
-from orbitsplit.experiment.report.learning_charts import (
-    plot_loss_by_time,
-    plot_recall_by_bytes,
-    plot_recall_by_species,
-    plot_recall_by_time,
-)
 from orbitsplit.experiment.report.notices import list_job_notices
 from orbitsplit.experiment.report.page import Cell, Page, Table, format_cost, format_number
 from orbitsplit.experiment.report.region_metrics import (
     build_job_region_table,
     describe_local_tensors,
-    has_region_metrics,
-    plot_recall_by_region,
 )
-from orbitsplit.experiment.report.relay_charts import plot_inclusion, plot_outcomes
 from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.states import read_state
-from orbitsplit.experiment.report.targets import read_target
-from orbitsplit.experiment.report.time_map import build_time_map
-from orbitsplit.experiment.report.timeline import plot_timeline
-from orbitsplit.experiment.report.timeline_entries import TimelineEntry, list_timeline_entries
 from orbitsplit.experiment.report.verdicts import Verdict, build_job_verdict_table
-from orbitsplit.experiment.report.world_map import plot_map
 from orbitsplit.experiment.training_period import list_depletions, summarize_depletions
 from orbitsplit.records.layout import MEASURES_FILE, SCENARIO_FILE
 from orbitsplit.records.run import Run
@@ -56,10 +41,9 @@ from orbitsplit.units import to_seconds
 def build_job_page(run: Run, verdict: Verdict) -> Page:
     """Save the job's figures and `measures.json`, and return its page."""
     state, summary = read_state(run)
-    metrics, node_table = run.training_metrics, run.node_table
-    measures = compute_measures(run, verdict)
+    measures, last_metrics, figures = save_job_figures(run, verdict)
+    node_table = run.node_table
     write_json(run.path / MEASURES_FILE, measures)
-    last_metrics = metrics[-1] if metrics else {}
     end_s, has_stopped = get_end_time_s(run), run.read_stop_time_s() is not None
     facts = list_result_facts(run, state, summary, last_metrics, verdict)
     description = (
@@ -96,14 +80,12 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
     description += f" Seed {run.settings['seed']}."
     if state == "failed":
         description += f" The job failed: {summary.get('reason')}"
-    entries = list_timeline_entries(run, end_s) if "relays" in measures and end_s else []
     return Page(
         title=f"Job {run.path.name}",
         description=description,
         facts=facts,
         blocks=[
-            *save_charts(_plot_charts(run, metrics, measures, entries), run.path),
-            *([build_time_map(run, entries, end_s)] if entries else []),
+            *figures,
             build_job_verdict_table(verdict),
             build_species_table(run.info, last_metrics, verdict, find_central_recalls(run)),
             *build_event_tables(run, sorted(run.read_commit_times_s().values())),
@@ -143,40 +125,6 @@ def _build_fork_table(forks: list[dict[str, Any]]) -> Table:
         for key, values in fork["changes"].items()
     ]
     return Table("forks", "Forks", "The new settings produce the versions after the fork.", rows)
-
-
-def _plot_charts(
-    run: Run, metrics: list[dict[str, Any]], measures: dict[str, Any], entries: list[TimelineEntry]
-) -> list[Chart]:
-    target, region_names = read_target(run), run.info["region_names"]
-    charts = []
-    if metrics:
-        charts.append(
-            plot_recall_by_time(
-                metrics,
-                target,
-                run.settings["stop"]["min_class_recall"],
-                measures["target_version"],
-            )
-        )
-    if any(row.get("training_loss") is not None for row in metrics):
-        charts.append(plot_loss_by_time(metrics))
-    if "relays" in measures and (end_s := get_end_time_s(run)):
-        charts.append(plot_timeline(entries, region_names, end_s))
-    if metrics and list_class_recalls(metrics[-1]):
-        charts.append(plot_recall_by_species(metrics, run.info["class_names"]))
-    if "relays" not in measures:
-        return charts
-    if metrics and has_region_metrics(metrics[-1]):
-        charts.append(plot_recall_by_region(metrics, region_names))
-    relays = measures["relays"]
-    if measures["staleness"]["counts"]:
-        charts += [plot_inclusion(relays, region_names), plot_outcomes(measures)]
-    bytes_by_version = measures["bytes_by_version"][: len(metrics)]
-    if any(row["relay_uplink_byte_count"] for row in bytes_by_version):
-        charts.append(plot_recall_by_bytes(bytes_by_version, metrics, target))
-    charts.append(plot_map(run, [relay["inclusion_count"] for relay in relays]))
-    return charts
 
 
 def _build_region_table(regions: list[dict[str, Any]]) -> Table:

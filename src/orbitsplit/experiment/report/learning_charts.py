@@ -156,10 +156,10 @@ def plot_recall_by_bytes(byte_counts: Metrics, metrics: Metrics, target: Target)
 
 
 def plot_recall_by_species(metrics: Metrics, class_names: list[str]) -> Chart:
-    recalls = [list_class_recalls(row) for row in metrics]
-    order = sorted(recalls[-1], key=lambda index: -recalls[-1][index])
+    last_recalls = list_class_recalls(metrics[-1])
+    order = sorted(last_recalls, key=lambda index: -last_recalls[index])
     species_count, order = len(order), order[-MAX_SHOWN_SPECIES_COUNT:]
-    matrix = np.array([[row.get(index, np.nan) for row in recalls] for index in order])
+    matrix = np.array([[row[f"recall_{index}"] for row in metrics] for index in order], float)
     figure = create_figure(max(1.0 + 0.115 * len(order), 2.2))
     history_axes, final_axes = figure.subplots(1, 2, width_ratios=(3, 1))
     first_version, last_version = metrics[0]["version"], metrics[-1]["version"]
@@ -186,18 +186,14 @@ def plot_recall_by_species(metrics: Metrics, class_names: list[str]) -> Chart:
     final_axes.set(xlabel=f"Recall of version {last_version}", xlim=(0, 1), ylim=limits, yticks=[])
     final_axes.grid(axis="x")
     figure.colorbar(image, ax=final_axes, label="Recall", aspect=30).outline.set_visible(False)
-    rows = [
-        {
-            "version": row["version"],
-            "time_s": row["time_s"],
-            "class_index": index,
-            "species": class_names[index],
-            "recall": recall,
-        }
-        for row, version_recalls in zip(metrics, recalls, strict=True)
-        for index, recall in version_recalls.items()
-    ]
+    columns = ("version", "time_s", "class_index", "species", "recall")
+    values = (
+        (row["version"], row["time_s"], index, class_names[index], recall)
+        for row in metrics
+        for index, recall in list_class_recalls(row).items()
+    )
+    rows = (dict(zip(columns, row, strict=True)) for row in values)
     caption = "Species with test clips, ordered by their recall in the last version."
     if species_count > len(order):
         caption += f" The worst {len(order)} of {species_count} are drawn; the table has all."
-    return Chart("recall_by_species", "Recall by species", caption, figure, rows)
+    return Chart("recall_by_species", "Recall by species", caption, figure, rows, columns)

@@ -5,10 +5,12 @@ import math
 from collections import defaultdict
 from typing import Any, NamedTuple
 
+import numpy as np
 from matplotlib.artist import Artist
 from matplotlib.axes import Axes
-from matplotlib.collections import PolyCollection
+from matplotlib.collections import PathCollection
 from matplotlib.patches import Patch
+from matplotlib.path import Path
 
 from orbitsplit.experiment.report.charts import (
     BLUE,
@@ -28,6 +30,7 @@ from orbitsplit.experiment.report.timeline_entries import TimelineEntry
 MAX_REGION_COUNT = 12
 MAX_LABEL_COUNT = 34
 MAX_VECTOR_BAR_COUNT = 20_000  # More are far narrower than a pixel, and make the PDF slow.
+BARS_PER_PATH = 1000  # A path for each bar takes 1 kB, and Agg limits the size of one.
 ROW_HEIGHT = 0.72
 PASS_COLOR = "#BFC7D1"
 ROUND_COLORS = ("#D3EDE3", "#A9DBC8")
@@ -117,8 +120,8 @@ def plot_timeline(entries: list[TimelineEntry], region_names: list[str], end_s: 
         caption = "Passes are drawn once the job has ended. A round shows the version it commits."
     elif len(region_names) > MAX_REGION_COUNT:
         caption += f" The first {MAX_REGION_COUNT} of {len(region_names)} regions are drawn."
-    rows = [entry._asdict() for entry in entries]
-    return Chart("timeline", "Timeline", caption, figure, rows)
+    rows = (entry._asdict() for entry in entries)
+    return Chart("timeline", "Timeline", caption, figure, rows, TimelineEntry._fields)
 
 
 def _list_pass_bars(
@@ -173,11 +176,19 @@ def _label_rounds(axes: Axes, rounds: list[TimelineEntry], row: int, end_s: floa
 
 
 def _draw_bars(axes: Axes, bars: list[Bar]) -> None:
-    polygons = []
-    for start_s, end_s, top, height, _ in bars:
-        left, right, bottom = start_s / HOUR_S, end_s / HOUR_S, top + height
-        polygons.append([(left, top), (right, top), (right, bottom), (left, bottom)])
-    colors = [bar.color for bar in bars]
-    collection = PolyCollection(polygons, facecolors=colors, linewidths=0)
+    """The passes are drawn first, below their terms. No other bars overlap."""
+    by_color: dict[str, list[Bar]] = defaultdict(list, {PASS_COLOR: []})
+    for bar in bars:
+        by_color[bar.color].append(bar)
+    paths, colors = [], []
+    for color, group in by_color.items():
+        for start in range(0, len(group), BARS_PER_PATH):
+            part = group[start : start + BARS_PER_PATH]
+            start_s, end_s, top, height = np.array([bar[:4] for bar in part]).T
+            left, right, bottom = start_s / HOUR_S, end_s / HOUR_S, top + height
+            corners = np.array([(left, top), (right, top), (right, bottom), (left, bottom)])
+            paths.append(Path.make_compound_path_from_polys(corners.transpose(2, 0, 1)))
+            colors.append(color)
+    collection = PathCollection(paths, facecolors=colors, linewidths=0)
     collection.set_rasterized(len(bars) > MAX_VECTOR_BAR_COUNT)
     axes.add_collection(collection, autolim=False)

@@ -27,13 +27,15 @@ def obtain_verdict(run: os.PathLike[str]) -> Verdict:
         return {"passed": False, "checks": [], "error": str(error)}
 
 
+def read_verdict(run_directory: Path) -> Verdict:
+    """Return the saved one, which the caller knows to be current."""
+    return read_json(run_directory / VERDICT_FILE, dict[str, Any])
+
+
 def obtain_verdicts(run_directories: list[Path], are_current: bool) -> dict[str, Verdict]:
     """Return each run's verdict by its directory's name. The saved ones are hashed in parallel."""
     if are_current:
-        return {
-            directory.name: read_json(directory / VERDICT_FILE, dict[str, Any])
-            for directory in run_directories
-        }
+        return {directory.name: read_verdict(directory) for directory in run_directories}
     with ThreadPoolExecutor(min(MAX_THREAD_COUNT, count_workers())) as executor:
         saved_verdicts = list(executor.map(load_saved_verdict, run_directories))
     return {
