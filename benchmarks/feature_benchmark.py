@@ -14,6 +14,7 @@ import sys
 import tempfile
 import time
 import tomllib
+from datetime import date
 from pathlib import Path
 from typing import Any
 
@@ -38,7 +39,7 @@ def format_value(value: Any) -> str:
         return "{" + ", ".join(f"{key} = {format_value(item)}" for key, item in value.items()) + "}"
     if isinstance(value, list):
         return "[" + ", ".join(map(format_value, value)) + "]"
-    return json.dumps(value)
+    return value.isoformat() if isinstance(value, date) else json.dumps(value)
 
 
 def measure_job(scenario_path: Path, settings: list[str], interface: str) -> dict[str, Any]:
