@@ -38,6 +38,7 @@ MAX_NODE_PROCESS_COUNT = MAX_PROCESS_COUNT - LAUNCHER_PROCESS_COUNT - JOB_SERVIC
 # Under a kernel's limit, for the fork server and the threads of the launcher and of verifications.
 SPARE_THREAD_COUNT = 8
 MIN_PROCESS_COUNT = 6
+MIN_STANDING_HOST_COUNT = 16
 # For a fleet whose nodes must share processes anyway. With few, one wake-up serves many nodes
 # (journal/slot-cost.md). Each further one costs about 15 MiB.
 PACKED_PROCESSES_PER_CORE = 3
@@ -96,6 +97,13 @@ def estimate_resources(task: Task, machine: Resources, is_finishing: bool = Fals
         return Resources(JOB_SERVICE_PROCESS_COUNT, 0.0, TASK_BYTE_COUNT)
     process_count = fit_process_count(task.size, task.process_limit, machine)
     return estimate_job_resources(task.size, process_count, machine)
+
+
+def can_share_processes(size: JobSize, process_limit: int | None, has_room_for_pool: bool) -> bool:
+    """A job of one process shares only the workers, which run none of the user's code."""
+    if process_limit == 1:
+        return has_room_for_pool and not size.runs_user_code
+    return (process_limit or MIN_STANDING_HOST_COUNT) >= MIN_STANDING_HOST_COUNT
 
 
 def count_standing_hosts(task: Task, machine: Resources) -> int:
@@ -255,6 +263,35 @@ def can_fit_jobs(jobs: tuple[Task, ...], machine: Resources) -> bool:
         add_hosts_resources(hosts, job, machine)
     demands = [estimate_shared_resources(job, machine) for job in jobs]
     return can_fit([*hosts.values(), *demands], machine)
+
+
+def estimate_concurrency(
+    size: JobSize, process_limit: int | None, machine: Resources
+) -> tuple[int, int]:
+    """Return how many such jobs of a sweep run at once, and the memory that each further one uses.
+
+    On standing hosts, that is less than a job reserves: most of a host's heap serves all jobs.
+    """
+    has_room = machine.process_count >= MIN_STANDING_HOST_COUNT
+    is_shared = has_room and not size.is_central and can_share_processes(size, process_limit, True)
+    task = Task(
+        kind="job",
+        directory="",
+        cache_directory="",
+        hang_timeout_s=0,
+        process_limit=process_limit,
+        pending_count=MAX_SHARED_JOB_COUNT,
+        size=size,
+        hosts_key="sweep" if is_shared else "",
+    )
+    has_hosts = is_shared and count_standing_hosts(task, machine) > 1
+    counts = range(2, (MAX_SHARED_JOB_COUNT if has_hosts else machine.process_count) + 1)
+    job_count = 1 + bisect.bisect_left(
+        counts, True, key=lambda count: not can_fit_jobs((task,) * count, machine)
+    )
+    if is_shared:
+        return job_count, _estimate_state_bytes(size, 1)
+    return job_count, estimate_resources(task, machine).memory_byte_count
 
 
 def check_memory(size: JobSize, machine: Resources) -> None:

@@ -12,12 +12,17 @@ import msgspec
 from orbitsplit.backends.termination import TerminationRequest
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.capacity import check_memory, measure_machine
+from orbitsplit.experiment.capacity import (
+    MIN_STANDING_HOST_COUNT,
+    can_share_processes,
+    check_memory,
+    measure_machine,
+)
 from orbitsplit.experiment.continuation.decision import Refusal, Request, decide_continuation
 from orbitsplit.experiment.continuation.installation import finish_installation
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.continuation.transaction import apply_continuation
-from orbitsplit.experiment.executor import Executor, Inspection, JobSize, Task, TaskKind, TaskResult
+from orbitsplit.experiment.executor import Executor, Inspection, Task, TaskKind, TaskResult
 from orbitsplit.experiment.heartbeat import Activity, HeartbeatWriter, get_job_name
 from orbitsplit.experiment.input_monitor import InputMonitor
 from orbitsplit.experiment.job_order import JobOrder
@@ -52,7 +57,6 @@ if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
 
 MAX_SHARED_ATTEMPT_COUNT = 2
-MIN_STANDING_HOST_COUNT = 16
 
 
 @dataclass
@@ -312,7 +316,7 @@ class Scheduler:
             or scenario.before_fork
             or len(self.jobs) == 1
             or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
-            or not self._can_share_processes(size)
+            or not can_share_processes(size, self.process_limit, self.has_room_for_pool)
         ):
             return ""
         # The workers inherit one data set, and PyTorch if the fork server has imported it.
@@ -332,12 +336,6 @@ class Scheduler:
         """Hosts that pass a large model's blobs as descriptors can serve the smaller models too."""
         is_large = self._has_large_model or bool(job.size and job.size.shares_blobs)
         return is_large and job.scenario.runtime.shared_memory
-
-    def _can_share_processes(self, size: JobSize) -> bool:
-        """A job of one process shares only the workers, which run none of the user's code."""
-        if self.process_limit == 1:
-            return self.has_room_for_pool and not size.runs_user_code
-        return (self.process_limit or MIN_STANDING_HOST_COUNT) >= MIN_STANDING_HOST_COUNT
 
     def _accept_complete_job(self, job: ScheduledJob) -> None:
         if job.continuation.action == "relabel" and not self._lock_job(job):

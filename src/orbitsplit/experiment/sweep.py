@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.capacity import measure_machine
+from orbitsplit.experiment.capacity import MIN_STANDING_HOST_COUNT, measure_machine
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
@@ -20,7 +20,7 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.result_table import ResultTable
 from orbitsplit.experiment.scheduled_job import ProgressCallback
-from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, Scheduler, fit_process_limit
+from orbitsplit.experiment.scheduler import Scheduler, fit_process_limit
 from orbitsplit.experiment.sweep_checks import SweepChecks, require_feasible_job
 from orbitsplit.experiment.sweep_record import (
     JobRecord,

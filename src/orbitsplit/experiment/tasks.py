@@ -190,9 +190,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             check_training_duration(world)
             if not (task.resume or task.stored_directory):
                 check_new_job(world)
-            size = msgspec.structs.replace(
-                measure_job_size(world), runs_user_code=runs_user_code(world)
-            )
+            size = measure_job_size(world)
             disk_byte_count = estimate_disk_bytes(world, size, count_certain_versions(world))[0]
             if task.stored_directory:
                 check_job_disk(world, size, Path(task.stored_directory), is_resumed=True)

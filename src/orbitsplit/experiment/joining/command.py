@@ -13,7 +13,7 @@ import msgspec
 
 from orbitsplit.backends.termination import TERMINATION_DELAY_S, TerminationRequest
 from orbitsplit.errors import InputError, JobError, StorageUnavailableError, is_caused_by_storage
-from orbitsplit.experiment.capacity import measure_machine
+from orbitsplit.experiment.capacity import MIN_STANDING_HOST_COUNT, measure_machine
 from orbitsplit.experiment.heartbeat import read_heartbeat
 from orbitsplit.experiment.job_reuse import find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.job_snapshot import SnapshotStore
@@ -33,7 +33,7 @@ from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.pooling.executor import PoolingExecutor
 from orbitsplit.experiment.result_table import ResultTable
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
-from orbitsplit.experiment.scheduler import MIN_STANDING_HOST_COUNT, fit_process_limit
+from orbitsplit.experiment.scheduler import fit_process_limit
 from orbitsplit.experiment.sweep_checks import require_feasible_job
 from orbitsplit.experiment.sweep_record import (
     SweepRecord,

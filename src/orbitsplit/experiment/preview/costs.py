@@ -11,12 +11,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from orbitsplit.backends.blob_connection import can_share_blobs
+from orbitsplit.backends.isolation import runs_user_code
 from orbitsplit.backends.workers.sizing import choose_pool_size
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
     Resources,
     check_memory,
     count_step_clips,
+    estimate_concurrency,
     estimate_job_resources,
     fit_process_count,
     limit_process_count,
@@ -48,6 +50,9 @@ MULTIPROCESS_FACTOR = 4.4  # of the costs above, if the nodes have processes of 
 SERIAL_FRACTION = 0.2  # of those costs
 START_S = 2.0
 PYTORCH_START_S = 10.0
+# A forked process writes to ever more of its inherited pages, until it has held every role.
+COPIED_BYTES_PER_PROCESS = 3_400_000
+COPYING_VERSION_COUNT = 200
 
 
 class Forecast(NamedTuple):
@@ -89,6 +94,7 @@ def measure_job_size(world: World) -> JobSize:
         activation_byte_count=4 * math.prod(model["activation_shape"]),
         step_clip_count=count_step_clips(world.scenario),
         uses_pytorch=world.scenario.model.factory is not None or not kernels.is_available(),
+        runs_user_code=runs_user_code(world),
         is_central=world.scenario.training.scheme == "central",
         shares_blobs=can_share_blobs(world),
         mobility_byte_count=world.mobility.estimate_memory_bytes(),
@@ -137,6 +143,9 @@ def estimate_forecast(
     if size.is_central:
         core_count, protocol_s = 1, 0.0
     memory_bytes += world.dataset.count_private_bytes()
+    copied_fraction = min(version_count / COPYING_VERSION_COUNT, 1)
+    memory_bytes += round(copied_fraction * process_count * COPIED_BYTES_PER_PROCESS)
+    concurrent_job_count, added_bytes = estimate_concurrency(size, process_limit, machine)
     cpu_s, serial_s = arithmetic_s + protocol_s, min(SERIAL_FRACTION, 1) * protocol_s
     version_s = serial_s + (cpu_s - serial_s) / core_count
     start_s = PYTORCH_START_S if size.uses_pytorch else START_S
@@ -149,6 +158,8 @@ def estimate_forecast(
         "process_count": process_count,
         "core_count": core_count,
         "memory_byte_count": memory_bytes,
+        "concurrent_job_count": concurrent_job_count,
+        "added_job_memory_byte_count": added_bytes,
         "disk_byte_count": disk_bytes,
         "peak_disk_byte_count": peak_disk_bytes,
         "cpu_time_per_version_s": round(cpu_s, 3),

@@ -14,6 +14,7 @@ from orbitsplit.experiment.preview.text import (
 )
 from orbitsplit.scenario import SEED_KEYS, Overrides, Scenario, SweepJob, load_sweep
 from orbitsplit.scenario.keys import format_suggestion
+from orbitsplit.system_limits import count_cores
 from orbitsplit.units import format_bytes
 
 
@@ -38,15 +39,38 @@ def plan_sweep(
         {"jobs": [job.name for job in group], "plan": plans[group[0].name]}
         for group in groups.values()
     ]
-    totals = {
-        key: sum(
-            len(setting["jobs"]) * setting["plan"]["costs"][key]
-            for setting in settings
-            if "costs" in setting["plan"]
-        )
-        for key in ("disk_byte_count", "wall_time_s")
+    costs = [
+        setting["plan"]["costs"]
+        for setting in settings
+        for _ in setting["jobs"]
+        if "costs" in setting["plan"]
+    ]
+    totals = {key: sum(cost[key] for cost in costs) for key in ("disk_byte_count", "wall_time_s")}
+    concurrent = estimate_concurrent_costs(costs, count_cores())
+    return {"job_count": len(jobs), **totals, "concurrent": concurrent, "settings": settings}
+
+
+def estimate_concurrent_costs(costs: Sequence[dict[str, Any]], core_count: int) -> dict[str, Any]:
+    """Return those of the whole sweep, given the `costs` of each job that runs alone."""
+
+    def compute_occupancy_s(cost: dict[str, Any]) -> float:
+        """The time for which the job fills the machine: its cores, or the scheduler's capacity."""
+        wall_s: float = cost["wall_time_s"] / cost["concurrent_job_count"]
+        return max(wall_s, float(cost["cpu_time_s"]) / core_count)
+
+    def count_jobs(cost: dict[str, Any]) -> int:
+        return min(int(cost["concurrent_job_count"]), len(costs))
+
+    memory_byte_counts = (
+        cost["memory_byte_count"] + (count_jobs(cost) - 1) * cost["added_job_memory_byte_count"]
+        for cost in costs
+    )
+    wall_times_s = [sum(map(compute_occupancy_s, costs)), *(cost["wall_time_s"] for cost in costs)]
+    return {
+        "job_count": max(map(count_jobs, costs), default=0),
+        "memory_byte_count": max(memory_byte_counts, default=0),
+        "wall_time_s": round(max(wall_times_s), 1),
     }
-    return {"job_count": len(jobs), **totals, "settings": settings}
 
 
 def load_job_scenario(path: Path, job_name: str, overrides: Overrides) -> Scenario:
@@ -89,6 +113,7 @@ def format_sweep_preview(preview: dict[str, Any]) -> str:
         )
         for warning in (*promise["reasons"], *plan["warnings"]):
             names_by_warning[warning].append(name)
+    concurrent = preview["concurrent"]
     return "\n".join(
         [
             *_format_table(rows),
@@ -96,7 +121,9 @@ def format_sweep_preview(preview: dict[str, Any]) -> str:
             "",
             "Costs are for one job that runs to its limit; --job NAME prints a job's whole plan.",
             f"Total for {preview['job_count']:,} jobs: {format_bytes(preview['disk_byte_count'])} "
-            f"of disk, and {format_duration(preview['wall_time_s'])} if they run one at a time.",
+            f"of disk. This machine runs up to {concurrent['job_count']:,} at once, in "
+            f"{format_bytes(concurrent['memory_byte_count'])} of memory, and takes "
+            f"{format_duration(concurrent['wall_time_s'])}.",
             *(
                 f"Warning for {', '.join(names)}: {text}"
                 for text, names in names_by_warning.items()
