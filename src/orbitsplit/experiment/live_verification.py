@@ -1,6 +1,7 @@
 """The process that verifies a long job while it runs, and saves its verdict."""
 
 import contextlib
+import gc
 import select
 import socket
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ from pathlib import Path
 from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.saved_verdict import save_verdict
+from orbitsplit.learning.memory import release_free_memory
 from orbitsplit.records.readers import collect_garbage_rarely
 from orbitsplit.scenario import Scenario
 
@@ -66,6 +68,9 @@ def _follow_until_end(run_directory: Path, stream: socket.socket) -> None:
     # The later verification reports such an error.
     with contextlib.suppress(InputError, OSError), collect_garbage_rarely():
         while not select.select([stream], [], [], timeout_s)[0]:
-            timeout_s = 0 if follower.judge_next_versions() else POLL_INTERVAL_S
+            if has_judged := follower.judge_next_versions():
+                gc.collect()  # A step's records are in cycles, and a job's heap is not trimmed.
+                release_free_memory()
+            timeout_s = 0 if has_judged else POLL_INTERVAL_S
         if stream.recv(1):
             stream.sendall(bytes([save_verdict(run_directory, follower.create_verdict)]))
