@@ -19,6 +19,7 @@ from orbitsplit.records.snapshot import apply_to_snapshot
 from orbitsplit.scenario.forks import list_forks
 from orbitsplit.units import DAY_S, NEVER_US, WATT_HOUR_J, to_microseconds, to_seconds
 from orbitsplit.verify.energy import list_battery_wh
+from orbitsplit.verify.links import IntArray
 from orbitsplit.verify.measures import compute_inclusion_waits
 
 TIER_LABELS = {
@@ -124,10 +125,12 @@ class _Inclusions:
                     self.weights[relay] += entry["weight"]
                     self._relays[version].append(relay)
 
-    def iterate_pairs(self, convert_version: Callable[[int], int]) -> Iterator[tuple[int, int]]:
-        """Yield each entry's relay, with `convert_version` of its version."""
+    def iterate_pairs(
+        self, convert_version: Callable[[int], int]
+    ) -> Iterator[tuple[IntArray, int]]:
+        """Yield each version's relays, with `convert_version` of its number."""
         for version, relays in self._relays.items():
-            yield from zip(relays, itertools.repeat(convert_version(version)))
+            yield np.asarray(relays), convert_version(version)
 
 
 def _measure_traffic(

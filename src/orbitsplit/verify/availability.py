@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from orbitsplit.records.availability_digest import encode_periods
 from orbitsplit.records.events import SensorAvailability
 from orbitsplit.units import NEVER_US, SECOND_US
 from orbitsplit.verify.intervals import (
@@ -113,7 +114,7 @@ class Availability:
         numbers = array("q")
         for row in rows:
             logged = merge_intervals([*logged, (row.time_us, row.end_us)])
-            numbers.extend(itertools.chain.from_iterable(row.iterate_periods()))
+            numbers.frombytes(encode_periods(row))
             if len(numbers) > _BLOCK_VALUE_COUNT:
                 self._add_block(np.frombuffer(numbers, _DTYPE))
                 numbers = array("q")

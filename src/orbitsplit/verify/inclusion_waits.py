@@ -75,8 +75,10 @@ def check_inclusion_waits(records: RunRecords, check: Check) -> None:
 def iterate_wait_edges_us(records: RunRecords, period: Interval) -> Iterator[IntArray]:
     """Yield for each relay the times in the closed `period` at which one wait ends and one begins."""
     starts_us: defaultdict[int, array[int]] = defaultdict(partial(array, "q"))
-    for relay, version, _ in records.iterate_inclusions(records.latest_version):
-        starts_us[relay].append(records.commit_times_us[version])
+    for relays, version, _ in records.iterate_inclusions(records.latest_version):
+        commit_us = records.commit_times_us[version]
+        for relay in relays.tolist():
+            starts_us[relay].append(commit_us)
     for refusal in records.work.outcomes.invalid_results:
         starts_us[refusal.relay].append(refusal.time_us)
     for relay in range(records.node_table.relay_count):

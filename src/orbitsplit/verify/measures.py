@@ -2,7 +2,10 @@
 
 from collections.abc import Iterable
 
+import numpy as np
+
 from orbitsplit.records.events import ReaderAdopted, RelayAdopted, SensorAdopted
+from orbitsplit.verify.links import IntArray
 
 Adoption = RelayAdopted | SensorAdopted | ReaderAdopted
 
@@ -18,18 +21,15 @@ def list_commit_times(adoptions: Iterable[Adoption]) -> list[tuple[int, int]]:
 
 
 def compute_inclusion_waits(
-    inclusions: Iterable[tuple[int, int]], relay_count: int, latest_version: int
+    inclusions: Iterable[tuple[IntArray | int, int]], relay_count: int, latest_version: int
 ) -> list[int]:
-    """Return each relay's longest wait in versions, given (relay, version) in version order.
+    """Return each relay's longest wait in versions, given (relays, version) in version order.
 
     A relay that is in every version waits 1. The first wait starts at version 0, and the last
     is at least the distance to the version after `latest_version`.
     """
-    last_versions, longest_waits = [0] * relay_count, [0] * relay_count
-    for relay, version in inclusions:
-        longest_waits[relay] = max(longest_waits[relay], version - last_versions[relay])
-        last_versions[relay] = version
-    return [
-        max(wait, latest_version + 1 - last_version)
-        for wait, last_version in zip(longest_waits, last_versions, strict=True)
-    ]
+    last_versions, longest_waits = np.zeros((2, relay_count), np.int64)
+    for relays, version in inclusions:
+        longest_waits[relays] = np.maximum(longest_waits[relays], version - last_versions[relays])
+        last_versions[relays] = version
+    return list(np.maximum(longest_waits, latest_version + 1 - last_versions).tolist())

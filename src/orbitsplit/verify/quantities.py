@@ -30,9 +30,12 @@ def compute_quantities(
 def _measure_inclusions(records: RunRecords, stop_us: int) -> dict[str, Any]:
     relay_count, final_version = records.node_table.relay_count, records.final_version
     iterate_entries = partial(records.iterate_inclusions, final_version)
-    stalenesses = Counter(version - 1 - base for _, version, base in iterate_entries())
+    stalenesses = Counter[int]()
+    for _, version, bases in iterate_entries():
+        for base, count in Counter(bases.tolist()).items():
+            stalenesses[version - 1 - base] += count
     entry_count, commits_us = stalenesses.total(), records.commit_times_us
-    times_us = ((relay, commits_us[version]) for relay, version, _ in iterate_entries())
+    times_us = ((relays, commits_us[version]) for relays, version, _ in iterate_entries())
     total_staleness = sum(staleness * count for staleness, count in stalenesses.items())
     return {
         "mean_contribution_count": entry_count / final_version if final_version else None,

@@ -14,6 +14,7 @@ from operator import attrgetter, itemgetter
 from typing import Annotated, Any, TypeVar
 
 import msgspec
+import numpy as np
 
 from orbitsplit.errors import InputError
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
@@ -42,7 +43,7 @@ from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.adoptions import AdoptionLog
 from orbitsplit.verify.faults import FaultTimeline
 from orbitsplit.verify.interruptions import Interruptions
-from orbitsplit.verify.links import Transmissions, collect_transmissions
+from orbitsplit.verify.links import IntArray, Transmissions, collect_transmissions
 from orbitsplit.verify.log_scan import LogScan, RangeTable, ScanContext
 from orbitsplit.verify.manifests import ManifestEntry, ManifestHeader, VersionEntry, read_header
 from orbitsplit.verify.measures import Adoption, list_commit_times
@@ -255,13 +256,19 @@ class RunIndex:
         version = self.run.final_version
         return self.find_latest_version(self.stop_us) if version is None else version
 
-    def iterate_inclusions(self, last_version: int) -> Iterator[tuple[int, int, int]]:
-        """Yield the relay, the version and the base version of each entry up to `last_version`."""
+    def iterate_inclusions(self, last_version: int) -> Iterator[tuple[IntArray, int, IntArray]]:
+        """Yield the entries' relays, the version and their base versions, up to `last_version`."""
         for version, manifest in self.manifests.items():
             if version <= last_version:
                 is_valid = (manifest.relays >= 0) & (manifest.relays < self.node_table.relay_count)
-                relays, bases = manifest.relays[is_valid], manifest.base_versions[is_valid]
-                yield from zip(relays.tolist(), itertools.repeat(version), bases.tolist())
+                yield manifest.relays[is_valid], version, manifest.base_versions[is_valid]
+
+    def count_inclusions(self, last_version: int) -> IntArray:
+        """Return each relay's entries up to `last_version`."""
+        counts = np.zeros(self.node_table.relay_count, np.int64)
+        for relays, _, _ in self.iterate_inclusions(last_version):
+            np.add.at(counts, relays, 1)
+        return counts
 
     def find_latest_version(self, time_us: int) -> int:
         """Return the last version whose round had closed by `time_us`."""

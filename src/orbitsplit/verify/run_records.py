@@ -134,8 +134,7 @@ class RunRecords(RunIndex):
 
     @cached_property
     def starved_relay_count(self) -> int:
-        relays = {relay for relay, _, _ in self.iterate_inclusions(self.final_version)}
-        return self.node_table.relay_count - len(relays)
+        return int((self.count_inclusions(self.final_version) == 0).sum())
 
     @cached_property
     def usual_trainings_us(self) -> list[int]:

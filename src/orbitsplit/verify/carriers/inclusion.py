@@ -42,7 +42,7 @@ class CarriedInclusion:
             return
         relays = range(records.node_table.relay_count)
         absent_relays = set(filter(records.availability.has_opportunity, relays)).difference(
-            relay for relay, _, _ in records.iterate_inclusions(records.final_version)
+            np.flatnonzero(records.count_inclusions(records.final_version)).tolist()
         )
         for relay, edges_us in enumerate(iterate_wait_edges_us(records, (0, records.stop_us))):
             sensors = records.availability.select_relay(relay, assumes_sensors=False)

@@ -57,9 +57,7 @@ def check_antennas(records: RunRecords, check: Check, contacts: Contacts) -> Non
 
 def report_merge_rates(records: RunRecords, check: Check) -> None:
     """Count the versions until training stopped."""
-    counts = [0] * records.node_table.relay_count
-    for relay, _, _ in records.iterate_inclusions(records.final_version):
-        counts[relay] += 1
+    counts = records.count_inclusions(records.final_version).tolist()
     rates = [count * DAY_US / max(records.stop_us, 1) for count in counts]
     check.notes.append(
         f"merges per relay and day: mean {statistics.mean(rates):.1f}, minimum {min(rates):.1f} "
