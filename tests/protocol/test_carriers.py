@@ -320,14 +320,19 @@ def test_later_version_replaces_a_partial_one_if_it_fits_the_pass(
     assert part.version == expected_version
 
 
-@pytest.mark.parametrize(("rest_s", "expected_versions"), [(60, []), (8, [1]), (1, [])])
-def test_running_download_is_replaced_only_at_the_last_chance(world, rest_s, expected_versions):
+@pytest.mark.parametrize(
+    ("rest_s", "is_prefetch", "expected_versions"),
+    [(60, True, []), (8, True, [1]), (1, True, []), (8, False, [])],
+)
+def test_prefetch_is_replaced_only_at_the_last_chance(
+    world, rest_s, is_prefetch, expected_versions
+):
     carrier = Node(world, 0, SatelliteCarrier)
     carrier.context.device.is_transmitting = lambda node: True
     add_version(carrier, 0)
     offer_status(carrier, 0, version=0)
     carrier.run_for(0.75 * WINDOW_S - rest_s)
-    request = m.DownloadRequest(0, 0, -1, 0)
+    request = m.DownloadRequest(0, 0, -1, 0, is_prefetch=is_prefetch)
     assert carrier.deliver_message(world.node_table.relays[0], request, m.VersionPart)
     add_version(carrier, 1)
     assert [part.version for part in carrier.run_for(0, m.VersionPart)] == expected_versions
@@ -367,13 +372,16 @@ def create_known_miss(seed, cause):
         pytest.param(3649001176, id="replacement_fits_the_pass_without_slack"),
         pytest.param(3649500008, id="prefetches_precede_an_idle_relay"),
         pytest.param(3047000039, id="almost_complete_download_is_discarded"),
-        pytest.param(3520010215, id="replacement_delays_an_idle_relay_of_a_small_region"),
+        pytest.param(3020000415, id="replacement_delays_an_idle_relay"),
+        pytest.param(3270000325, id="duplicate_precedes_the_sum_that_holds_it"),
         pytest.param(3020000045, id="interleaved_bundles_fill_a_stations_pass"),
         pytest.param(3770000213, id="deferred_relay_waits_for_a_carrier_with_crosslinks"),
         pytest.param(3299000067, id="deferred_relay_skips_carriers_with_space"),
         pytest.param(3048001114, id="moved_sensors_wait_for_a_slow_download"),
         pytest.param(3149000014, id="staleness_limit_of_one"),
         create_known_miss(3520010027, "moved_sensors_wait_for_a_later_status"),
+        create_known_miss(3649000068, "idle_relays_finish_a_superseded_download"),
+        create_known_miss(3270010333, "region_queues_for_buffers_of_one_payload"),
         create_known_miss(3370000305, "first_pass_arrives_just_after_the_best"),
         create_known_miss(3120010312, "concurrent_uploads_share_a_slow_station_link"),
         create_known_miss(3399000032, "outage_ends_just_before_the_deadline"),

@@ -217,8 +217,11 @@ class Forwarder:
 
 
 def _group_by_payload(bundles: list[m.Bundle]) -> list[m.Bundle]:
-    """Concurrent uploads arrive interleaved. In that order, a full contact would complete none."""
-    payloads: dict[tuple[int, int], list[m.Bundle]] = {}
-    for bundle in bundles:
-        payloads.setdefault((bundle.header.relay, bundle.header.base_version), []).append(bundle)
+    """Concurrent uploads arrive interleaved. In that order, a full contact would complete none.
+
+    Partial sums go first, because the core discards one if it has merged a copy of any entry.
+    """
+    payloads: dict[tuple[int, bytes], list[m.Bundle]] = {}
+    for bundle in sorted(bundles, key=lambda item: not item.header.entries):
+        payloads.setdefault((bundle.header.relay, bundle.header.payload_digest), []).append(bundle)
     return [bundle for parts in payloads.values() for bundle in parts]

@@ -18,11 +18,7 @@ from orbitsplit.protocol.custody.buffer import Buffer
 from orbitsplit.protocol.custody.distributor import Distributor
 from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.protocol.custody.partial_sums import split_payload
-from orbitsplit.protocol.custody.reservations import (
-    count_region_relays,
-    count_reserved_bytes,
-    has_small_buffers,
-)
+from orbitsplit.protocol.custody.reservations import count_reserved_bytes, has_small_buffers
 from orbitsplit.protocol.timing import compute_receipt_us
 from orbitsplit.units import NEVER_US, round_up
 
@@ -192,10 +188,10 @@ class CarrierGateway:
             self._send_version(relay.node, part, booking)
 
     def _replace_download(self) -> None:
-        """Send the latest version in place of an earlier one, if it fits the pass only that way.
+        """Send the latest version in place of a prefetch, if it fits the pass only that way.
 
-        P4's rule 4 needs one relay, so only the download with the longest rest is replaced. That
-        delays an idle relay's training, so its region must suffice to make the delivery due.
+        P4's rule 4 needs one relay, so only the download with the longest rest is replaced. An idle
+        relay's would then miss rule 5.
         """
         context, downlink, now_us = self._context, self._downlink, self._context.now_us
         bookings = [item for item in downlink.bookings.items() if item[1].end_us > now_us]
@@ -205,10 +201,8 @@ class CarrierGateway:
         if (part := self._distributor.create_part(request)) is None:
             return
         for node, running in sorted(bookings, key=lambda item: -item[1].end_us):
-            if node in downlink.waiting or not context.device.is_transmitting(node):
-                continue
-            region_count = count_region_relays(context.environment, node)
-            if node not in self._prefetches and 2 * region_count < context.environment.relays.count:
+            is_running = node not in downlink.waiting and context.device.is_transmitting(node)
+            if not (is_running and node in self._prefetches):
                 continue
             relay = WaitingRelay(node, request, now_us, running.kbit_s, running.pass_end_us)
             booking = self._plan_download(relay, part)
