@@ -20,3 +20,5 @@ One global recall hides a region whose species are learned badly. Personalisatio
 In `examples/personalization.toml`, the recall on the relays' own species is 0.744 with a shared classifier and 0.854 with local ones, over three seeds.
 
 With a local classifier, 8 versions of the lab's fleet took 68.5 CPU seconds against 66.6, and 2 versions of tenfold.toml 145.2 against 122.6. These are single runs on four cores of a shared machine.
+Without local tensors, the regions' metrics add 0.1 ms to a split's evaluation for 200 relays, and 1.2 ms for 2,000 (`add_holder_metrics` alone, the best of 50 calls).
+They equalled scikit-learn's `recall_score` of each relay's loaded model to 1e-16, in 300 values of five jobs with BatchNorm, seasons, several labels, ground stations and satellites as clients.

@@ -163,3 +163,9 @@ def test_sweep_has_the_digests_of_resumed_and_forked_jobs(
         assert (forked.summary["final_digest"] != expected) == is_affected
         assert verify_run(run_path).passed
         assert verify_run(fork_path).passed
+
+
+def test_scenario_of_the_reference_page_is_valid(repository_directory, tmp_path):
+    page = (repository_directory / "docs/reference/satellite-clients.md").read_text("utf-8")
+    (path := tmp_path / "page.toml").write_text(page.split("```toml\n")[1].partition("```")[0])
+    assert orbitsplit.plan_job(path)["warnings"] == []
