@@ -24,6 +24,7 @@ from orbitsplit.learning import kernels
 
 PYTORCH_MODES = ("eager", "channels-last", "bf16", "compile", "compile-bf16")
 CLASS_COUNT = 30
+MASK_INACTIVE = 4
 LEARNING_RATE = 0.02
 
 
@@ -169,7 +170,7 @@ def main() -> None:
         kernels.set_instruction_set(name)
         step = NativeStep(model, images[0].shape[1:], arguments.sensor_count)
         rate = measure_rate(step, arrays, arguments.duration_s)
-        fractions = " ".join(f"{np.mean(mask != kernels.MASK_INACTIVE):.2f}" for mask in step.masks)
+        fractions = " ".join(f"{np.mean(mask != MASK_INACTIVE):.2f}" for mask in step.masks)
         print(f"{name}: {rate:,.0f} clips/s (active fractions {fractions})")
         for layer, durations_s in step.durations_s.items():
             print(
