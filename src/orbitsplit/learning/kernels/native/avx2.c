@@ -30,9 +30,10 @@ INLINE float sum_lanes(Vector a) {
 
 INLINE Predicate is_greater(Vector a, Vector b) { return a > b; }
 INLINE Predicate is_at_most(Vector a, Vector b) { return a <= b; }
-INLINE Predicate has_no_nan(const Vector values[4]) {
-    return (Predicate)_mm256_cmp_ps(values[0], values[1], _CMP_ORD_Q) &
-           (Predicate)_mm256_cmp_ps(values[2], values[3], _CMP_ORD_Q);
+INLINE Vector propagate_nan(Vector a, const Vector values[4]) {
+    return _mm256_or_ps(_mm256_or_ps(_mm256_cmp_ps(values[0], values[1], _CMP_UNORD_Q),
+                                     _mm256_cmp_ps(values[2], values[3], _CMP_UNORD_Q)),
+                        a);
 }
 INLINE Predicate has_bit(IntVector a, int bit) {
     return (Predicate)_mm256_slli_epi32((__m256i)a, __builtin_clz(bit));
@@ -49,8 +50,7 @@ INLINE Vector interleave_lanes(Vector a, Vector b, int half) {
     return half ? _mm256_permute2f128_ps(low, high, 0x31) : _mm256_permute2f128_ps(low, high, 0x20);
 }
 INLINE Vector select_from_quad(const Value *quad, IntVector indices) {
-    const __m128 values = _mm_loadu_ps((const float *)quad);
-    return _mm256_permutevar_ps(_mm256_set_m128(values, values), (__m256i)indices);
+    return _mm256_permutevar_ps(_mm256_broadcast_ps((const __m128 *)quad), (__m256i)indices);
 }
 
 INLINE Vector load_partial(const Value *source, Index count) {
@@ -60,23 +60,26 @@ INLINE void store_partial(Value *target, Vector values, Index count) {
     _mm256_maskstore_ps((float *)target, get_first_lanes(count), values);
 }
 INLINE IntVector load_bytes(const uint8_t *source, Index count) {
+    if (__builtin_expect(count == LANE_COUNT, 1))
+        return (IntVector)_mm256_cvtepu8_epi32(_mm_loadl_epi64((const __m128i *)source));
     uint64_t bytes = 0;
-    if (count == LANE_COUNT)
-        memcpy(&bytes, source, LANE_COUNT);
-    else
-        for (Index lane = 0; lane < count; lane++)
-            bytes |= (uint64_t)source[lane] << 8 * lane;
+    _Pragma("GCC unroll 1") for (Index lane = 0; lane < count; lane++)
+        bytes |= (uint64_t)source[lane] << 8 * lane;
     return (IntVector)_mm256_cvtepu8_epi32(_mm_cvtsi64_si128(bytes));
 }
 INLINE void store_bytes(uint8_t *target, IntVector values, Index count) {
     __m128i words = _mm_packs_epi32(_mm256_castsi256_si128((__m256i)values),
                                     _mm256_extracti128_si256((__m256i)values, 1));
-    uint64_t bytes = _mm_cvtsi128_si64(_mm_packus_epi16(words, words));
-    if (count == LANE_COUNT)
-        memcpy(target, &bytes, LANE_COUNT);
-    else
-        for (Index lane = 0; lane < count; lane++)
-            target[lane] = bytes >> 8 * lane;
+    const __m128i bytes = _mm_packus_epi16(words, words);
+    if (__builtin_expect(count == LANE_COUNT, 1))
+        return _mm_storel_epi64((__m128i *)target, bytes);
+    _Pragma("GCC unroll 1") for (Index lane = 0; lane < count; lane++)
+        target[lane] = (uint64_t)_mm_cvtsi128_si64(bytes) >> 8 * lane;
+}
+
+INLINE uint64_t test_vector_bytes(const uint8_t *source, int bit) {
+    const __m256i bytes = _mm256_loadu_si256((const __m256i *)source);
+    return (uint32_t)_mm256_movemask_epi8(_mm256_slli_epi32(bytes, __builtin_clz(bit) - 24));
 }
 
 #include "byte_masks.h"

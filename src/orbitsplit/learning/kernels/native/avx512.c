@@ -23,9 +23,11 @@ INLINE float sum_lanes(Vector a) { return _mm512_reduce_add_ps(a); }
 
 INLINE Predicate is_greater(Vector a, Vector b) { return _mm512_cmp_ps_mask(a, b, _CMP_GT_OQ); }
 INLINE Predicate is_at_most(Vector a, Vector b) { return _mm512_cmp_ps_mask(a, b, _CMP_LE_OQ); }
-INLINE Predicate has_no_nan(const Vector values[4]) {
-    return _mm512_mask_cmp_ps_mask(_mm512_cmp_ps_mask(values[0], values[1], _CMP_ORD_Q), values[2],
-                                   values[3], _CMP_ORD_Q);
+/* Return a, with NaN in each lane in which one of values has one. */
+INLINE Vector propagate_nan(Vector a, const Vector values[4]) {
+    const Predicate is_ordered = _mm512_mask_cmp_ps_mask(
+        _mm512_cmp_ps_mask(values[0], values[1], _CMP_ORD_Q), values[2], values[3], _CMP_ORD_Q);
+    return _mm512_mask_blend_ps(is_ordered, broadcast(__builtin_nanf("")), a);
 }
 INLINE Predicate has_bit(IntVector a, int bit) {
     return _mm512_test_epi32_mask((__m512i)a, _mm512_set1_epi32(bit));

@@ -3,10 +3,11 @@
 
 INLINE uint64_t test_bytes(const uint8_t *source, Index count, int bit) {
     uint64_t bits = 0;
-    for (Index index = 0; index < count; index += LANE_COUNT) {
-        const Index lane_count = count - index < LANE_COUNT ? count - index : LANE_COUNT;
-        bits |= convert_to_bits(has_bit(load_bytes(source + index, lane_count), bit)) << index;
-    }
+    Index index = 0;
+    for (; index + VECTOR_BYTES <= count; index += VECTOR_BYTES)
+        bits |= test_vector_bytes(source + index, bit) << index;
+    for (; index < count; index++)
+        bits |= (uint64_t)((source[index] & bit) != 0) << index;
     return bits;
 }
 

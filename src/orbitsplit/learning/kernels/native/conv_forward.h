@@ -9,8 +9,7 @@ INLINE void pool_window(const Vector values[4], float scale, Value *output, uint
     const Vector top = get_maximum(values[0], values[1]);
     const Vector bottom = get_maximum(values[2], values[3]);
     const Vector maximum = get_maximum(top, bottom);
-    const Vector result = blend(has_no_nan(values), get_maximum(ZERO, maximum * scale),
-                                broadcast(__builtin_nanf("")));
+    const Vector result = propagate_nan(get_maximum(ZERO, maximum * scale), values);
     store_lanes(output + offset, result, lane_count);
     if (!mask)
         return;

@@ -69,10 +69,9 @@ INLINE void convolve_line(const float *lines, Index line_length, const Vector *t
 
 /* Compute one slice of output channels of one sample. input_channels is a constant. */
 INLINE void convolve_lines(const ConvCall *call, const float *lines, const Vector *slice_taps,
-                           Index sample, Index slice, int input_channels) {
+                           Index sample, Index slice, int input_channels, Index lane_count) {
     const Index output_channels = call->output_channels, column_count = call->width / 2;
     const Index line_length = get_line_length(call);
-    const Index lane_count = count_lanes(output_channels, slice);
     const Vector bias = load_lanes(call->bias + slice * LANE_COUNT, lane_count);
     Value *output = call->output;
     uint8_t *mask = call->mask;
@@ -108,6 +107,17 @@ INLINE void convolve_lines(const ConvCall *call, const float *lines, const Vecto
     }
 }
 
+FUNCTION void convolve_slice(const ConvCall *shared_call, const float *lines, const Vector *taps,
+                             Index sample, Index slice) {
+    const ConvCall local = *shared_call, *call = &local;
+    const Index lane_count = count_lanes(call->output_channels, slice);
+    if (call->input_channels == 1 && lane_count == LANE_COUNT)
+        return convolve_lines(call, lines, taps, sample, slice, 1, LANE_COUNT);
+    FOR_UNROLLED(index, NARROW_CHANNEL_LIMIT)
+        if (call->input_channels == index + 1)
+            convolve_lines(call, lines, taps, sample, slice, index + 1, lane_count);
+}
+
 FUNCTION bool forward_narrow(const ConvCall *shared_call) {
     const ConvCall local = *shared_call, *call = &local;
     const Index slice_count = count_slices(call->output_channels);
@@ -129,10 +139,7 @@ FUNCTION bool forward_narrow(const ConvCall *shared_call) {
     for (Index sample = 0; sample < call->sample_count; sample++) {
         transform_rows(call, call->inputs[sample], regions[ZERO_ROW], regions[LINES]);
         for (Index slice = 0; slice < slice_count; slice++)
-            FOR_UNROLLED(index, NARROW_CHANNEL_LIMIT)
-                if (call->input_channels == index + 1)
-                    convolve_lines(call, regions[LINES], taps + slice * tap_count, sample, slice,
-                                   index + 1);
+            convolve_slice(call, regions[LINES], taps + slice * tap_count, sample, slice);
     }
     return true;
 }

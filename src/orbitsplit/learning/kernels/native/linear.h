@@ -4,6 +4,9 @@ enum {
     /* A block of the result, held in registers. */
     BLOCK_ROW_COUNT = REGISTER_COUNT == 32 ? 5 : 3,
     BLOCK_COLUMN_COUNT = REGISTER_COUNT == 32 ? 4 : 3,
+    /* Likewise in the backward pass. */
+    STRIP_ROW_COUNT = 6,
+    STRIP_SLICE_COUNT = REGISTER_COUNT / 8,
 };
 
 INLINE void accumulate_dot_products(const Value *const *weights, const Value *const *inputs,
@@ -78,16 +81,25 @@ typedef struct {
     const Value *const *terms;
     Index term_count, row_count, length;
     Value *const *results;
+    Vector *strip; /* STRIP_SLICE_COUNT vectors for each term. */
 } Combination;
 
 /* Compute slice_count (a constant) slices of every row, from offset on. */
 INLINE void combine_slices(const Combination *combination, Index offset, int slice_count,
                            Index lane_count) {
     const Combination local = *combination;
-    for (Index first_row = 0; first_row < local.row_count; first_row += BLOCK_ROW_COUNT) {
-        const float *coefficients[BLOCK_ROW_COUNT];
-        Vector sums[BLOCK_ROW_COUNT][BLOCK_COLUMN_COUNT];
-        FOR_UNROLLED(row, BLOCK_ROW_COUNT) {
+    /* Terms at a power-of-two stride would evict each other from the L1 cache. */
+    for (Index term = 0; term < local.term_count; term++) {
+        const Value *source = local.terms[term] + offset, *next = source + slice_count * LANE_COUNT;
+        prefetch_bytes((const char *)next, slice_count * VECTOR_BYTES);
+        FOR_UNROLLED(slice, slice_count)
+            local.strip[term * slice_count + slice] =
+                load_lanes(source + slice * LANE_COUNT, lane_count);
+    }
+    for (Index first_row = 0; first_row < local.row_count; first_row += STRIP_ROW_COUNT) {
+        const float *coefficients[STRIP_ROW_COUNT];
+        Vector sums[STRIP_ROW_COUNT][STRIP_SLICE_COUNT];
+        FOR_UNROLLED(row, STRIP_ROW_COUNT) {
             coefficients[row] =
                 local.coefficients +
                 get_minimum(first_row + row, local.row_count - 1) * local.row_stride;
@@ -95,17 +107,16 @@ INLINE void combine_slices(const Combination *combination, Index offset, int sli
                 sums[row][slice] = ZERO;
         }
         for (Index term = 0; term < local.term_count; term++) {
-            Vector values[BLOCK_COLUMN_COUNT];
+            Vector values[STRIP_SLICE_COUNT];
             FOR_UNROLLED(slice, slice_count)
-                values[slice] =
-                    load_lanes(local.terms[term] + offset + slice * LANE_COUNT, lane_count);
-            FOR_UNROLLED(row, BLOCK_ROW_COUNT) {
+                values[slice] = local.strip[term * slice_count + slice];
+            FOR_UNROLLED(row, STRIP_ROW_COUNT) {
                 Vector coefficient = broadcast(coefficients[row][term * local.term_stride]);
                 FOR_UNROLLED(slice, slice_count)
                     sums[row][slice] = multiply_add(coefficient, values[slice], sums[row][slice]);
             }
         }
-        FOR_UNROLLED(row, BLOCK_ROW_COUNT)
+        FOR_UNROLLED(row, STRIP_ROW_COUNT)
             if (first_row + row < local.row_count)
                 FOR_UNROLLED(slice, slice_count)
                     store_lanes(local.results[first_row + row] + offset + slice * LANE_COUNT,
@@ -114,10 +125,10 @@ INLINE void combine_slices(const Combination *combination, Index offset, int sli
 }
 
 FUNCTION void combine_terms(const Combination *combination) {
-    const Index block_length = BLOCK_COLUMN_COUNT * LANE_COUNT, length = combination->length;
+    const Index block_length = STRIP_SLICE_COUNT * LANE_COUNT, length = combination->length;
     Index offset = 0;
     for (; offset + block_length <= length; offset += block_length)
-        combine_slices(combination, offset, BLOCK_COLUMN_COUNT, LANE_COUNT);
+        combine_slices(combination, offset, STRIP_SLICE_COUNT, LANE_COUNT);
     for (; offset < length; offset += LANE_COUNT)
         combine_slices(combination, offset, 1, get_minimum(LANE_COUNT, length - offset));
 }
@@ -125,10 +136,13 @@ FUNCTION void combine_terms(const Combination *combination) {
 FUNCTION bool backward_linear(const LinearCall *call) {
     const Index input_features = call->input_features, output_features = call->output_features;
     const Index sample_count = call->sample_count;
-    const Index byte_counts[] = {4 * sample_count * output_features,
-                                 output_features * (Index)sizeof(Value *)};
-    void *regions[2];
-    if (!reserve_scratch(2, byte_counts, regions))
+    const Index byte_counts[] = {
+        4 * sample_count * output_features,
+        output_features * (Index)sizeof(Value *),
+        (sample_count + output_features) * STRIP_SLICE_COUNT * VECTOR_BYTES,
+    };
+    void *regions[3];
+    if (!reserve_scratch(3, byte_counts, regions))
         return false;
     float *gradients = regions[0];
     Value *bias_gradient = memset(call->bias_gradient, 0, 4 * output_features);
@@ -146,13 +160,13 @@ FUNCTION bool backward_linear(const LinearCall *call) {
     for (Index feature = 0; feature < output_features; feature++)
         rows[feature] = call->weight_gradient + feature * input_features;
     combine_terms(&(Combination){gradients, 1, output_features, call->inputs, sample_count,
-                                 output_features, input_features, rows});
+                                 output_features, input_features, rows, regions[2]});
     if (call->input_gradients) {
         for (Index feature = 0; feature < output_features; feature++)
             rows[feature] = (Value *)call->weight + feature * input_features;
         combine_terms(&(Combination){gradients, output_features, 1, (const Value *const *)rows,
                                      output_features, sample_count, input_features,
-                                     call->input_gradients});
+                                     call->input_gradients, regions[2]});
     }
     return true;
 }

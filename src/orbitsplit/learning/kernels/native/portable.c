@@ -13,9 +13,9 @@ typedef IntVector Predicate;
 
 INLINE Predicate is_greater(Vector a, Vector b) { return a > b; }
 INLINE Predicate is_at_most(Vector a, Vector b) { return a <= b; }
-INLINE Predicate has_no_nan(const Vector values[4]) {
-    return (values[0] == values[0]) & (values[1] == values[1]) & (values[2] == values[2]) &
-           (values[3] == values[3]);
+INLINE Vector propagate_nan(Vector a, const Vector values[4]) {
+    return (Vector)((IntVector)a | (values[0] != values[0]) | (values[1] != values[1]) |
+                    (values[2] != values[2]) | (values[3] != values[3]));
 }
 INLINE Predicate has_bit(IntVector a, int bit) { return (a & bit) == bit; }
 INLINE uint64_t convert_to_bits(Predicate condition) {
@@ -63,6 +63,14 @@ INLINE void store_bytes(uint8_t *target, IntVector values, Index count) {
     FOR_UNROLLED(lane, LANE_COUNT)
         if (lane < count)
             target[lane] = values[lane];
+}
+
+INLINE uint64_t test_vector_bytes(const uint8_t *source, int bit) {
+    uint64_t bits = 0;
+    FOR_UNROLLED(index, VECTOR_BYTES / LANE_COUNT)
+        bits |= convert_to_bits(has_bit(load_bytes(source + index * LANE_COUNT, LANE_COUNT), bit))
+                << index * LANE_COUNT;
+    return bits;
 }
 
 #include "byte_masks.h"

@@ -15,8 +15,11 @@ enum {
     ELEMENT_COUNT = 36,
     FILTER_SCALE = 24 * 24,
     /* The accumulators of a matrix product: tiles by slices of output channels. */
-    TILE_GROUP_SIZE = 6,
+    TILE_BLOCK_SIZE = 6,
     SLICE_GROUP_SIZE = 2,
+    /* Each group reads all transformed filters, which can exceed the L2 cache of a CPU without
+     * AVX-512. */
+    TILE_GROUP_SIZE = (LANE_COUNT == 16 ? 1 : 2) * TILE_BLOCK_SIZE,
     PREFETCH_PART_COUNT = ELEMENT_COUNT / TILE_GROUP_SIZE,
 };
 
@@ -132,32 +135,42 @@ FUNCTION void transform_patch(const Value *const shared_rows[6], Index left, Ind
                               input_channels - channel, target);
 }
 
-/* Write one element's matrix product as [slice][tile]. slice_count is a constant. */
+/* Add the products of one input channel. slice_count is a constant. */
+INLINE void multiply_channel(const float *values, const Vector *filters, int slice_count,
+                             Vector sums[SLICE_GROUP_SIZE][TILE_BLOCK_SIZE]) {
+    Vector weights[SLICE_GROUP_SIZE];
+    FOR_UNROLLED(slice, slice_count)
+        weights[slice] = filters[slice];
+    FOR_UNROLLED(tile, TILE_BLOCK_SIZE) {
+        Vector value = broadcast(values[tile * LANE_COUNT]);
+        FOR_UNROLLED(slice, slice_count)
+            sums[slice][tile] = multiply_add(value, weights[slice], sums[slice][tile]);
+    }
+}
+
+/* Write one element's matrix product for a block of tiles, as [slice][tile within the group].
+ * slice_count is a constant. */
 INLINE void multiply_element(const Vector *patches, const Vector *filters, Index input_channels,
                              int slice_count, Vector *products) {
-    Vector sums[SLICE_GROUP_SIZE][TILE_GROUP_SIZE];
+    Vector sums[SLICE_GROUP_SIZE][TILE_BLOCK_SIZE];
     FOR_UNROLLED(slice, slice_count)
-        FOR_UNROLLED(tile, TILE_GROUP_SIZE)
+        FOR_UNROLLED(tile, TILE_BLOCK_SIZE)
             sums[slice][tile] = ZERO;
     Index remaining_count = input_channels;
-    do {
-        const float *values = (const float *)patches;
-        const float *end = values + get_minimum(LANE_COUNT, remaining_count);
-        _Pragma("GCC unroll 1") do {
-            FOR_UNROLLED(tile, TILE_GROUP_SIZE) {
-                Vector value = broadcast(values[tile * LANE_COUNT]);
-                FOR_UNROLLED(slice, slice_count)
-                    sums[slice][tile] = multiply_add(value, filters[slice], sums[slice][tile]);
-            }
-            filters += slice_count;
+    for (; remaining_count >= LANE_COUNT; remaining_count -= LANE_COUNT) {
+        FOR_UNROLLED(lane, LANE_COUNT) {
+            PIN_POINTER(patches);
+            multiply_channel((const float *)patches + lane, filters + lane * slice_count,
+                             slice_count, sums);
         }
-        while (++values < end)
-            ;
+        filters += LANE_COUNT * slice_count;
         patches += ELEMENT_COUNT * TILE_GROUP_SIZE;
-        remaining_count -= LANE_COUNT;
-    } while (remaining_count > 0);
+    }
+    _Pragma("GCC unroll 1") for (Index lane = 0; lane < remaining_count; lane++)
+        multiply_channel((const float *)patches + lane, filters + lane * slice_count, slice_count,
+                         sums);
     FOR_UNROLLED(slice, slice_count)
-        FOR_UNROLLED(tile, TILE_GROUP_SIZE)
+        FOR_UNROLLED(tile, TILE_BLOCK_SIZE)
             products[slice * TILE_GROUP_SIZE + tile] = sums[slice][tile];
 }
 
@@ -194,50 +207,62 @@ INLINE void pool_tile(const ConvCall *call, const Tile *tile, const Vector *prod
     }
 }
 
-/* Prefetch one window of a tile's output and mask, and a part of its later input. */
-INLINE void prefetch_tile_part(const ConvCall *call, const Tile *tile, Index part,
-                               Index first_slice) {
+/* Prefetch a part of a tile's later input, and one row of its output and mask. */
+INLINE void prefetch_tile_part(const ConvCall *call, const Tile *tile, size_t part) {
     const Index byte_count =
         divide_up(call->input_channels, PREFETCH_PART_COUNT) * CACHE_LINE_BYTES;
-    if (first_slice == 0)
-        prefetch_bytes(tile->later_input + part * byte_count, byte_count);
-    if (part < 4) {
-        const Index offset = tile->output_offset + first_slice * LANE_COUNT +
-                             (part / 2 * (call->width / 2) + part % 2) * call->output_channels;
-        prefetch_bytes((const char *)(call->output + offset), SLICE_GROUP_SIZE * VECTOR_BYTES);
+    prefetch_bytes(tile->later_input + part * byte_count, byte_count);
+    if (part < 2) {
+        const Index offset = tile->output_offset + part * (call->width / 2) * call->output_channels;
+        prefetch_bytes((const char *)(call->output + offset), 2 * 4 * call->output_channels);
         if (call->mask)
-            prefetch_bytes((const char *)call->mask + offset, 1);
+            prefetch_bytes((const char *)call->mask + offset, 2 * call->output_channels);
+    }
+}
+
+/* Compute all elements of group_size slices. */
+FUNCTION void multiply_elements(const ConvCall *call, const Tile *tiles, Index tile_count,
+                                const Vector *patches, const Vector *filters, Index group_size,
+                                bool prefetches, Vector *products) {
+    const Index input_channels = call->input_channels;
+    for (size_t element = 0; element < ELEMENT_COUNT; element++) {
+        if (prefetches && element / PREFETCH_PART_COUNT < (size_t)tile_count)
+            prefetch_tile_part(call, tiles + element / PREFETCH_PART_COUNT,
+                               element % PREFETCH_PART_COUNT);
+        for (Index tile = 0; tile < tile_count; tile += TILE_BLOCK_SIZE)
+            if (group_size == SLICE_GROUP_SIZE)
+                multiply_element(patches + tile, filters, input_channels, SLICE_GROUP_SIZE,
+                                 products + tile);
+            else
+                multiply_element(patches + tile, filters, input_channels, 1, products + tile);
+        patches += TILE_GROUP_SIZE;
+        filters += group_size * input_channels;
+        products += SLICE_GROUP_SIZE * TILE_GROUP_SIZE;
     }
 }
 
 /* Compute all output channels of tile_count transformed patches. */
-FUNCTION void finish_group(const ConvCall *call, const Tile *tiles, Index tile_count,
+FUNCTION void finish_group(const ConvCall *shared_call, const Tile *tiles, Index tile_count,
                            const Vector *patches, const Vector *filters, Vector *products) {
-    const Index input_channels = call->input_channels, output_channels = call->output_channels;
-    const Index slice_count = count_slices(output_channels);
+    const ConvCall local = *shared_call, *call = &local;
+    const Index slice_count = count_slices(call->output_channels);
     for (Index first_slice = 0; first_slice < slice_count; first_slice += SLICE_GROUP_SIZE) {
         const Index group_size = get_minimum(SLICE_GROUP_SIZE, slice_count - first_slice);
-        for (Index element = 0; element < ELEMENT_COUNT; element++) {
-            if (element / PREFETCH_PART_COUNT < tile_count)
-                prefetch_tile_part(call, tiles + element / PREFETCH_PART_COUNT,
-                                   element % PREFETCH_PART_COUNT, first_slice);
-            const Vector *element_patches = patches + element * TILE_GROUP_SIZE;
-            Vector *target = products + element * SLICE_GROUP_SIZE * TILE_GROUP_SIZE;
-            if (group_size == SLICE_GROUP_SIZE)
-                multiply_element(element_patches, filters, input_channels, SLICE_GROUP_SIZE,
-                                 target);
-            else
-                multiply_element(element_patches, filters, input_channels, 1, target);
-            filters += group_size * input_channels;
-        }
+        multiply_elements(shared_call, tiles, tile_count, patches, filters, group_size,
+                          first_slice == 0, products);
+        filters += ELEMENT_COUNT * group_size * call->input_channels;
         for (Index index = 0; index < group_size; index++) {
             const Index slice = first_slice + index,
-                        lane_count = count_lanes(output_channels, slice);
+                        lane_count = count_lanes(call->output_channels, slice);
             const Vector bias =
                 load_lanes(call->bias + slice * LANE_COUNT, lane_count) * (float)FILTER_SCALE;
-            for (Index tile = 0; tile < tile_count; tile++)
-                pool_tile(call, tiles + tile, products + index * TILE_GROUP_SIZE + tile, bias,
-                          slice, lane_count);
+            const Vector *slice_products = products + index * TILE_GROUP_SIZE;
+            if (lane_count == LANE_COUNT)
+                for (Index tile = 0; tile < tile_count; tile++)
+                    pool_tile(call, tiles + tile, slice_products + tile, bias, slice, LANE_COUNT);
+            else
+                for (Index tile = 0; tile < tile_count; tile++)
+                    pool_tile(call, tiles + tile, slice_products + tile, bias, slice, lane_count);
         }
     }
 }
