@@ -93,11 +93,12 @@ def test_every_relay_with_a_route_is_included(tmp_path, route):
 
 
 def test_replicas_that_only_meet_commit_before_they_part(tmp_path):
-    """No protocol commits without a quorum, so the verdict reports those gaps, and nothing else."""
+    """Nothing commits and no term begins without a quorum. The verdict reports only that."""
     trial = create_trial(create_split_scenario(tmp_path, "meetings"), 40 * WINDOW_S)
     with pytest.raises(ViolationError) as raised:
         trial.run()
-    assert all(re.match("P4: rule [125]|handoff: a takeover", text) for text in raised.value.args)
+    expected = r"P4: rule [125]|handoff: a takeover|F1: satellite-\d+ set at [\d.]+ s while it held"
+    assert all(re.match(expected, text) for text in raised.value.args)
     assert min(count_merges(trial)) >= 3
 
 
