@@ -31,7 +31,7 @@ or parallel verifier needs ([streaming-verification.md](streaming-verification.m
 | | One step | Chosen in the end, because one step gives a result. It can require a relay to invite a sensor at the instant of an unannounced arrival; such a miss is reported. |
 | | Three exchanges | Chosen at first. It excused every stall among sensors that restarted or moved sooner, although their relays were in each version of the control. For a time it applied to wakes too, which was wrong: with 6 s awake in each 60 s, a relay was in 25 of 25 versions, the log showed no sensor, and a planted stall passed. A relay knows the wakes, so one step now suffices for a brief one. |
 | A step that fits in no wake | Usable only if the timeout outlasts the sleeps | It excused an idle relay whose control was in over 10 versions: the computation can cover a sleep. The recorder now also follows the link model from up to 32 slots of each wake. Of 21 duty cycles and timeouts, the 9 without a logged sensor had no contribution, and the other 12 had some. In 7 of those a relay missed the slots, which is reported. |
-| The fastest sensor | Compared at equal ends of the first step | Wrong by up to 1 s against the slot-by-slot test, once only one step was required. It is compared at equal starts. |
+| The fastest sensor | Compared at equal ends of the first step | Wrong by up to 1 s against the slot-by-slot test, once only one step was required. It is compared at equal starts. That gave a day of 20,000 sensors with duty cycles 384,000 ranges instead of 148,000, until those before a row's start were omitted if a later one has an earlier result. |
 | A slowed link | End the sensor's period at each change of rate | Not built: a slowdown every few seconds would excuse everything. The recorder keeps a start time for each rate factor. |
 | Loss | Only real delays | A relay that did not train has none, so its cycle would assume a lossless link. The log has the mean, and a cell logs what exceeded it for every sensor of a step. |
 | A step timeout | Compare it with the mean loss included | Wrong: with a timeout equal to the step, a loss fraction of 1e-4 made every sensor unusable. The lossless step is compared. |

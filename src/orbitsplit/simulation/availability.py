@@ -255,11 +255,12 @@ def _select_fastest(spans: _Spans, start_us: int, end_us: int) -> _Spans:
     """
     # Most spans are in no part faster than one that fills the range, and need not be sorted.
     whole = np.flatnonzero((spans.start_us == start_us) & (spans.end_us == end_us))
-    whole = whole[np.lexsort((spans.training_us[whole], spans.relay[whole]))]
-    whole = whole[np.diff(spans.relay[whole], prepend=-1) != 0]
+    limits_us = np.full(spans.relay.max(initial=0) + 1, NEVER_US)
+    np.minimum.at(limits_us, spans.relay[whole], spans.training_us[whole])
+    whole = whole[spans.training_us[whole] == limits_us[spans.relay[whole]]]
+    whole = whole[np.unique(spans.relay[whole], return_index=True)[1]]
     is_kept = np.zeros(len(spans.relay), bool)
     for durations_us in (spans.first_step_us, spans.training_us - spans.first_step_us):
-        limits_us = np.full(spans.relay.max(initial=0) + 1, NEVER_US)
         limits_us[spans.relay[whole]] = durations_us[whole]
         is_kept |= durations_us < limits_us[spans.relay]
     is_kept &= spans.start_us < spans.end_us
@@ -279,9 +280,14 @@ def _select_fastest(spans: _Spans, start_us: int, end_us: int) -> _Spans:
     is_covered = rows[changes] < len(firsts)  # No range holds the last edge.
     firsts, ends = changes[is_covered], changes[np.roll(is_covered, 1)]
     rows = rows[firsts]
-    return spans.select_rows(rows)._replace(
+    spans = spans.select_rows(rows)._replace(
         start_us=edges_us[firsts] - offsets_us[rows], end_us=edges_us[ends] - offsets_us[rows]
     )
+    # Slower sensors' ranges begin earlier, and an earlier row has had those times. They are omitted if
+    # a later range has an earlier result. NumPy orders complex numbers by real part, then imaginary.
+    results = spans.relay + 1j * (spans.start_us + spans.training_us)
+    is_earliest = results == np.minimum.accumulate(results[::-1])[::-1]
+    return spans.select_rows(is_earliest | (spans.end_us > start_us))
 
 
 def _find_first_ranges(firsts: Integers, ends: Integers, count: int) -> Integers:
