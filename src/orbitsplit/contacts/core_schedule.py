@@ -65,6 +65,7 @@ class CoreSchedule:
         self._packed_periods: dict[int, bytes] = {}
         self._last_period: tuple[int, Period] | None = None
         self._lasting_hosts: tuple[tuple[int, int], list[int]] = ((-1, -1), [])  # by range of steps
+        self._quorum_flags: tuple[int, list[bool]] = (-1, [])  # a period, and one for each step
         self._labels: dict[int, IntArray] = {}  # by period
 
     def __reduce__(self) -> tuple[type["CoreSchedule"], tuple[BlockStore, int]]:
@@ -89,8 +90,10 @@ class CoreSchedule:
         return self._lasting_hosts[1]
 
     def has_quorum(self, time_us: int) -> bool:
-        period, row = self._find_row(time_us)
-        return bool(period.is_connected[row].any())
+        index, row = divmod(time_us // self.step_us, PERIOD_STEP_COUNT)
+        if self._quorum_flags[0] != index:
+            self._quorum_flags = (index, self._get_period(index).is_connected.any(axis=1).tolist())
+        return self._quorum_flags[1][row]
 
     def find_quorum_end_us(self, start_us: int, end_us: int) -> int:
         """Return the first time in the range at which the group has no quorum, or NEVER_US."""
@@ -158,7 +161,7 @@ class CoreSchedule:
             ahead, rows = labels[first:][:LOOKAHEAD_STEP_COUNT], slice(first, None)
             group = choose_group(ahead, group)
             is_connected = _mark_quorum_side(ahead, group)
-            is_member = np.isin(np.arange(self._satellite_count), group)
+            is_member = _mark_satellites(ahead, group)
             with_quorum = is_connected[is_connected.any(axis=1)]
             period.is_member[rows] = is_member
             period.is_host[rows] = is_member | (with_quorum.all(axis=0) & is_connected[0])
@@ -191,27 +194,29 @@ def choose_group(labels: IntArray, group: IntArray | None) -> IntArray:
         if _score_groups(labels, group[None])[0] >= 2 - MOVE_COST:
             return group
         pool = np.flatnonzero(_mark_quorum_side(labels[:REVIEW_STEP_COUNT], group).all(axis=0))
-    candidates = np.array(
-        [
-            np.sort(item)
-            for item in _iterate_candidates(labels, group, pool)
-            if np.isin(item, pool).sum() >= QUORUM_SIZE or item is group
-        ]
+    pooled = set(pool.tolist())
+    items = (
+        tuple(sorted(item.tolist()))
+        for item in _iterate_candidates(labels, group, pool)
+        if len(pooled.intersection(item.tolist())) >= QUORUM_SIZE or item is group
     )
-    scores = _score_groups(labels, candidates) + MOVE_COST * np.isin(candidates, group).sum(axis=1)
+    candidates = np.array(list(dict.fromkeys(items)))  # Many anchors have the same partners.
+    kept_counts = _mark_satellites(labels, group)[candidates].sum(axis=1)
+    scores = _score_groups(labels, candidates) + MOVE_COST * kept_counts
     best: IntArray = candidates[scores.round(SCORE_DIGIT_COUNT).argmax()]
     return best
 
 
 def _iterate_candidates(labels: IntArray, group: IntArray, pool: IntArray) -> Iterator[IntArray]:
     """Yield `group`, `group` with one replacement, and some satellites with their closest partners."""
-    usable, newcomers = np.union1d(pool, group), np.setdiff1d(pool, group)
+    is_pooled, is_member = _mark_satellites(labels, pool), _mark_satellites(labels, group)
+    usable, newcomers = np.flatnonzero(is_pooled | is_member), pool[~is_member[pool]]
 
     def rank_satellites(is_together: Mask, satellites: IntArray, prefers_near: bool) -> IntArray:
         is_together = is_together[:, satellites]
         shares = (STEP_WEIGHTS @ is_together).round(SCORE_DIGIT_COUNT)
         shares += prefers_near * is_together[:WHOLE_STEP_COUNT].all(axis=0)
-        ranked: IntArray = satellites[np.lexsort((~np.isin(satellites, group), -shares))]
+        ranked: IntArray = satellites[np.lexsort((~is_member[satellites], -shares))]
         return ranked
 
     if len(group):
@@ -238,6 +243,12 @@ def _score_groups(labels: IntArray, groups: IntArray) -> FloatArray:
     is_whole &= sizes[:QUORUM_STEP_COUNT].all(axis=0)
     scores: FloatArray = (STEP_WEIGHTS @ PART_VALUES[sizes]).round(SCORE_DIGIT_COUNT) + is_whole
     return scores
+
+
+def _mark_satellites(labels: IntArray, satellites: IntArray) -> Mask:
+    is_marked = np.zeros(labels.shape[1], bool)
+    is_marked[satellites] = True
+    return is_marked
 
 
 def _mark_quorum_side(labels: IntArray, group: IntArray) -> Mask:

@@ -44,4 +44,6 @@ class Backoff(Generic[Peer]):
         return peer in self._timeouts and self._context.now_us < self.get_retry_us(peer)
 
     def list_delayed(self) -> list[Peer]:
+        if not self._timeouts:
+            return []
         return [peer for peer in self._timeouts if self.is_delayed(peer)]

@@ -97,7 +97,11 @@ class Satellite:
 
     def _dispatch_message(self, source: int, message: m.SatelliteMessage) -> None:
         aggregator = self._aggregator
-        match message:
+        match message:  # Each case that fails costs time, so a tick's messages come first.
+            case m.ReplicaStatus() if aggregator:
+                aggregator.handle_replica_status(source, message)
+            case m.Heartbeat() | m.Write():
+                self._dispatch_replication(source, message)
             case m.Announcement():
                 if self._context.node not in message.replicas:
                     self._replica.release_superseded_blobs(message.version)
@@ -115,8 +119,6 @@ class Satellite:
                 aggregator.handle_version_query(source, message)
             case m.BootQuery() if aggregator:
                 aggregator.handle_boot_query(source, message)
-            case m.ReplicaStatus() if aggregator:
-                aggregator.handle_replica_status(source, message)
             case m.WitnessReply() if aggregator:
                 aggregator.handle_witness_reply(source, message)
             case m.ArchiveStatus() if aggregator:
@@ -151,6 +153,10 @@ class Satellite:
     def _dispatch_replication(self, source: int, message: m.SatelliteMessage) -> None:
         replica, network = self._replica, self._network
         match message:
+            case m.Heartbeat():
+                is_accepted = replica.accept_term(message.term)
+                network.send(source, replica.get_status())
+                self._follow_term(is_accepted)
             case m.Write():
                 network.send(source, replica.handle_write(message))
                 self._follow_term(message.record.term == replica.current_term)
@@ -162,10 +168,6 @@ class Satellite:
                 network.send(source, replica.handle_part(message))
                 self._follow_term(replica.get_position() > position)  # It may be a member only now.
                 self._election.handle_part()
-            case m.Heartbeat():
-                is_accepted = replica.accept_term(message.term)
-                network.send(source, replica.get_status())
-                self._follow_term(is_accepted)
             case m.Probe():
                 network.send(source, replica.get_status())
             case m.LinkTest():

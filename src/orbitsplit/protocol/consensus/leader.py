@@ -181,7 +181,7 @@ class TermLeader:
 
     def has_restarted_voter(self) -> bool:
         """During a readmission, the earlier incarnation is in `old_members`."""
-        return any(map(self.monitor.has_restarted, self.record.list_voters()))
+        return any(map(self.monitor.has_restarted, self.record.members + self.record.old_members))
 
     def propose_readmission(self) -> tuple[Member, ...] | None:
         """Return the replica set with the restarted members, or None while a probe is unanswered."""
