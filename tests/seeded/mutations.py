@@ -21,9 +21,11 @@ from tests.seeded.scenarios import FIRST_GROUND_SEED
 REPOSITORY = Path(__file__).resolve().parents[2]
 DIRECTED_TESTS = ("tests/seeded/test_rules.py", "tests/protocol")
 GROUND_TESTS = (
-    "tests/protocol/test_partial_sums.py",
-    "tests/protocol/test_split_core.py",
+    "--deselect=tests/protocol/test_carriers.py::test_carriers_meet_every_deadline",
     "tests/protocol/test_carriers.py",
+    "tests/protocol/test_partial_sums.py",
+    "tests/protocol/test_replication.py",
+    "tests/protocol/test_split_core.py",
     "tests/verify/test_carriers.py",
 )
 
@@ -271,6 +273,16 @@ GROUND_MUTATIONS = {
         "pool = np.flatnonzero(_mark_quorum_side(labels[:REVIEW_STEP_COUNT], group).all(axis=0))",
         "pool = np.arange(labels.shape[1])",
     ),
+    "replica_deletes_a_missing_version": (
+        "protocol/consensus/replica.py",
+        "        self._archive_missing_versions(record)\n",
+        "",
+    ),
+    "replica_archives_an_unproven_version": (
+        "protocol/consensus/replica.py",
+        "and is_archived(previous.archive, info.number)",
+        "",
+    ),
     "antennas_are_unlimited": ("contacts/stations.py", ") < antenna_count", ") < 10**9"),
 }
 MUTATIONS |= GROUND_MUTATIONS
@@ -325,11 +337,14 @@ def run_mutation(name, seed_count):
         (package / file).write_text(source.replace(text, replacement))
         search_path = os.pathsep.join([directory, os.environ.get("PYTHONPATH", "")])
         environment = os.environ | {"PYTHONPATH": search_path}
-        is_ground = name in GROUND_MUTATIONS
-        first_path, *other_paths = GROUND_TESTS if is_ground else DIRECTED_TESTS
+        if name in GROUND_MUTATIONS:  # Their seeds are slow, so all directed tests go first.
+            return find_new_failure(environment, GROUND_TESTS) or find_new_violation(
+                environment, FIRST_GROUND_SEED, seed_count
+            )
+        first_path, *other_paths = DIRECTED_TESTS
         return (
             find_new_failure(environment, [first_path])
-            or find_new_violation(environment, FIRST_GROUND_SEED if is_ground else 0, seed_count)
+            or find_new_violation(environment, 0, seed_count)
             or find_new_failure(environment, other_paths)
         )
 

@@ -92,7 +92,10 @@ class CoreSchedule:
     def has_quorum(self, time_us: int) -> bool:
         index, row = divmod(time_us // self.step_us, PERIOD_STEP_COUNT)
         if self._quorum_flags[0] != index:
-            self._quorum_flags = (index, self._get_period(index).is_connected.any(axis=1).tolist())
+            self._quorum_flags = (
+                index,
+                list(map(any, self._get_period(index).is_connected.tolist())),
+            )
         return self._quorum_flags[1][row]
 
     def find_quorum_end_us(self, start_us: int, end_us: int) -> int:
