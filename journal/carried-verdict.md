@@ -71,7 +71,8 @@ In the other only `verify` found an eligible interval, which was not traced; it 
 - With buffers of 1 MB or slow station links, 200 relays' median wait uses 5 to 7% of its bound. A relay that was included once can then be stale
   many times within F2's bound.
 - U and D lead to the real aggregator, so a satellite aggregator in a poor position lengthens them.
-- `verify` rounds each hop up to W/64. That skipped a route which `checker/` found in seeds 3010000041 and 3510000107; with W/1024 both agree.
+- `verify` rounds each hop up to W/64. That skipped a route which `checker/` found in seeds 3010000041, 3510000107 and 3510000155; with W/1024 both agree.
+  A finer grid only narrows that band, and multiplies the tables, so it was not adopted.
 
 ## A review against the promises
 

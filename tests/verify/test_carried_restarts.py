@@ -1,7 +1,10 @@
 """With carriers, a disturbance starts a cycle or a fetch again, and excuses no longer stall."""
 
+import contextlib
+
 import pytest
-from tests.protocol.harness import WINDOW_S
+from tests.protocol.harness import WINDOW_S, create_ground_scenario, create_trial
+from tests.seeded.agreement import list_checker_violations
 from tests.seeded.promises import ViolationError
 from tests.seeded.trial import Trial
 from tests.verify.test_carriers import postpone_method, run_trial
@@ -82,3 +85,28 @@ def test_cold_start_starts_the_cycle_again():
 def test_no_status_shows_a_fault_before_it_happens():
     """Relay 0 is down from 31,552 s to 35,152 s, long after its payload could have arrived."""
     Trial(3010000015).run(compares_checkers=True)
+
+
+@pytest.mark.parametrize(
+    "checker",
+    [
+        "checker/",
+        pytest.param("verify", marks=pytest.mark.xfail(reason="U has a grid of W/64", strict=True)),
+    ],
+)
+def test_stall_is_reported_if_a_hop_barely_fits_its_contact(tmp_path, monkeypatch, checker):
+    """A hop to a station is charged 7.5 s and its bytes, and each pass lasts 8 s."""
+    scenario, path = create_ground_scenario(tmp_path), tmp_path / "plan.csv"
+    rows = [line.split(",") for line in path.read_text().splitlines()]
+    for row in rows:
+        if "station" in row[0] + row[1]:
+            row[2:4] = str(float(row[2]) + 0.5), str(float(row[2]) + 8.5)
+    path.write_text("\n".join(map(",".join, rows)))
+    postpone_method(monkeypatch, Forwarder, "_forward_bundles")
+    with contextlib.suppress(ViolationError):
+        create_trial(scenario, 30 * WINDOW_S).run(tmp_path / "run")
+    if checker == "verify":
+        findings = verify_run(tmp_path / "run").get_check("P4").violations
+    else:
+        findings = list_checker_violations(tmp_path / "run")
+    assert any("was ready at" in text for text in findings)
