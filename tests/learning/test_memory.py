@@ -68,3 +68,30 @@ with occupy_free_heap():
 """
     environment = os.environ | {"MALLOC_MMAP_THRESHOLD_": str(32 << 20)}
     assert int(subprocess.check_output([sys.executable, "-c", program], env=environment)) < 10
+
+
+@pytest.mark.skipif(
+    not os.path.exists("/sys/kernel/mm/transparent_hugepage"), reason="requires huge pages"
+)
+def test_children_inherit_no_advice_for_huge_pages_in_the_heap():
+    program = r"""
+import re
+import numpy as np
+from orbitsplit.learning.memory import occupy_free_heap
+
+def count_advised_ranges():
+    flags = re.findall(r"\[heap\].*?VmFlags:([^\n]*)", open("/proc/self/smaps").read(), re.DOTALL)
+    return sum("hg" in text.split() for text in flags)
+
+arrays = [np.ones(byte_count, np.uint8) for byte_count in (8 << 20, 200_000)]
+del arrays[0]
+print(count_advised_ranges())
+with occupy_free_heap():
+    print(count_advised_ranges())
+"""
+    environment = os.environ | {
+        "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+        "NUMPY_MADVISE_HUGEPAGE": "1",
+    }
+    output = subprocess.check_output([sys.executable, "-c", program], env=environment)
+    assert output.split() == [b"1", b"0"]

@@ -111,6 +111,15 @@ def _are_untouched_pages_free() -> bool:
     return False
 
 
+def _exclude_heap_from_huge_pages() -> None:
+    """NumPy's advice outlives its arrays. In each child, khugepaged would fill their 2 MiB ranges."""
+    with contextlib.suppress(OSError):
+        for line in Path("/proc/self/maps").read_bytes().splitlines():
+            if line.endswith(b" [heap]"):
+                start, end = (int(text, 16) for text in line.split()[0].split(b"-"))
+                _libc.madvise(start, end - start, mmap.MADV_NOHUGEPAGE)
+
+
 @contextlib.contextmanager
 def occupy_free_heap() -> Iterator[None]:
     """Allocate the heap's free blocks for the duration, in which to fork.
@@ -120,6 +129,7 @@ def occupy_free_heap() -> Iterator[None]:
     fillers = []  # (address, byte_count)
     if _is_glibc:
         _libc.malloc_trim(ctypes.c_size_t(0))
+        _exclude_heap_from_huge_pages()
         heap_end = _libc.sbrk(0)
         for byte_count in _FILLER_BYTE_COUNTS:
             fillers.append((_libc.malloc(byte_count), byte_count))
