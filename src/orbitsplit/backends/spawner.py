@@ -13,7 +13,6 @@ from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.hosted_job import JobInputs
-from orbitsplit.backends.huge_pages import collapse_small_pages
 from orbitsplit.backends.peers import UnixPeers
 from orbitsplit.backends.socket_directory import SocketDirectory, open_short_path
 from orbitsplit.backends.transport import Poller
@@ -65,7 +64,6 @@ class ForkSpawner:
 
     def start_hosts(self, hosts: list[int], command_log: CommandLog) -> list[socket.socket]:
         with occupy_free_heap():
-            collapse_small_pages(len(hosts))
             streams = self._children.start_children(hosts, partial(self._serve_job, command_log))
         world, placement, _ = self._assignment
         for host in hosts:
