@@ -81,10 +81,9 @@ class ForkServer:
     """Serves tasks until the launcher closes the connection."""
 
     def __init__(self, stream: socket.socket, machine: Resources) -> None:
-        gc.disable()
+        gc.disable()  # It would add a third to each import, and every fork freezes all objects.
         from orbitsplit.experiment import tasks
 
-        gc.enable()
         self._tasks = tasks
         self._machine = machine
         self._poller = Poller()
@@ -170,6 +169,7 @@ class ForkServer:
             signal.set_wakeup_fd(-1)
             for signal_number in (signal.SIGCHLD, signal.SIGCONT):
                 signal.signal(signal_number, signal.SIG_DFL)
+            gc.enable()
             main(stream)
 
         gc.freeze()  # A collection in a child would otherwise copy every inherited page.

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import importlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -372,6 +373,8 @@ class Scheduler:
                 self.executor.start_task(task)
                 if self.report and task.pending_count == 1:
                     self.executor.prepare_report()
+                if self.verify and task.pending_count == 1:  # `_read_verdict` then need not wait.
+                    importlib.import_module("orbitsplit.verify")
 
     def _start_figures(self, sweep_directory: Path) -> bool:
         """Start the task and return True if only verifications are left, and it fits beside them."""
