@@ -20,10 +20,9 @@ CHECKSUM_MODULUS = 2**64
 
 @functools.lru_cache(maxsize=4)
 def generate_coefficients(value_count: int) -> NDArray[np.uint64]:
-    """Return odd coefficients: they are invertible, so any one wrong value changes a checksum."""
+    """Each use sets the lowest bit: with an odd coefficient, any one wrong value changes a checksum."""
     stream = hashlib.shake_128(b"orbitsplit").digest(8 * CHECKSUM_COUNT * value_count)
-    coefficients: NDArray[np.uint64] = np.frombuffer(stream, "<u8") | np.uint64(1)
-    return coefficients.reshape(CHECKSUM_COUNT, value_count)
+    return np.frombuffer(stream, "<u8").reshape(CHECKSUM_COUNT, value_count)
 
 
 def compute_checksums(values: Array) -> tuple[int, ...]:
@@ -38,7 +37,7 @@ def compute_checksums(values: Array) -> tuple[int, ...]:
     for start in range(0, len(values), CACHED_VALUE_COUNT):
         part = slice(start, start + CACHED_VALUE_COUNT)
         unsigned_values = values[part].astype(np.int64, copy=False).view(np.uint64)
-        checksums += [np.dot(row[part], unsigned_values) for row in coefficients]
+        checksums += [np.dot(row[part] | np.uint64(1), unsigned_values) for row in coefficients]
     return tuple(checksums.tolist())
 
 

@@ -74,11 +74,11 @@ FUNCTION bool quantize_values(const float *values, Index count, float scale, Int
     return !convert_to_bits(has_bit(is_invalid, 1));
 }
 
-/* Return the dot product modulo 2**64. */
+/* Return the dot product modulo 2**64, with the lowest bit of each coefficient set. */
 FUNCTION uint64_t compute_checksum(const Integer *values, const Word *coefficients, Index count) {
     uint64_t sum = 0;
     for (Index index = 0; index < count; index++)
-        sum += (uint64_t)values[index] * coefficients[index];
+        sum += (uint64_t)values[index] * (coefficients[index] | 1);
     return sum;
 }
 
