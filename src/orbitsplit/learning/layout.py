@@ -1,7 +1,7 @@
 """The mapping between named tensors and one flat vector."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -10,6 +10,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from orbitsplit.records.partial_versions import split_file
+from orbitsplit.threads import map_in_threads
 
 Buffer = bytes | bytearray | memoryview
 Array = NDArray[Any]
@@ -29,6 +30,15 @@ THREAD_VALUE_COUNT = 1 << 19  # Work on fewer values does not repay the start of
 def list_slices(count: int, length: int) -> list[slice]:
     """Divide `count` values into consecutive slices of at most `length`."""
     return [slice(start, start + length) for start in range(0, count, length)]
+
+
+def map_tensors(function: Callable[[str], Any], tensors: Mapping[str, Array]) -> dict[str, Any]:
+    """Return `function` of each name, by name. A large model's are computed in threads."""
+    if sum(tensor.size for tensor in tensors.values()) < THREAD_VALUE_COUNT:
+        return {name: function(name) for name in tensors}
+    names = sorted(tensors, key=lambda name: -tensors[name].size)
+    results = dict(zip(names, map_in_threads(function, names), strict=True))
+    return {name: results[name] for name in tensors}
 
 
 def parse_tensors(file: Buffer) -> Tensors:

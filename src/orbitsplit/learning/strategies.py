@@ -4,11 +4,11 @@ import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Protocol
 
 import numpy as np
 
-from orbitsplit.learning.layout import THREAD_VALUE_COUNT, Array, Tensors
+from orbitsplit.learning.layout import Array, Tensors, map_tensors
 from orbitsplit.learning.merge.convergence import (
     ConvergenceControl,
     compute_restart_decay,
@@ -23,7 +23,6 @@ from orbitsplit.learning.merge.preconditioners import (
 )
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles, compute_step_gain
 from orbitsplit.scenario.sections.learning import Strategy
-from orbitsplit.threads import map_in_threads
 
 __all__ = ["MergeStrategy", "RoundSummary", "Tensors", "build_strategy"]
 
@@ -244,7 +243,7 @@ class AdaptiveMuon:
             state[f"first.{name}"] = first.astype(np.float32)
             return squared_norm
 
-        squared_norms = _map_tensors(compute_direction, mean_change)
+        squared_norms = map_tensors(compute_direction, mean_change).values()
         progress = float(state["progress"])
         # The mean of fewer contributions has more noise, which is no sign of new data.
         norm = math.sqrt(math.fsum(squared_norms) * count / peak_count)
@@ -283,20 +282,13 @@ class AdaptiveMuon:
             direction *= masks[name]
             parameters[name] += direction
 
-        _map_tensors(apply_step, directions)
+        map_tensors(apply_step, directions)
         control.record_step(step_size / self.learning_rate)
         state["step_size"] = np.array(step_size)
         state["weight_decay"] = np.array(weight_decay)
         state["progress"] = np.array(progress)
         state["peak_count"] = np.array(float(peak_count))
         return parameters, state
-
-
-def _map_tensors(function: Callable[[str], Any], tensors: Tensors) -> list[Any]:
-    """Return `function` of each name, in any order. A large model's are computed in threads."""
-    if sum(tensor.size for tensor in tensors.values()) < THREAD_VALUE_COUNT:
-        return list(map(function, tensors))
-    return map_in_threads(function, sorted(tensors, key=lambda name: -tensors[name].size))
 
 
 def _advance_schedules(

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbitsplit.data.clip_array import Images
-from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.layout import Array, FloatArray, Tensors, map_tensors
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 from orbitsplit.scenario.sections.learning import Training
 
@@ -81,8 +81,11 @@ class StepSource:
         value_count = max(tensors[name].size for name in names)
         noise = np.random.default_rng(sensor).random(value_count, np.float32) - 0.5
         factors = 1 + noise / 2
-        for name in names:
+
+        def perturb_tensor(name: str) -> Array:
             shape, size = tensors[name].shape, tensors[name].size
             value = tensors[name] * factors[:size].reshape(shape)
-            tensors[name] = np.asarray(value if value.any() else noise[:size].reshape(shape) / 10)
-        return tensors
+            is_zero = not (value.flat[:1].any() or value.any())
+            return np.asarray(noise[:size].reshape(shape) / 10 if is_zero else value)
+
+        return tensors | map_tensors(perturb_tensor, {name: tensors[name] for name in names})

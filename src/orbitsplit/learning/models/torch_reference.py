@@ -18,7 +18,7 @@ import torch
 from torch import nn
 
 from orbitsplit.errors import InputError, JobError, format_user_error
-from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.layout import FloatArray, Tensors, map_tensors
 from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.models.architecture import describe_cut
@@ -476,7 +476,7 @@ def _restore_clip_axis(values: torch.Tensor, clip_count: int) -> torch.Tensor:
 @np.errstate(all="ignore")
 def _train_interleaved(model: SplitModel, steps: list[Step]) -> list[_Outputs]:
     def copy_tensors(step: Step) -> Tensors:
-        return {name: value.astype(np.float32) for name, value in step.tensors.items()}
+        return map_tensors(lambda name: step.tensors[name].astype(np.float32), step.tensors)
 
     def order_images(images: FloatArray) -> FloatArray:
         return images.transpose(0, 2, 3, 1).copy()
@@ -527,10 +527,12 @@ def _iterate_differing_outputs(
     outputs: _Outputs, expected: _Outputs, tie_errors: dict[str, float]
 ) -> Iterator[str]:
     gradient_noise = np.nan_to_num(GRADIENT_TOLERANCE * _compute_gradient_norm(expected))
-    for name, value in expected.items():
+
+    def is_equal(name: str) -> bool:
         noise = tie_errors.get(name, 0) + (gradient_noise if "gradient of" in name else 0)
-        if not is_close(outputs[name], value, TOLERANCE, noise):
-            yield name
+        return is_close(outputs[name], expected[name], TOLERANCE, noise)
+
+    return (name for name, result in map_tensors(is_equal, expected).items() if not result)
 
 
 @np.errstate(all="ignore")
