@@ -14,6 +14,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from torch.nn import functional
 
 from orbitsplit.learning import kernels
+from orbitsplit.learning.training.sampler import BatchSampler
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
 
@@ -299,3 +300,13 @@ def test_instruction_set_selection(instruction_set):
         kernels.set_instruction_set("mmx")
     assert kernels.get_instruction_set() == instruction_set
     assert kernels.list_instruction_sets()[-1] == "portable"
+
+
+def test_the_sampler_draws_the_same_clips_without_kernels(monkeypatch):
+    def draw_batches():
+        sampler = BatchSampler(np.arange(100, 107), 2**64 - 3)
+        return [sampler.draw_batch(size).tolist() for size in (3, 0, 20, 1)]
+
+    expected = draw_batches()
+    monkeypatch.setattr(kernels, "is_available", lambda: False)
+    assert draw_batches() == expected

@@ -17,6 +17,7 @@ LANE_COUNT = 16  # of the widest vector. No plan depends on the instruction set.
 _RANK = 5
 _REPLICATED = -1
 _BLOCK_ROW_COUNT = 32
+_MIN_ROW_COUNT = 4
 
 Kernel = enum.IntEnum(
     "Kernel",
@@ -29,10 +30,16 @@ Formula = enum.IntEnum("Formula", "ACTIVATE DIFFERENTIATE COMBINE DIVIDE", start
 Function = enum.IntEnum(
     "Function",
     "IDENTITY CLAMP LEAKY_RELU SIGMOID TANH SILU GELU GELU_TANH ELU MISH HARDSIGMOID HARDSWISH "
-    "INVERSE_ROOT ROOT",
+    "INVERSE_ROOT ROOT SIGMOID_RESULT TANH_RESULT",
     start=0,
 )
-_LINEAR_FUNCTIONS = ("IDENTITY", "CLAMP", "LEAKY_RELU", "HARDSIGMOID", "HARDSWISH")
+# Their slopes are cheaper to compute from their results.
+RESULT_FUNCTIONS = {Function.SIGMOID: Function.SIGMOID_RESULT, Function.TANH: Function.TANH_RESULT}
+_CHEAP_FUNCTIONS = {
+    *(Function.IDENTITY, Function.CLAMP, Function.LEAKY_RELU, Function.HARDSIGMOID),
+    *(Function.HARDSWISH, *RESULT_FUNCTIONS.values()),
+}
+_STORED_FUNCTIONS = {Function.GELU, *RESULT_FUNCTIONS}  # They cost more than a store and a load.
 
 
 class Activation(NamedTuple):
@@ -141,9 +148,9 @@ def _create_strided_instruction(
 
     divided = find_divided_buffers(views, whole_axes, clip_count)
     cycle_count = math.prod(shape) / LANE_COUNT * 3
-    is_linear = activation.function.name in _LINEAR_FUNCTIONS and formula != Formula.DIVIDE
-    if kernel == Kernel.COPY_STRIDED or not is_linear:
-        cycle_count *= 5
+    is_cheap = activation.function in _CHEAP_FUNCTIONS and formula != Formula.DIVIDE
+    if kernel == Kernel.COPY_STRIDED or not is_cheap:
+        cycle_count *= 6 if activation.function in _STORED_FUNCTIONS else 5
     inputs = list_buffers(*views[1:])
     return Instruction(
         [views[0].buffer], inputs, divided, list_calls, cycle_count, math.prod(shape)
@@ -167,6 +174,10 @@ def create_map(
 
     def arrange_axes(axes: list[Axis]) -> list[Axis]:
         *outer_axes, (column_count, column_strides) = _add_column_axis(axes)
+        # The kernel is entered once for each matrix, so its rows should not be a pooling window's.
+        long_indices = [i for i, axis in enumerate(outer_axes) if axis[0] >= _MIN_ROW_COUNT]
+        if long_indices and column_count < _MIN_ROW_COUNT * LANE_COUNT:
+            outer_axes.append(outer_axes.pop(long_indices[-1]))
         # Narrow rows are visited one vector at a time, so in blocks that stay in the cache.
         if outer_axes and column_count > LANE_COUNT and outer_axes[-1][0] % _BLOCK_ROW_COUNT == 0:
             row_count, strides = outer_axes.pop()

@@ -8,6 +8,7 @@ import numpy as np
 
 from orbitsplit.learning.executor.calls import (
     IDENTITY,
+    RESULT_FUNCTIONS,
     Activation,
     Call,
     Formula,
@@ -42,7 +43,10 @@ def apply_affine(
     graph.emit_map(output, left, right, addend, activation=activation)
 
     def differentiate(gradient: View) -> None:
-        if activation != IDENTITY:
+        if function := RESULT_FUNCTIONS.get(activation.function):
+            affine = (output, 1.0, 0.0)
+            gradient = differentiate_activation(graph, Activation(function), affine, gradient)
+        elif activation != IDENTITY:
             # The slope of a clamp follows from its output, which is less to read than two inputs.
             uses_output = activation.function == Function.CLAMP and (
                 sum(view.value_count == output.value_count for view in views) > 1

@@ -81,6 +81,8 @@ class _BlockPool(threading.local):
 
     def acquire_block(self, value_count: int) -> FloatArray:
         """Return the smallest block of at least `value_count` values, and of those the warmest."""
+        if self.blocks and len(self.blocks[-1]) == value_count:
+            return self.blocks.pop()
         sizes = [(len(block), -index) for index, block in enumerate(self.blocks)]
         size, index = min((pair for pair in sizes if pair[0] >= value_count), default=(None, 0))
         if size is not None and size <= 2 * value_count:

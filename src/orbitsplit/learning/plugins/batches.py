@@ -31,7 +31,8 @@ def augment_batches(
 
 def convert_batch(clips: FloatArray, targets: FloatArray) -> tuple[torch.Tensor, torch.Tensor]:
     """Copies have PyTorch's alignment, on which the rounding of MKL's routines can depend."""
-    return torch.tensor(clips).contiguous(), torch.tensor(targets)
+    copy = torch.from_numpy(clips).clone(memory_format=torch.contiguous_format)
+    return copy, torch.from_numpy(targets).clone()
 
 
 @torch.enable_grad()

@@ -6,7 +6,7 @@
     macro(argument, SIGMOID) macro(argument, TANH) macro(argument, SILU) macro(argument, GELU)     \
     macro(argument, GELU_TANH) macro(argument, ELU) macro(argument, MISH)                          \
     macro(argument, HARDSIGMOID) macro(argument, HARDSWISH) macro(argument, INVERSE_ROOT)          \
-    macro(argument, ROOT)
+    macro(argument, ROOT) macro(argument, SIGMOID_RESULT) macro(argument, TANH_RESULT)
 #define NAME_ACTIVATION(unused, name) name,
 enum { FOR_EACH_ACTIVATION(NAME_ACTIVATION, ) ACTIVATION_COUNT };
 
@@ -36,7 +36,13 @@ INLINE Vector compute_limited_exponential(Vector x, float limit) {
 
 INLINE Vector compute_sigmoid(Vector x) { return 1 / (1 + compute_limited_exponential(-x, 40)); }
 
-/* A caller that ignores the value or the slope does not pay for it. */
+INLINE Vector compute_tanh(Vector x) {
+    const Vector square = x * x;
+    return blend(is_greater(square, broadcast(0.01f)), 2 * compute_sigmoid(2 * x) - 1,
+                 x * (1 + square * (square * (2.f / 15) - 1.f / 3)));
+}
+
+/* A caller that ignores the value or the slope does not pay for it. For a _RESULT, x is the value. */
 INLINE Activated compute_activation(int activation, const float *constants, Vector x) {
     const Vector one = broadcast(1);
     switch (activation) {
@@ -46,14 +52,14 @@ INLINE Activated compute_activation(int activation, const float *constants, Vect
         const Vector slope = blend(is_greater(x, ZERO), one, broadcast(constants[0]));
         return (Activated){x * slope, slope};
     }
-    case SIGMOID: {
-        const Vector y = compute_sigmoid(x);
+    case SIGMOID:
+    case SIGMOID_RESULT: {
+        const Vector y = activation == SIGMOID ? compute_sigmoid(x) : x;
         return (Activated){y, y * (1 - y)};
     }
-    case TANH: {
-        const Vector square = x * x;
-        const Vector y = blend(is_greater(square, broadcast(0.01f)), 2 * compute_sigmoid(2 * x) - 1,
-                               x * (1 + square * (square * (2.f / 15) - 1.f / 3)));
+    case TANH:
+    case TANH_RESULT: {
+        const Vector y = activation == TANH ? compute_tanh(x) : x;
         return (Activated){y, 1 - y * y};
     }
     case SILU: {

@@ -2,6 +2,13 @@
 
 #define FRONT_CAPSULE_NAME "orbitsplit.Front"
 
+/* The state of sampler.BatchSampler. */
+typedef struct {
+    int32_t *clips;
+    Index clip_count, next_position;
+    uint64_t random_state;
+} Sampler;
+
 typedef struct {
     Chain chain;
     Acquisition *buffers;
@@ -10,10 +17,7 @@ typedef struct {
     int32_t *next_clips; /* A batch is drawn one step early, so that it can be prefetched. */
     const char *labels;
     Index label_bytes, header_bytes;
-    /* The state of sessions.BatchSampler. */
-    int32_t *clips;
-    Index clip_count, next_position;
-    uint64_t random_state;
+    Sampler sampler;
     bool has_started;
 } Front;
 
@@ -30,23 +34,41 @@ static void destroy_front_capsule(PyObject *capsule) {
 
 static void take_front_memory(Allocator *allocator, Front *front) {
     front->chain.weights = take_region(allocator, 4 * front->chain.value_count);
-    front->clips = take_region(allocator, 4 * front->clip_count);
+    front->sampler.clips = take_region(allocator, 4 * front->sampler.clip_count);
     front->batch = take_region(allocator, front->chain.sample_count * sizeof(Value *));
     front->next_clips = take_region(allocator, 4 * front->chain.sample_count);
     take_layer_memory(allocator, &front->chain, true);
 }
 
 /* One step of a Fisher-Yates shuffle, with the SplitMix64 generator. */
-static Index draw_clip(Front *front) {
-    uint64_t random = front->random_state += 0x9E3779B97F4A7C15;
+static Index draw_clip(Sampler *sampler) {
+    uint64_t random = sampler->random_state += 0x9E3779B97F4A7C15;
     random = (random ^ random >> 30) * 0xBF58476D1CE4E5B9;
     random = (random ^ random >> 27) * 0x94D049BB133111EB;
-    const Index position = front->next_position;
-    const Index other = position + (random ^ random >> 31) % (front->clip_count - position);
-    const int32_t clip = front->clips[other];
-    front->clips[other] = front->clips[position];
-    front->next_position = position + 1 < front->clip_count ? position + 1 : 0;
-    return front->clips[position] = clip;
+    const Index position = sampler->next_position;
+    const Index other = position + (random ^ random >> 31) % (sampler->clip_count - position);
+    const int32_t clip = sampler->clips[other];
+    sampler->clips[other] = sampler->clips[position];
+    sampler->next_position = position + 1 < sampler->clip_count ? position + 1 : 0;
+    return sampler->clips[position] = clip;
+}
+
+/* Fill a batch of int32 indices. Return the next position and random state. */
+static PyObject *draw_clips(PyObject *module, PyObject *arguments) {
+    Py_buffer clips, batch;
+    Index position;
+    unsigned long long state;
+    if (!PyArg_ParseTuple(arguments, "w*nKw*", &clips, &position, &state, &batch))
+        return NULL;
+    Sampler sampler = {clips.buf, clips.len / 4, position, state};
+    const bool is_valid = (size_t)position < (size_t)sampler.clip_count;
+    for (Index index = 0; is_valid && index < batch.len / 4; index++)
+        ((Integer *)batch.buf)[index] = draw_clip(&sampler);
+    PyBuffer_Release(&clips);
+    PyBuffer_Release(&batch);
+    if (!is_valid)
+        return PyErr_Format(PyExc_ValueError, "position = %zd is outside the clips", position);
+    return Py_BuildValue("nK", sampler.next_position, (unsigned long long)sampler.random_state);
 }
 
 static bool initialize_front(Front *front, PyObject *arguments) {
@@ -58,7 +80,7 @@ static bool initialize_front(Front *front, PyObject *arguments) {
                           &image_count, &front->label_bytes, &chain->sample_count,
                           &front->header_bytes, &clips, &seed))
         return false;
-    front->random_state = seed;
+    front->sampler.random_state = seed;
     front->images = acquire_array(&front->buffers, images, "images",
                                   4 * image_count * chain->layers->input_count, 0);
     front->labels =
@@ -67,10 +89,10 @@ static bool initialize_front(Front *front, PyObject *arguments) {
         PyErr_Occurred() ? NULL : acquire_buffer(&front->buffers, clips, "clip_indices", 0);
     if (!view)
         return false;
-    front->clip_count = view->len / 4;
-    bool is_valid = front->clip_count > 0 && chain->sample_count > 0 &&
+    front->sampler.clip_count = view->len / 4;
+    bool is_valid = front->sampler.clip_count > 0 && chain->sample_count > 0 &&
                     chain->sample_count * front->label_bytes <= front->header_bytes;
-    for (Index index = 0; index < front->clip_count; index++)
+    for (Index index = 0; index < front->sampler.clip_count; index++)
         is_valid &= (size_t)((const Integer *)view->buf)[index] < (size_t)image_count;
     if (!is_valid)
         return PyErr_Format(PyExc_ValueError,
@@ -82,9 +104,9 @@ static bool initialize_front(Front *front, PyObject *arguments) {
     if (!(front->allocation = malloc(size.next + CACHE_LINE_BYTES)))
         return PyErr_NoMemory();
     take_front_memory(&(Allocator){(uintptr_t)front->allocation, true}, front);
-    memcpy(front->clips, view->buf, 4 * front->clip_count);
+    memcpy(front->sampler.clips, view->buf, 4 * front->sampler.clip_count);
     for (Index sample = 0; sample < chain->sample_count; sample++)
-        front->next_clips[sample] = draw_clip(front);
+        front->next_clips[sample] = draw_clip(&front->sampler);
     return true;
 }
 
@@ -137,7 +159,7 @@ static bool advance_front(Front *front, char *buffer, bool is_last, const Front 
         front->batch[sample] = get_next_image(front, sample);
         memcpy(buffer + sample * label_bytes, front->labels + front->next_clips[sample] * label_bytes,
                label_bytes);
-        front->next_clips[sample] = draw_clip(front);
+        front->next_clips[sample] = draw_clip(&front->sampler);
     }
     set_next_inputs(chain, next_front);
     return forward_chain(chain, front->batch);

@@ -47,43 +47,72 @@ typedef struct {
     const Value *constants;
 } VectorGrid;
 
+/* An exponential is one long chain of dependent instructions, so several vectors take turns. */
+enum { INTERLEAVED_VECTOR_COUNT = 4 };
+#define INTERLEAVE_INSTRUCTIONS __attribute__((optimize("schedule-insns", "sched-pressure")))
+
+INLINE bool has_exponential(int activation) { return SIGMOID <= activation && activation <= MISH; }
+
+INLINE int count_operands(int formula) { return formula == DIVIDE ? 4 : 4 + formula; }
+
 INLINE Vector load_operand(const Value *source, bool is_broadcast, Index lane_count) {
     return is_broadcast ? broadcast(*source) : load_lanes(source, lane_count);
+}
+
+/* Compute vector_count steps of the inner loop, and advance the operands in next. */
+INLINE void map_vectors(const VectorGrid *grid, Value **next, const float *constants,
+                        const int formula, const int activation, const bool is_general,
+                        const int vector_count) {
+    const int operand_count = count_operands(formula);
+    const Index lane_count = is_general ? grid->lane_count : LANE_COUNT;
+    Vector results[INTERLEAVED_VECTOR_COUNT];
+    FOR_UNROLLED(item, vector_count) {
+        Vector values[6];
+        FOR_UNROLLED(index, operand_count)
+            if (index) {
+                values[index] =
+                    load_operand(next[index], is_general && grid->is_broadcast[index], lane_count);
+                next[index] += grid->steps[1][index];
+            }
+        if (formula == COMBINE)
+            values[3] = multiply_add(values[4], values[5], values[3]);
+        Vector x = multiply_add(values[1], values[2], values[3]);
+        if (formula == DIVIDE)
+            x = values[1] * values[2] / values[3];
+        results[item] = formula == DIFFERENTIATE
+                            ? compute_activation_gradient(activation, constants, x, values[4])
+                            : compute_activation(activation, constants, x).value;
+    }
+    FOR_UNROLLED(item, vector_count) {
+        store_lanes(next[0], results[item], lane_count);
+        next[0] += grid->steps[1][0];
+    }
 }
 
 INLINE void map_grid(const VectorGrid *shared_grid, Value *const *matrices, const int formula,
                      const int activation, const bool is_general) {
     const VectorGrid grid = *shared_grid;
     const float constants[2] = {grid.constants[0], grid.constants[1]};
-    const int operand_count = formula == DIVIDE ? 4 : 4 + formula;
+    const int operand_count = count_operands(formula);
+    const int group_size =
+        has_exponential(activation) && !is_general ? INTERLEAVED_VECTOR_COUNT : 1;
     for (Index outer = 0; outer < grid.counts[0]; outer++) {
         Value *next[6];
         FOR_UNROLLED(index, operand_count)
             next[index] = matrices[index] + grid.starts[index] + outer * grid.steps[0][index];
-        for (Index inner = grid.counts[1]; inner > 0; inner--) {
-            Vector values[6];
-            FOR_UNROLLED(index, operand_count)
-                values[index] = load_operand(next[index], is_general && grid.is_broadcast[index],
-                                             is_general ? grid.lane_count : LANE_COUNT);
-            if (formula == COMBINE)
-                values[3] = multiply_add(values[4], values[5], values[3]);
-            Vector x = multiply_add(values[1], values[2], values[3]);
-            if (formula == DIVIDE)
-                x = values[1] * values[2] / values[3];
-            const Vector y = formula == DIFFERENTIATE
-                                 ? compute_activation_gradient(activation, constants, x, values[4])
-                                 : compute_activation(activation, constants, x).value;
-            store_lanes(next[0], y, is_general ? grid.lane_count : LANE_COUNT);
-            FOR_UNROLLED(index, operand_count)
-                next[index] += grid.steps[1][index];
-        }
+        Index remaining_count = grid.counts[1];
+        for (; group_size > 1 && remaining_count >= group_size; remaining_count -= group_size)
+            map_vectors(&grid, next, constants, formula, activation, is_general, group_size);
+        for (; remaining_count > 0; remaining_count--)
+            map_vectors(&grid, next, constants, formula, activation, is_general, 1);
     }
 }
 
 typedef void GridFunction(const VectorGrid *, Value *const *);
 
 #define DEFINE_GRID_FUNCTION(formula, activation)                                                  \
-    FUNCTION void map_##formula##_##activation(const VectorGrid *grid, Value *const *matrices) {   \
+    FUNCTION INTERLEAVE_INSTRUCTIONS void map_##formula##_##activation(const VectorGrid *grid,     \
+                                                                       Value *const *matrices) {   \
         if (grid->is_general)                                                                      \
             map_grid(grid, matrices, formula, activation, true);                                   \
         else                                                                                       \

@@ -205,6 +205,7 @@ static PyMethodDef methods[] = {
     {"allocate_bytes", allocate_bytes, METH_VARARGS, NULL},
     {"add_weighted_values", add_weighted_values, METH_VARARGS, NULL},
     {"compute_checksum", compute_checksum, METH_VARARGS, NULL},
+    {"draw_clips", draw_clips, METH_VARARGS, NULL},
     {"create_front", create_front, METH_VARARGS, NULL},
     {"advance_fronts", advance_fronts, METH_VARARGS, NULL},
     {"step_back", step_back, METH_VARARGS, NULL},

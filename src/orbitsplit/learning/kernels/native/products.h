@@ -134,8 +134,9 @@ FUNCTION void multiply_tables(Value *const *operands, const void *parameters,
             for (Index column = 0, vector_count; column < call->column_count;
                  column += vector_count * LANE_COUNT) {
                 const Index remaining_count = count_slices(call->column_count - column);
+                const bool has_narrow_rest = remaining_count == 5 || remaining_count == 6;
                 vector_count =
-                    get_minimum(remaining_count == 5 ? 3 : remaining_count, MAX_BLOCK_VECTOR_COUNT);
+                    get_minimum(has_narrow_rest ? 3 : remaining_count, MAX_BLOCK_VECTOR_COUNT);
                 Value *output = operands[0] + item * strides[0] + column;
                 const Value *initial =
                     operands[3] ? operands[3] + item * strides[3] + column : NULL;
