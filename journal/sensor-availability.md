@@ -79,3 +79,7 @@ starved relay, under 26 conditions, with a control for each. Both checkers must 
 two checkers on P4 or F2, and five violations: rule 4 in 44013077 and 44014917, rule 2 in 44017034,
 and F1 in 44012691 and 44018478. `checker/` does not judge F1's times. These trials have no duty
 cycles, batteries or step timeouts.
+
+Once one step made a sensor usable, 1,000 seeds from 51000000, 300 from 4010000000 and 500 from 4510000000 had no disagreement and one violation.
+In 4510000378 the first clips arrive 30 s before a deadline of rule 2, and the relay with the ideal cycle has lost its version in a crash: the commit is 4 s late.
+Seed 4010000007 failed in the trial's own loop, which ran on after the batteries had stopped the training.
