@@ -1,8 +1,12 @@
-"""The copies of running jobs' metrics in a command's directory."""
+"""What `watch` and `status` can read of a joined sweep's jobs before they are in jobs/."""
 
 import shutil
 
+from orbitsplit import read_status
+from orbitsplit.experiment.joining.journal import Journal
 from orbitsplit.experiment.joining.progress import ProgressCopier
+from orbitsplit.experiment.joining.results import RESULT_NAME, get_epoch_directory
+from orbitsplit.experiment.joining.status import JoinedStatus
 
 
 def test_copy_follows_appends_and_replacements_until_the_job_or_the_command_ends(tmp_path):
@@ -30,3 +34,15 @@ def test_copy_follows_appends_and_replacements_until_the_job_or_the_command_ends
     shutil.rmtree(command_directory)
     assert copy_metrics() is None
     assert not command_directory.exists()
+
+
+def test_job_whose_result_is_not_installed_yet_is_not_pending(study, monkeypatch):
+    study.write_sweep([1], 2)
+    study.run_sweep(verify=False)
+    (journal := Journal(study.output)).read_entries()
+    epoch_directory = get_epoch_directory(study.output, journal.state.results["seed-1"])
+    epoch_directory.mkdir(parents=True, exist_ok=True)
+    (study.output / "jobs/seed-1").rename(epoch_directory / RESULT_NAME)
+    monkeypatch.setattr(JoinedStatus, "is_live", lambda status: True)
+    job = read_status(study.output)["jobs"]["seed-1"]
+    assert (job["state"], job["version"]) == ("publishing", 2)

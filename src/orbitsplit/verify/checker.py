@@ -178,7 +178,10 @@ def verify_sweep(
     directories = list_defined_job_directories(Path(path))
     started = [directory for directory in directories if _has_records(directory)]
     if not started:
-        raise InputError(f"{path}: no job in jobs/ has started, so there is nothing to verify")
+        raise InputError(
+            f"{path}: no job in jobs/ has records, so there is nothing to verify; "
+            "with --join, a job's records appear there when it has ended"
+        )
     core_count = process_limit or count_workers()
     memory_limit = max(read_memory_allowance().amount // 2 // _JOB_BYTE_COUNT, 1)
     process_count = min(len(started), core_count, memory_limit)

@@ -15,6 +15,7 @@ from orbitsplit.experiment.joining.commands import (
 )
 from orbitsplit.experiment.joining.generation import get_generation_path
 from orbitsplit.experiment.joining.journal import JOURNAL_DIRECTORY, REPORT_LEASE, Joined, Journal
+from orbitsplit.experiment.joining.results import RESULT_NAME, get_epoch_directory
 from orbitsplit.records.layout import JOB_DIRECTORY, PROGRESS_DIRECTORY
 from orbitsplit.records.run import Run
 
@@ -90,6 +91,9 @@ class JoinedStatus:
             return None
         if failure := state.results[name].failure:
             return self._read_progress(name) | {"state": "failed", "reason": failure}
+        staged_path = get_epoch_directory(self._directory, state.results[name]) / RESULT_NAME
+        if self.is_live() and staged_path.exists():  # A command is about to move it to jobs/.
+            return (Run(staged_path).status or {}) | {"state": "publishing", "processes": []}
         summary = Run(self._directory / JOB_DIRECTORY / name).summary
         status = Run(self._directory / JOB_DIRECTORY / name).status or {}
         return summary and status | {
