@@ -26,7 +26,8 @@ PROGRESS_FILES = {
 
 
 def save_progress(directory):
-    job = RemoteJob(SimpleNamespace(task=SimpleNamespace(directory=directory)), None, {}, None)
+    task = SimpleNamespace(directory=directory, cache_directory=directory / ".orbitsplit-cache")
+    job = RemoteJob(SimpleNamespace(task=task), None, {}, None)
     attempt = Attempt("worker")
     attempt.progress.files = dict(PROGRESS_FILES)
     assert job._save_progress(attempt)
@@ -42,7 +43,10 @@ def test_stored_records_keep_their_metrics_and_their_end(tmp_path):
     run = load_run(directory)
     final_version = run.final_version
     save_progress(directory)
-    assert read_status(directory)["version"] == 30
+    status = read_status(directory)
+    assert status["version"] == 30
+    copy_path = directory / status["progress_directory"] / "metrics.csv"
+    assert copy_path.read_bytes() == PROGRESS_FILES["metrics.csv"]
     assert run.final_version == final_version
     assert get_end_time_s(run) <= 1500
 
