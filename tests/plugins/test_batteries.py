@@ -86,22 +86,24 @@ def test_selector_sees_the_levels(depleted_run):
 
 def test_relay_is_exempt_only_from_its_last_depletion(depleted_run):
     records = RunRecords(depleted_run)
-    last_starts_us = {
-        item.relay: item.start_us
-        for item in records.work.trainings.iterate_trainings()
-        if item.clip_count
+    trainings = {
+        item.relay: item for item in records.work.trainings.iterate_trainings() if item.clip_count
+    }
+    first_steps_us = {  # the end of each relay's last first step
+        row.relay: row.time_us
+        for row in depleted_run.read_history()
+        if isinstance(row, events.GradientsSent) and row.step == 0
     }
     logged_ends_us = {
         relay: end_us
         for row in depleted_run.read_availability()
         for relay, _, end_us, _ in row.iterate_periods()
     }
-    assert len(last_starts_us) == 6
-    for relay, start_us in last_starts_us.items():
-        assert logged_ends_us[relay] == start_us
-        assert (
-            records.availability.select_relay(relay, False).find_result_us(start_us + 1) == NEVER_US
-        )
+    assert len(trainings) == 6
+    for relay, training in trainings.items():  # The last usable start is a step before the end.
+        end_us = training.end_us - (first_steps_us[relay] - training.start_us)
+        assert logged_ends_us[relay] == end_us
+        assert records.availability.select_relay(relay, False).find_result_us(end_us) == NEVER_US
 
 
 def test_gap_of_the_only_live_region_is_no_violation(run_tiny, repository_directory, monkeypatch):
