@@ -18,17 +18,43 @@ Two of the twenty no longer missed.
 The first two rules were tried together on their five seeds, and the others were added at once. No rule has a campaign of its own.
 Seeds 3648000020 and 3797004052 pass too, probably only because their timing changed.
 
+## A second pass
+
+The untraced seeds and the misses of a running campaign were traced in the same way. Each rule was tried on its own seeds, and then in the campaign.
+
+| Cause | Seeds | Rule |
+|---|---|---|
+| Relays finished a superseded download, and the new version no longer fitted the pass. | 3647002008, 3797002003, 3649001176, 3799001093, 3649500182 | The carrier replaces one prefetch, if the new version fits the pass now but not afterwards. |
+| A relay that had completed a download waited two ticks for that download's timeout before it requested the next. | 3549000088 | Completion ends the timeout. |
+| A carrier sent the whole latest version to a relay that had 74% or 89% of an earlier one. | 3047000039, 3649500133 | It sends the rest first, if that is under half and both fit. |
+| Idle relays queued behind prefetches on a shared downlink. | 3649500008 | Idle relays go first. |
+| A relay that full buffers had deferred skipped carriers with space, because they arrived later than the full one. | 3299000067, 3299000081, 3270000006 | Without crosslinks, its deadline once admits as many passes as its region needs. |
+| Concurrent uploads were forwarded interleaved, so a station's pass completed none. | 3020000045 | Bundles go payload by payload. |
+| A link's duplicate overtook the partial sum that held it, so the core discarded the sum. | 3270000325 | Sums go first. |
+
+| Rejected | Result |
+|---|---|
+| Replace every running download (d07f7e00) | An idle relay's first pass after a gap is also its deadline under rule 5, and the replacement missed it (3370000034). |
+| Replace one download of any relay (281998f9), or of a region with half of the relays (611c832c) | The same: 3520010215, 3870000403, 3020000415. Only 3649000068 needs it. |
+| The wider deadline with crosslinks too (281998f9) | 9 of 411 seeds missed, at least four through this rule. A carrier with a crosslink empties its buffer during a pass, so waiting for it is far better than a later pass. |
+| The wider deadline for the rest of a partly stored payload | Seed 3000001939 missed. The rest now takes the earliest pass. |
+| Twelve or unlimited stale attempts in one turn, against starvation at a staleness limit of 1 | One of four seeds passed. Few relays can be fresh at all, so priority only changes which are left out. |
+| End the search for a lost version's outcome without the former holders that are out of reach (3510000103) | Not built. If they only are out of reach, merged work would be reported as superseded. |
+
 ## Causes that remain
 
 | Cause | Seeds | What a fix needs |
 |---|---|---|
-| The relays finish a superseded download, and the new version no longer fits the pass. It is the most frequent. | 3647002008, 3797002003, 3797004052 | A carrier that can stop a transmission. Restarting every download could starve a slow link. |
-| Moved sensors need a later version, whose download takes W/2 or more. | 3048001114, 3149000001 | A faster link |
-| The relays share a downlink of 1.4 kbit/s. | 3047000039 | The same |
+| Idle relays finish a superseded download. | 3649000068 | Rules 4 and 5 conflict there. |
+| Moved sensors need a later version or status, which is a pass away. | 3520010027, 3520010421 | Sensors that accept an unconfirmed version |
+| The first pass that meets rule 5 arrives just after the one that rule 2 assumes. | 3370000305 | Relays that know the round's deadline |
+| Uploads that are forwarded as they arrive share a slow station link, so all end late. | 3120010312 | A short queue, and a lasting order of payloads |
+| The carriers of the next passes have no volume left, or a region queues for buffers of one payload. | 3020010518, 3270010333 | Bookings for a whole region |
+| A fault slows a station's link until statuses take much of it. | 3120010314, 3270010518 | Statuses that yield to a version |
 | A later carrier's buffer is full. | 3147002020 | Bookings along the whole route |
 | An outage ends 6 s before the deadline, during a backoff. | 3399000032 | More polls of a silent link |
-| The staleness limit is 1. | 3149000014, 3048000170 | Rounds that wait for a carried relay |
-| Two satellites of the core's ring are lost. | 3797001006 | Other crosslinks |
+| The staleness limit is 1. | 3000003220, 3620010214 | Rounds that wait for a carried relay |
+| Lost satellites or failed crosslinks [split the core's ring](split-core.md#two-losses-in-a-ring). | 3797001006, 3620000506, 3660000006 | Other crosslinks |
 
 ## Wrong guesses
 
@@ -50,4 +76,3 @@ The same new seeds ran before and after, in `tests.seeded`. None violated P1, P2
 
 Any change moves every later event of a trial, so a few seeds begin to miss as others stop. These counts are too small to prove a lower rate.
 The evidence for each rule is its trace.
-These miss and are not traced: 3299000067, 3299000081, 3399000078, 3549000088, 3649000068, 3649001176 and 3799001093.
