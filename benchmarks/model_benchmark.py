@@ -19,6 +19,7 @@ from common import SCENARIO_DIRECTORY, add_setting_options
 from run_benchmark import measure_command, run_pool
 
 from orbitsplit.data.datasets import load_dataset
+from orbitsplit.records.file_digests import TIME_STAMP_RESOLUTION_NS
 from orbitsplit.scenario import Scenario, load_scenario
 
 FACTORY_SETTING = f"model.factory={Path(__file__).resolve().parent / 'user_models.py'}:create_"
@@ -82,6 +83,8 @@ CASE_SETTINGS = {
     "tagging": [f"{FACTORY_SETTING}tagging_model", *FAST_LINK_SETTINGS],
     "time-delay": [f"{FACTORY_SETTING}time_delay_model", *FAST_LINK_SETTINGS],
     "mixer": [f"{FACTORY_SETTING}mixer_model", *FAST_LINK_SETTINGS],
+    "separable": [f"{FACTORY_SETTING}separable_model", *FAST_LINK_SETTINGS],
+    "squeeze": [f"{FACTORY_SETTING}squeeze_model", *FAST_LINK_SETTINGS],
     "heavy": [f"model.factory={SCENARIO_DIRECTORY / 'heavy_model.py'}:create_model"],
     "recurrent": [f"{FACTORY_SETTING}recurrent_model"],
     "lstm": [f"{FACTORY_SETTING}lstm_model", *FAST_LINK_SETTINGS],
@@ -146,6 +149,7 @@ def write_resampled_data(scenario: Scenario, shape: tuple[int, int], target: Pat
             indices = np.arange(size) * arrays[name].shape[axis] // size
             arrays[name] = arrays[name].take(indices, axis)
     np.savez(target, **arrays)
+    time.sleep(TIME_STAMP_RESOLUTION_NS / 1e9)  # A job hashes a newer file at each use.
 
 
 def main() -> None:

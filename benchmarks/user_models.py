@@ -447,3 +447,43 @@ def create_mixer_model(input_shape: InputShape, class_count: int) -> nn.Sequenti
         nn.Flatten(),
         nn.Linear(64, class_count),
     )
+
+
+def _create_unit(inputs: int, outputs: int, size: int, **options: int) -> nn.Sequential:
+    convolution = nn.Conv2d(inputs, outputs, size, padding=size // 2, bias=False, **options)  # type: ignore[arg-type]
+    return nn.Sequential(convolution, nn.BatchNorm2d(outputs), nn.ReLU())
+
+
+def create_separable_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return four depthwise separable convolutions of 64 channels, as in keyword spotting."""
+    blocks = [
+        nn.Sequential(_create_unit(64, 64, 3, groups=64), _create_unit(64, 64, 1)) for _ in range(4)
+    ]
+    head = nn.AdaptiveAvgPool2d(1), nn.Flatten(), nn.Dropout(0.2), nn.Linear(64, class_count)
+    stem = _create_unit(input_shape[0], 16, 5, stride=2)
+    return nn.Sequential(stem, _create_unit(16, 64, 1), *blocks, *head)
+
+
+class FireBlock(nn.Module):
+    """Squeezes the channels, and expands them with two sizes of kernel."""
+
+    def __init__(self, input_count: int, squeezed_count: int) -> None:
+        super().__init__()
+        self.squeeze = nn.Conv2d(input_count, squeezed_count, 1)
+        self.branches = nn.ModuleList(
+            nn.Conv2d(squeezed_count, 4 * squeezed_count, size, padding="same") for size in (1, 3)
+        )
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        values = self.squeeze(inputs).relu()
+        return torch.cat([branch(values) for branch in self.branches], 1).relu()
+
+
+def create_squeeze_model(input_shape: InputShape, class_count: int) -> nn.Sequential:
+    """Return a small SqueezeNet."""
+    return nn.Sequential(
+        _create_unit(input_shape[0], 16, 3, stride=2),
+        *(FireBlock(16, 8), FireBlock(64, 8), nn.MaxPool2d(3, 2, ceil_mode=True)),
+        *(FireBlock(64, 16), FireBlock(128, 16), nn.Conv2d(128, class_count, 1)),
+        *(nn.AdaptiveAvgPool2d(1), nn.Flatten()),
+    )
