@@ -86,6 +86,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Fixed graphs, proved from a module's source](static-graphs.md)
 - [One executor for users' models: loops over tiles](tile-executor.md)
 - [What the executor left to PyTorch, and what a whole job adds](executor-coverage.md)
+- [One job of a user's model on 32 cores](job-fixed-cost.md)
 - [Caching a frozen front](frozen-front-cache.md)
 - [Wide layers: the Gram matrix, and an exact audit](wide-layers.md)
 - [ResNet-18 on the reference fleet](large-models.md)
