@@ -90,6 +90,16 @@ def test_packets_with_detached_bodies_are_restored(expected_directory, tmp_path)
     assert_same_record(directory, expected_directory)
 
 
+def test_requests_that_await_the_end_of_an_outage_are_restored(tmp_path):
+    fault = {"kind": "link_outage", "targets": ["relays"], "fraction": 1.0}
+    overrides = {"faults": [fault | {"at_s": 490, "duration_s": 3000}], "stop.max_versions": 2}
+    expected = resume_job(tmp_path / "expected", overrides)
+    run_until_killed(tmp_path / "run", 3600, [3480], process_limit=9, overrides=overrides)
+    assert list_checkpoint_paths(tmp_path / "run")
+    resume_job(tmp_path / "run", overrides, process_limit=2)
+    assert_same_record(tmp_path / "run", expected.path)
+
+
 def test_open_rounds_of_a_pytorch_model_are_computed_again(tmp_path):
     (tmp_path / "model.py").write_text(
         "from torch import nn\n"
