@@ -125,3 +125,43 @@ The suite, with seeds 21 to 23 and a target of 95% of the former final recall:
 - A fork that lowers `training.learning_rate` damps the step too.
 - A job of an earlier format has no reference norm. Its estimate, the recent norm times progress² / 8, was within a factor of four of the true one at progress 4 to 20 in one run.
 - `fedmuon`, and `adaptive` with `decay_versions`, have none of these rules. They never restart, and their step falls as 1/t.
+
+## A late region, again
+
+From version 90 to 1,000, each weight's norm grows by 5% to 10%, and the test loss from 3 to between 4 and 6. Restoring the norms of version 90 restored the speed, which confirms the logits as the cause.
+The same experiments found a fault: when 8 of 15 relays connect late and 60% of the contributions are stale, macro recall fell by up to 0.10, also after 90 versions. The new rows kept their large steps while stale changes still asked for more.
+
+Here a decrease is from the last version before the connection. Tuning used seeds 101 to 104.
+
+| Against the overshoot | Decreases with 8 of 15 late | Late at version 5, with 3 of 15 after 90 versions |
+|---|---|---|
+| Nothing | 0.077, 0.090, 0.103 | 0.78, 0.83 |
+| New rows' step over 1 + staleness | 0.040, 0.009, 0.031 | 0.77, 0.80 |
+| End a row's large steps as its cosine with the momentum falls below 0.8 | 0.053, 0.057, 0.026 | 0.64, 0.64 |
+| Their decay rate times 1 + 2 x staleness (kept) | 0.018, 0, 0.013 | 0.73, 0.81 |
+
+| Against the logits, after 1,000 versions | Late at version 5, seeds 101, 102 and 104 | Largest decrease, also with 8 of 15 late |
+|---|---|---|
+| Nothing, without the rule above | 0.73, 0.84, 0.67 | 0.103 |
+| Output layer x 0.75 | 0.79, 0.84, 0.70 | 0.044 |
+| Output layer x 0.55 | 0.82, 0.84, 0.65 | 0.095 |
+| All weights x 0.9 | 0.77, 0.90, 0.88 | 0.054 |
+| All weights x 0.83 | 0.82, 0.89, 0.93 | 0.047 |
+| Weights and biases x 0.86 (kept) | 0.84, 0.90, 0.96 | 0.041 |
+| Those x 0.83, and a decay rate of 0.3 | 0.78, 0.91, 0.92; 0.67 and 0.77 after 90 versions | 0.032 |
+
+**Seed 104 still loses 0.041**, where it lost 0.053. The last row avoids that, but slows every early connection. Holding the norms constant in a fitted model would be the cleaner rule, but it changes every long job.
+The kept rules act only on a restart for new classes, so the sweep's versions are the same. The division by depth and the exception for weights upstream of BatchNorm come from reasoning.
+
+Seeds that no choice was based on:
+
+| Fleet | Connects after | Before | After |
+|---|---|---|---|
+| 3 of 15, seeds 21 to 23: late at versions 5 and 10 | 90 versions | 0.89, 0.91 | 0.90, 0.90 |
+| | 1,000 | 0.78, 0.91 | 0.89, 0.93 |
+| 8 of 15, 60% stale, seed 25: decrease | 90, 300, 1,000 | 0.042, 0.048, 0.080 | 0, 0.001, 0.031 |
+| The same: late at version 5 | 90, 300, 1,000 | 0.55, 0.56, 0.59 | 0.44, 0.42, 0.54 |
+
+So a stale fleet now learns the new species more slowly, and has caught up by the tenth version.
+
+Before these two rules, 50 relays with `regional` arrivals (seed 71) lost at most 0.007 in 2,000 versions.

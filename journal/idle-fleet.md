@@ -47,3 +47,19 @@ The hour that holds the last commit carries 13 to 14 MB, because a region counts
 - A training whose sensors fell asleep was extended until the next day.
 - Seed 11021299 now misses rule 1 by 3.6 s. Its upload resumes at the same time and offset, but loses more frames. It repeats two more frames, of 3.7 s each, where the former run had 1.9 s of slack.
   Of 16 other draws of the losses, 9 missed against 2 before, which suggested a regression. Of 100 further draws, 25 miss against 15, which chance can explain (p = 0.11). Rule 1 has no allowance for lost frames.
+
+## Repeats in the link layer
+
+Without the backoff, a cut-off relay got a timeout and repeated its request about once a second, and each cost a slot. Any slower repeat misses P4, but nothing in those slots reaches another node.
+So after W of an outage of the relay's own links, its link layer keeps the last request of each type for each gateway, and sends it in the slot in which they return. That is no later than any repeat was.
+Upload parts still fail at once, because the relay must know which bytes to send again. A gateway's outage still gives timeouts, because the relay must choose another. Jobs with carriers were not measured, and keep their timeouts.
+
+The third and fourth hour of a job whose relays are cut off after the first, in one process on a loaded machine:
+
+| Fleet | Training hour: slots, CPU s | Idle hour before | After | Its share of the training hour's bytes, before and after |
+|---|---|---|---|---|
+| 1 relay | 737, 0.6 to 0.7 | 3,560 to 3,790, 0.7 | 850 to 880, 0.3 | 4.3%, and 4.95% in an hour with seven handoffs |
+| 2 relays | 733, 0.6 to 0.7 | 3,680 to 3,920, 0.7 | 940 to 970, 0.3 | 4.0% to 4.6% |
+| The lab's | 3,046, 20 to 26 | 7,030 to 7,120, 4.7 to 6.4 | 3,910 to 4,230, 0.6 to 0.7 | 0.3% to 0.4% |
+
+**A toy model misses the 5%.** A training hour of `tests/scenarios/tiny.toml` carries only 1.75 MB, and an idle one 0.16 to 0.43 MB, mostly control messages. Replicas need heartbeats to notice a loss, whatever the model's size.

@@ -138,3 +138,79 @@ The small tasks that informed the design, at their last version:
 
 Over 600 versions of the first of these with 10 relays, the largest decrease was 0.027. On wildlife30 that model learns a late region's species slowly: 0.32 after 20 versions, and 0.00 in release 15c6c52e.
 A wider one with small initial weights still has 0.24 for 0.34 in versions 2 to 5.
+
+## Correcting the statistics
+
+I had dismissed candidates 1 and 2 because each gained little alone. Replacing parts of the statistics by pooled ones showed what was missing (ResNet replay, 100 relays a version with one step, seed 101):
+
+| Recomputed | Version 3 | 4 | 5 | 8 |
+|---|---|---|---|---|
+| Nothing | 0.250 | 0.286 | 0.313 | 0.360 |
+| The means | 0.284 | 0.314 | 0.354 | 0.412 |
+| The variances | 0.264 | 0.297 | 0.345 | 0.372 |
+| Both | 0.290 | 0.313 | 0.359 | 0.410 |
+| None, but the means are shifted by the step times each input channel's true mean | 0.278 | 0.317 | 0.358 | 0.412 |
+| The same with input means fitted to the running means | 0.276 | 0.315 | 0.357 | 0.419 |
+| The same with one input mean for all channels (kept) | 0.274 | 0.306 | 0.355 | 0.413 |
+
+BatchNorm removes the input's mean from the gradient, so nothing limits the step along it. The running means are linear in that mean, so the aggregator can fit it, and no relay sends anything more.
+One mean for a layer needs neither groups nor a solver, and a stale contribution needs only a few sums of its base.
+
+With four local steps, that left half of the gap. The local steps move the weights on which the statistics are measured, far so if they are small. And for the first layer, whose input has mean 0, the variance matters.
+Mean of versions 2 to 5, seed 101, ideal links. Each row adds to the previous one, and training is the same in all:
+
+| Rule | Strided, small weights, average pooling | The same on wildlife30 | `Conv1d` | CRNN |
+|---|---|---|---|---|
+| None | 0.251 | 0.172 | 0.351 | 0.360 |
+| Shift the means | 0.285 | | 0.369 | 0.373 |
+| Measure in the first step only | 0.281 | 0.233 | 0.385 | 0.401 |
+| Scale the variances | 0.328 | 0.264 | 0.386 | 0.390 |
+| Recomputed on pooled clips | 0.347 | 0.282 | 0.390 | 0.394 |
+
+Scaling a variance by its row's squared norm gave 0.304 and 0.231 for the first two. It assumes independent inputs, but neighbouring positions are correlated, so the kept rule also fits their share.
+On statistics from all four steps, every scaling lost. So the three rules work only together. The 256 clips are a guess against noise in tiny fleets. `fedavgm` and `fedadam` were not measured, and keep their rule.
+
+These gained nothing: keeping each row's norm (0.13 for 0.52 at version 8, because the weights then stay small), keeping its sum, momentum after the normalisation, smaller steps, and frozen BatchNorm parameters.
+
+Tasks and seeds that no choice was based on, with all three rules:
+
+| Task | Stored (recomputed) |
+|---|---|
+| MobileNetV3, synthetic calls, 16 relays; versions 2, 4, 8, 20 | 0.115 (0.123), 0.238 (0.253), 0.363 (0.381), 0.581 (0.598) |
+| Six plain blocks, wildlife30, 24 relays; the same versions | 0.303 (0.326), 0.412 (0.417), 0.461 (0.469), 0.501 (0.502) |
+| Three narrow blocks, MNIST, 12 relays; the same versions | 0.463 (0.485), 0.624 (0.614), 0.745 (0.764), 0.912 (0.915) |
+| ResNet, a complete job of seed 1; versions 2 to 5 | 0.182 (0.208), 0.272 (0.303), 0.272 (0.366), 0.355 (0.392) |
+| The same with the aggregator's correction undone | 0.139, 0.235, 0.291, 0.322 |
+
+**The ResNet keeps two thirds of that gap.** At version 4 its later layers' means are within 0.05 standard deviations and its variances within 13%, which is too much after global average pooling.
+The correction ignores how the step changes a layer's input. A BatchNorm after the activation is not corrected at all: such a model has 0.308 (0.362).
+
+Complete CRNN jobs of seeds 1 to 3 reach the target at versions 8, 7 and 8. The ResNet's of seed 1 has 0.491 at version 20, where it had 0.482.
+
+## The ResNet's goal
+
+Statistics cannot close that gap, and an IID partition gave the same recall. But the mean of the last four versions had 0.02 to 0.03 more than the last, and 0.556 under large constant steps. So I tried larger steps with averaging.
+Replays, mean of versions 19 and 20:
+
+| Steps | Seed 101 | 102 |
+|---|---|---|
+| Unchanged | 0.479 | 0.486 |
+| Upstream weights x 2 | 0.496 | |
+| That with 6 times the weight decay | 0.520 | |
+| Other tensors x 2 | 0.478 | |
+| Upstream weights x 2, and the version is 0.3 of the iterate and 0.7 of its running average, as in schedule-free SGD | | 0.531 |
+| That with a target cosine of 0.1 | 0.536 | 0.544 |
+| Upstream weights take 0.7 of the step at once and 1.6 of it over about five versions; target cosine 0.2 | 0.498 | 0.532 |
+
+The schedule-free variant with a cosine of 0.1 then ran on seed 1, with the lab's full rounds and ideal links. **It met the goal at version 18**, and had 0.549 at version 20, where a complete job with the present steps had 0.482 (0.498).
+But it brings the lag back: 0.292 (0.352) at version 4, and 0.411 (0.451) at version 8. Two deep models that it was not tuned to show the same trade:
+
+| Model | Steps | Version 2 | 4 | 8 | Mean of 19 and 20 |
+|---|---|---|---|---|---|
+| MobileNetV3, synthetic calls | Present | 0.115 | 0.238 | 0.363 | 0.563 |
+| | Schedule-free | 0.071 | 0.121 | 0.339 | 0.587 |
+| Six plain blocks, wildlife30 | Present | 0.303 | 0.412 | 0.461 | 0.509 |
+| | Schedule-free | 0.164 | 0.357 | 0.498 | 0.524 |
+
+On six shallow models it was no better overall: at the last version it changed recall by -0.018, -0.017, -0.016, +0.007, +0.010 and +0.021, and the CRNN's versions 2 to 5 lost 0.04. It also needs another copy of the parameters in each handoff,
+and delays the protection of a converged model, which starts at a divisor of 3. So the steps are unchanged, and **the ResNet still misses its goal**. The next thing to try is that variant with today's first steps, doubled over several versions. These candidates were throwaway prototypes outside the source.

@@ -295,6 +295,10 @@ def create_strided_block(input_count, output_count):
     init.normal_(convolution.weight, 0, 0.02)
     return Sequential(convolution, BatchNorm2d(output_count), ReLU())
 
+def create_late_norm_block(input_count, output_count):
+    convolution, norm, activation = create_strided_block(input_count, output_count)
+    return Sequential(convolution, activation, norm)
+
 def create_pooling_head(class_count):
     return Sequential(AdaptiveAvgPool2d(1), Flatten(), Linear(64, class_count))
 
@@ -316,8 +320,15 @@ class RecurrentHead(Module):
             "*map(create_strided_block, (1, 16, 64), (16, 64, 64)), create_pooling_head(class_count)",
             [2, 3, 4, 5],
         ),
+        pytest.param(
+            "*map(create_late_norm_block, (1, 16, 64), (16, 64, 64)), create_pooling_head(class_count)",
+            [2, 3, 4, 5],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="these statistics are not corrected"
+            ),
+        ),
     ],
-    ids=["recurrent", "average_pooling"],
+    ids=["recurrent", "average_pooling", "norm_after_activation"],
 )
 def test_recall_is_near_that_with_recomputed_statistics(
     repository_directory, monkeypatch, write_model, layers, versions
