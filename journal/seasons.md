@@ -39,3 +39,8 @@ With batteries that never run out, the digest is the plain job's.
 The first 200 seeds from 4,500,001,000 had three failures of the harness: its contact plan ended during a night, or it went on after the stop. The profile now has a polar day for plan files.
 Two more missed P4, by 1.1 s (a commit after an upload, with a handoff) and by 2.2 s (a slow sensor); these were not fixed. Then 400 seeds from 4,500,002,000 had no violation.
 `checker/` disagreed on one, with a duty cycle and a step timeout. It judges neither arrivals nor discharges.
+
+## Cost when the features are off
+
+`cProfile` ran three versions of the plain lab job in one process, which took 32.2 CPU-s under the profiler. Calls into the modules for arrivals, batteries, solar charge, local tensors,
+robust merges and privacy took 5 ms together, nearly all of it in `battery_reports.py`. That omits the tests of a setting in their callers. The region metrics cannot be turned off.
