@@ -274,6 +274,17 @@ def test_jobs_at_different_times_keep_their_own_blocks_and_forced_moves(tmp_path
     assert early.partition is late.partition
 
 
+def test_jobs_share_only_their_equal_sections(tmp_path):
+    reader, scenarios = AssignmentReader(), []
+    for learning_rate in (0.01, 0.02):
+        world = build_world(load_scenario([f"training.learning_rate={learning_rate}"]), tmp_path)
+        path = tmp_path / f"job-{learning_rate}"
+        write_assignment(path, Assignment(world, place_nodes(world, 8), path), False)
+        scenarios.append(reader.read_assignment(path, None).world.scenario)
+        assert scenarios[-1] == world.scenario
+    assert scenarios[0].fleet is scenarios[1].fleet
+
+
 def test_hosts_keep_no_descriptor_of_an_earlier_job(runner):
     descriptor_counts = []
     for _ in range(3 * JOBS_PER_COLLECTION):  # the first period fills the caches

@@ -30,6 +30,8 @@ from orbitsplit.data.datasets import Dataset
 from orbitsplit.learning.learner import Learner
 from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.version_format import VersionFormat
+from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.base import Section
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
 from orbitsplit.units import round_up
@@ -40,6 +42,8 @@ UNPICKLED_FIELDS = ("dataset", "learner", "router", "branch_counts")
 SHARED_FIELDS = ("plan", "relays", "sensors", "partition", "mobility", "placement")
 MAX_SHARED_COUNT = 48
 _HEADER = struct.Struct("<QQ")  # the offset and length of the index
+# A sweep's jobs have most sections in common, and unpickling one validates it again.
+_load_section = functools.lru_cache(maxsize=128)(pickle.loads)
 Ranges = list[tuple[int, int]]
 
 
@@ -179,7 +183,9 @@ class _EntryWriter:
 class _EntryPickler(pickle.Pickler):
     has_remote_methods = False
 
-    def persistent_id(self, value: object) -> str | None:
+    def persistent_id(self, value: object) -> str | bytes | None:
+        if isinstance(value, Section) and not isinstance(value, Scenario):
+            return pickle.dumps(value)
         if not isinstance(value, RemoteMethod):
             return None
         self.has_remote_methods = True
@@ -189,8 +195,8 @@ class _EntryPickler(pickle.Pickler):
 class _EntryUnpickler(pickle.Unpickler):
     call_plugin: PluginCaller | None
 
-    def persistent_load(self, path: str) -> RemoteMethod:
-        return RemoteMethod(path, self.call_plugin)
+    def persistent_load(self, key: str | bytes) -> object:
+        return _load_section(key) if isinstance(key, bytes) else RemoteMethod(key, self.call_plugin)
 
 
 class _MappedEntries:
