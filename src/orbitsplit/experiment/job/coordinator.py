@@ -1,6 +1,7 @@
 """Runs one job in the calling process, which becomes its coordinator."""
 
 import contextlib
+import operator
 import os
 import time
 from collections import deque
@@ -16,6 +17,7 @@ from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.machines import ClusterSpawner
 from orbitsplit.backends.cluster.pool_list import PoolAccess
 from orbitsplit.backends.cluster.remote_pools import RemotePools, prepare_remote_pools
+from orbitsplit.backends.forking import map_in_children
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
@@ -272,8 +274,6 @@ class JobCoordinator:
             failure = self._describe_lost_versions()
         self._state, self._backend = "finishing", None
         self._write_status()
-        if hosts_directory:
-            compact_disks(self._directory / NODE_DIRECTORY)
         if self._simulation:
             end_us = self._simulation.now_us
             self._contacts.finish_file(end_us + world.timing.slot_us)
@@ -299,7 +299,12 @@ class JobCoordinator:
         pool_cpu_s = machine_summary.pop("pool_cpu_time_s", 0.0)
         is_counted = hosts_directory and not runs_user_code(world)  # by the standing hosts
         remote_cpu_s = self._hosts_cpu_s + (0.0 if is_counted else pool_cpu_s)
-        summary = summarize_job(world, self._results, self._events, failure, end_us) | {
+        steps: list[Callable[[], Any]] = [
+            partial(summarize_job, world, self._results, self._events, failure, end_us)
+        ]
+        if hosts_directory:  # Its child takes the evaluator's process, and waits for the device.
+            steps.append(partial(compact_disks, self._directory / NODE_DIRECTORY))
+        summary: dict[str, Any] = map_in_children(operator.call, steps, len(steps))[0] | {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
             "cpu_time_s": round(sum(os.times()[:4]) + remote_cpu_s - self._started_cpu_s, 3),
             "process_count": self._process_count,
