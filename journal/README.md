@@ -99,6 +99,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [The baseline](baseline.md)
 - [The pool baseline and the built-in scenarios](pool-baseline.md)
 - [The roofline of a sweep](sweep-roofline.md)
+- [The kernels' roofline under AVX2, and what is left of a sweep](kernel-roofline.md)
 - [Rounds as futures](round-futures.md)
 - [A cheap round](cheap-round.md)
 - [A round in the field](field-rounds.md)

@@ -1,5 +1,7 @@
 # The roofline of a sweep
 
+[kernel-roofline.md](kernel-roofline.md) continues this entry, and has later figures.
+
 ## Problem
 
 `sweep.toml` was no faster than in release 15c6c52e. The targets were 1.25 times, and 1.6 with `--processes 1`.
