@@ -3,15 +3,12 @@
 import contextlib
 import contextvars
 import os
-import sys
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 MAX_THREAD_COUNT = 8  # The callers are limited by memory bandwidth beyond that.
-_SWITCH_INTERVAL_S = 1e-4  # At the default of 5 ms, a reader gets 200 chunks a second.
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 
@@ -47,17 +44,3 @@ def map_in_threads(function: Callable[[_Item], _Result], items: Sequence[_Item])
     if errors:
         raise errors[min(errors)]
     return results
-
-
-@contextlib.contextmanager
-def run_beside_interpreter(function: Callable[[], object]) -> Iterator[None]:
-    """Call `function`, which mostly runs without the GIL, in a thread during a block that holds it."""
-    interval_s = sys.getswitchinterval()
-    sys.setswitchinterval(_SWITCH_INTERVAL_S)
-    try:
-        with ThreadPoolExecutor(1) as executor:
-            future = executor.submit(function)
-            yield
-        future.result()
-    finally:
-        sys.setswitchinterval(interval_s)

@@ -1,9 +1,7 @@
 """The body of each kind of task. Importing this module imports the whole simulator."""
 
 import contextlib
-import functools
 import importlib
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -63,14 +61,12 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import list_data_files, list_factories
 from orbitsplit.scenario.loading import read_task_scenario
 from orbitsplit.simulation.world import World
-from orbitsplit.threads import run_beside_interpreter
 from orbitsplit.user_code.input_check import check_reads, check_task_inputs
 from orbitsplit.user_code.sources import Sources
 from orbitsplit.user_code.task_workspace import enter_workspace, read_plan
 
 MAX_REASON_LENGTH = 4000
 FIGURE_LIST_FILE = "figures.json"
-_TORCH_MODULE = "orbitsplit.learning.models.torch_checks"
 # By kind of task: what each one would otherwise import. NumPy imports its own on first use.
 PRELOADED_MODULES = {
     "check": ("numpy.ma",),
@@ -87,17 +83,12 @@ def preload_inputs(task: Task) -> None:
         return
     with contextlib.suppress(Exception):  # The task itself raises the error again.
         scenario = _load_task_scenario(task)
-        if _TORCH_MODULE in sys.modules or not _may_import_torch(scenario):
-            return _preload_data(scenario)
-        with run_beside_interpreter(functools.partial(_preload_data, scenario)):
-            importlib.import_module(_TORCH_MODULE)
-
-
-def _preload_data(scenario: Scenario) -> None:
-    if scenario.data.root_path:
-        hash_input(Path(scenario.data.root_path))
-    if not scenario.data.factory:  # No process that jobs share runs the user's code.
-        load_dataset(scenario)
+        if scenario.data.root_path:
+            hash_input(Path(scenario.data.root_path))
+        if not scenario.data.factory:  # No process that jobs share runs the user's code.
+            load_dataset(scenario)
+        if _may_import_torch(scenario):
+            importlib.import_module("orbitsplit.learning.models.torch_checks")
 
 
 def _may_import_torch(scenario: Scenario) -> bool:
