@@ -28,6 +28,7 @@ The same floor hides most of a plug-in's cost: mixup, masking and SCAFFOLD kept 
 | No garbage collection in the fork server | Importing PyTorch: 1.75 and 1.97 CPU-s before, 1.29 and 1.37 after | Yes |
 | The launcher imports the checker during the last job | 0.1 s between the verdict and the report | Yes |
 | `MADV_COLLAPSE` of the heap before the hosts are forked (6e24dc2e, removed in 83aa483a) | A fork and an exit take 12 ms instead of 33, and a job on four cores 4 CPU-s less. The collapse takes 0.4 to 0.6 s. On 32 cores, jobs of the Mixer took 12.4, 9.9 and 11.8 s against 14.3, 11.1 and 10.3, and the built-in model's 8.5, 7.3 and 7.8 against 7.5, 6.4 and 7.2. | No |
+| The data load in a thread during PyTorch's import (399d0628, removed in 886daa6a) | Both took 1.17 to 1.26 s against 1.18 to 1.35, and with 700 MB 1.90 to 2.09 against 2.09 to 2.21. | No |
 | Checksum coefficients without a copy | ViT-base: a peak of 6.4 GB instead of 7.7, and 6.8 CPU-s after the checks instead of 9.5 | Yes |
 | The checks perturb, copy and compare a large model's tensors in threads | Those parts have 2.6 of ViT-base's 15 CPU-s. No cores were idle to measure the wall time. | Yes |
 
@@ -50,6 +51,11 @@ Storing changes some tiles, and so the order of sums: the digests of the CRNN an
 
 Two guesses were wrong. A transposition without masks was no faster, because its time in a model is cache misses.
 Visiting an exponential's rows before its columns, to lengthen the inner loop, made the LSTM's round slower.
+
+## Result
+
+docs/reference/learning.md has the ratios. Its separable network and its SqueezeNet were written after these changes, and never profiled. The DenseNet and the Mixer were.
+The Mixer's start fell from 3.2 to 2.8 s, and that of masking from 3.5 to 2.5 s, in single runs on different virtual machines. The target of twice the pool is missed in every whole job.
 
 ## Not built
 
