@@ -48,3 +48,21 @@ It is the speculator's dry run with another observer, so its figures equal a job
 
 A day of the lab's fleet takes 47 CPU seconds with six stations, and 72 with crosslinks: 2.6 and 2.0 ms for each contribution. The profile is flat. The sensors' predicted steps take about 30%, the hashes of payloads 5%,
 the garbage collector 4% and the strategy 3%. The orbits' cache and rarer collections were applied. Replacing a relay's training by its planned duration would save the 30%, but moves, sleeps and losses change that duration, so the figures would no longer be exact.
+
+## A second look
+
+The profiles of seeds and of the simulated plan were sampled again. Both are still flat: no function has over 5% of the time.
+
+| Part | Share of a seed | Share of a simulated day |
+|---|---|---|
+| The core's ticks: heartbeats, writes and their routes | About 35% | About 5% |
+| The verdict | 11 to 13% | |
+| The sensors' steps | About 4% | About 28% |
+| A drifting core's schedule | 10% of a split seed | |
+
+Only the schedule had avoidable work. It scored equal candidates repeatedly, and tested membership with `numpy.isin`.
+Fifteen periods of Spire at 1,000 km now take 0.23, 0.21 and 0.19 CPU seconds instead of 0.44, 0.48 and 0.45, with the same groups.
+A tick's messages are also dispatched first. Whole seeds gained less than the noise of a shared machine, about 5%, and their histories are unchanged.
+
+Spire with two stations trained 17,700 clips a second against `lab.toml`'s 36,100, or **49%**, in one pair on five cores of a loaded machine.
+It kept 2.0 cores busy against 3.0, and used 35% more CPU for each clip. As predicted above, the ratio falls with more cores.

@@ -145,3 +145,21 @@ def test_p5_drain_does_not_count_contacts_in_a_planned_partition(tmp_path):
 )
 def test_promises_hold_with_planned_partitions(seed, tmp_path):
     assert run_geometry(draw_overrides(seed), tmp_path) == KEPT
+
+
+QUORUM_GAPS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the quorum has gaps")
+
+
+@pytest.mark.parametrize("plane_count", [6, pytest.param(4, marks=QUORUM_GAPS)])
+def test_promises_hold_with_short_crosslinks(plane_count, tmp_path):
+    overrides = {
+        "constellation.satellite_count": 48,
+        "constellation.plane_count": plane_count,
+        "constellation.altitude_km": 580,
+        "links.crosslink_range_km": 3500,
+        "stop.max_versions": 20,
+    }
+    result = run_geometry(overrides, tmp_path)
+    if result["refusal"] or any(item[:2] not in ("P4", "F1") for item in result["problems"]):
+        pytest.fail(f"only misses of P4 and F1 are known: {result}")
+    assert result == KEPT
