@@ -1,6 +1,9 @@
 """A planned split of the crosslinks excuses no late handoff (F1)."""
 
 import pytest
+from tests.protocol.harness import WINDOW_S, create_trial
+from tests.protocol.test_split_core import create_split_scenario
+from tests.seeded.promises import ViolationError
 
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US
@@ -48,3 +51,27 @@ def test_split_after_the_handoffs_arrival_is_excused(builder):
     isolate_aggregator(builder, 290)
     builder.events.append(events.HandoffArrived(289 * SECOND_US, 1, 0))
     assert is_excused(builder)
+
+
+def test_late_message_setting_excuses_no_planned_split(builder):
+    isolate_aggregator(builder, 290)
+    impairment = {"tier": "crosslink", "late_fraction": 1e-9, "late_delay_s": 1}
+    builder.settings["links"] = {"impairments": [impairment]}
+    builder.assert_violation("F1", "satellite-0 set at 300 s while it held the round")
+
+
+def test_failure_setting_excuses_no_planned_split_with_carriers(tmp_path):
+    """No contact fails, and five satellites are connected for two of every five windows."""
+    scenario = create_split_scenario(tmp_path, "meetings", {"links.contact_failure_fraction": 1e-9})
+    with pytest.raises(ViolationError, match=r"F1: satellite-\d+ set at [\d.]+ s while it held"):
+        create_trial(scenario, 10 * WINDOW_S).run()
+
+
+@pytest.mark.xfail(strict=True, reason="a connected job records no failed contact")
+@pytest.mark.parametrize("defect", ["planned_split", "wrong_setting_time"])
+def test_failure_setting_excuses_no_late_handoff(builder, defect):
+    builder.settings["links"] = {"contact_early_end_fraction": 1e-9}
+    isolate_aggregator(builder, 290 if defect == "planned_split" else 304.5)
+    if defect == "wrong_setting_time":
+        builder.events[0].pass_end_us = 320 * SECOND_US
+    assert not builder.verify_files().get_check("F1").passed

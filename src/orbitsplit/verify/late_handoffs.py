@@ -58,7 +58,7 @@ def find_exemption(
         return "a satellite fault intervened"
     if is_excusable and is_disconnected(records, set_us, set_us):
         is_planned = not (
-            has_unreliable_crosslinks(records)
+            _may_have_failed_contact(records, term.time_us, held_until_us)
             or has_fault_intervened(records, offers, term.time_us, held_until_us)
             or any(
                 first_us <= held_until_us and term.time_us <= last_us
@@ -221,6 +221,21 @@ def has_fault_intervened(
         ):
             return True
     return False
+
+
+def _may_have_failed_contact(records: RunRecords, start_us: int, end_us: int) -> bool:
+    """Return whether a planned contact may have been closed in the range, or within W before it.
+
+    Only a job with carriers logs its failed contacts. In any other, the settings decide.
+    """
+    links = records.scenario.links
+    if not records.node_table.has_carriers:
+        return bool(links.contact_failure_fraction or links.contact_early_end_fraction)
+    return any(
+        row.start_us <= end_us and start_us - records.pass_window_us < row.end_us
+        for row in records.get_rows(events.ContactFailed)
+        if records.node_table.is_crosslink(row.source_node, row.destination_node)
+    )
 
 
 def has_unreliable_crosslinks(records: RunRecords) -> bool:
