@@ -117,7 +117,8 @@ class CarriedInclusion:
         return [
             attempt.ready_us
             for wait in self._waits.get(relay, ())
-            if wait.ready_us < end_us and start_us < (last_us := find_wait_end_us(records, wait))
+            if wait.ready_us < end_us
+            and start_us < (last_us := find_wait_end_us(records, self._attempts, relay, wait))
             for attempt in self._attempts.list_attempts(
                 relay, wait.ready_us, last_us, wait.is_header
             )[:-1]

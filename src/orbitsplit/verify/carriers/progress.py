@@ -213,7 +213,8 @@ class CarriedProgress:
             issued_us = [
                 attempts.find_upload_restart_us(relay, wait.ready_us, cycle_us, wait.is_header)
                 for wait in self._waits.get(relay, ())
-                if wait.ready_us <= cycle_us and start_us <= find_wait_end_us(self._records, wait)
+                if wait.ready_us <= cycle_us
+                and start_us <= find_wait_end_us(self._records, attempts, relay, wait)
             ]
             issued_us.append(attempts.find_fetch_restart_us(relay, start_us, cycle_us))
             if max(issued_us) <= restart_us:

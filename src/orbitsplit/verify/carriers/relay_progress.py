@@ -14,16 +14,17 @@ from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
 
 
-def find_wait_end_us(records: RunRecords, wait: Wait) -> int:
+def find_wait_end_us(records: RunRecords, attempts: Attempts, relay: int, wait: Wait) -> int:
     """A relay needs no version after the stop, nor one that no contribution has caused.
 
-    Refused work causes none, so rule 5 then requires only one that is issued within a round and W,
-    or before the refusal.
+    Refused work causes none, so rule 5 then requires only one that is issued within a round and W
+    of U, or before the refusal.
     """
     commit_us = records.commit_times_us.get(wait.next_version, NEVER_US)
-    limit_us = to_microseconds(records.facts.round_duration_s or 0) + records.pass_window_us
-    has_version = commit_us < (
-        max(wait.ready_us + limit_us, wait.outcome_us) if wait.is_refused else NEVER_US
+    has_version = commit_us < NEVER_US and (
+        not wait.is_refused
+        or commit_us < wait.outcome_us
+        or commit_us < attempts.create_attempt(relay, wait.ready_us).issued_us
     )
     adopted_us = min(wait.adopted_us, records.stop_us) if has_version else 0
     return min(max(wait.outcome_us, adopted_us), records.end_us)
@@ -35,7 +36,9 @@ def check_outcomes(
     fractions, restart_count, check = [], 0, results.check
     for relay, own in sorted(waits.items()):
         ready_us = np.array([wait.ready_us for wait in own], np.float64)
-        ends_us = np.array([find_wait_end_us(records, wait) for wait in own], np.float64)
+        ends_us = np.array(
+            [find_wait_end_us(records, attempts, relay, wait) for wait in own], np.float64
+        )
         *_, deadlines_us = attempts.compute_times_us(relay, ready_us)
         for index in np.flatnonzero(deadlines_us < ends_us).tolist():
             wait, end_us = own[index], ends_us[index]
