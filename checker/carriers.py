@@ -81,11 +81,11 @@ class Fleet:
         rows = self.adoptions[result["client"]]
         adopted_s = min((r["time_s"] for r in rows if r["version"] >= version), default=math.inf)
         is_refused = "event" in outcome and outcome["event"] != "contribution_acknowledged"
-        last_commit_s = math.inf
-        if is_refused:  # It causes no version.
-            issued_s = result["time_s"] + self.run.info["round_duration_s"] + self.run.window_s
-            last_commit_s = max(issued_s, outcome["time_s"])
-        is_due = self.commit_times_s.get(version, math.inf) < last_commit_s
+        commit_s, last_commit_s = self.commit_times_s.get(version, math.inf), math.inf
+        if is_refused and outcome["time_s"] <= commit_s < math.inf:  # It causes no version.
+            arrival_s = self.routes.compute_upload_s(result["client"], result["time_s"])
+            last_commit_s = arrival_s + self.run.info["round_duration_s"] + self.run.window_s
+        is_due = commit_s < last_commit_s
         needed_s = min(adopted_s, self.stop_s) if is_due else 0
         end_s = min(max(outcome["time_s"], needed_s), self.run.summary["simulated_time_s"])
         is_header, free_s = "reason" in outcome, max(outcome["time_s"], adopted_s)

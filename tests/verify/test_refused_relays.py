@@ -1,13 +1,18 @@
 """P4 expects no commit from a relay whose result on the latest version was refused as not valid."""
 
+import math
+from types import SimpleNamespace
+
 import pytest
 from tests.protocol.harness import WINDOW_S
-from tests.seeded.agreement import list_checker_violations
+from tests.seeded.agreement import check_promises, list_checker_violations
 from tests.verify.test_usable_sensors import run_trial
 
 from orbitsplit.protocol.training import trainer
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import NEVER_US, SECOND_US
 from orbitsplit.verify import verify_run
+from orbitsplit.verify.carriers.relay_progress import find_wait_end_us
+from orbitsplit.verify.carriers.waits import Wait
 
 OTHER_SENSORS = [f"sensor-{index}" for index in range(3, 9)]
 OUTAGE = {"kind": "link_outage", "targets": OTHER_SENSORS, "at_s": 200, "duration_s": 6 * WINDOW_S}
@@ -46,3 +51,47 @@ def test_refusal_excuses_no_other_relay_or_version(tmp_path, monkeypatch, idle_r
     monkeypatch.setattr(trainer, "select_sensors", select_none_in_gap)
     settings = {"faults": faults, "strategy.max_update_norm": 20}
     assert count_commit_gaps(run_trial(tmp_path, settings)) == (1, 1)
+
+
+@pytest.mark.parametrize("checker", ["verify", "checker/"])
+@pytest.mark.parametrize(("commit_s", "expected_end_s"), [(1300, 9000), (1341, 1110)])
+def test_refused_relay_needs_a_version_that_commits_within_rule_5(
+    checker, commit_s, expected_end_s
+):
+    """U(1000 s) is 1100 s, so rule 5's version is issued by 1340 s. The refusal arrives at 1110 s."""
+    find_end_s = find_verified_end_s if checker == "verify" else find_checked_end_s
+    assert find_end_s(commit_s, ready_s=1000, outcome_s=1110, adopted_s=9000) == expected_end_s
+
+
+def find_verified_end_s(commit_s, ready_s, outcome_s, adopted_s):
+    records = SimpleNamespace(
+        commit_times_us={1: commit_s * SECOND_US},
+        facts=SimpleNamespace(round_duration_s=WINDOW_S),
+        pass_window_us=WINDOW_S * SECOND_US,
+        stop_us=NEVER_US,
+        end_us=NEVER_US,
+    )
+    attempt = SimpleNamespace(issued_us=(ready_s + 100 + 2 * WINDOW_S) * SECOND_US)
+    attempts = SimpleNamespace(create_attempt=lambda *_: attempt)
+    times_us = ready_s * SECOND_US, outcome_s * SECOND_US
+    wait = Wait(0, *times_us, True, True, 1, adopted_s * SECOND_US, NEVER_US)
+    return find_wait_end_us(records, attempts, 0, wait) / SECOND_US
+
+
+def find_checked_end_s(commit_s, ready_s, outcome_s, adopted_s):
+    run = SimpleNamespace(
+        scenario={"round": {"commit_rule": "timer"}},
+        info={"round_duration_s": WINDOW_S},
+        window_s=WINDOW_S,
+        summary={"simulated_time_s": math.inf},
+    )
+    fleet = SimpleNamespace(
+        run=run,
+        routes=SimpleNamespace(compute_upload_s=lambda _, time_s: time_s + 100),
+        adoptions={"relay-0": [{"time_s": adopted_s, "version": 1}]},
+        commit_times_s={1: commit_s},
+        stop_s=math.inf,
+    )
+    result = {"client": "relay-0", "base_version": 0, "time_s": ready_s}
+    outcome = {"event": "contribution_refused", "reason": "norm_limit", "time_s": outcome_s}
+    return check_promises.carriers.Fleet.create_wait(fleet, result, outcome).end_s
