@@ -87,13 +87,7 @@ def test_no_status_shows_a_fault_before_it_happens():
     Trial(3010000015).run(compares_checkers=True)
 
 
-@pytest.mark.parametrize(
-    "checker",
-    [
-        "checker/",
-        pytest.param("verify", marks=pytest.mark.xfail(reason="U has a grid of W/64", strict=True)),
-    ],
-)
+@pytest.mark.parametrize("checker", ["checker/", "verify"])
 def test_stall_is_reported_if_a_hop_barely_fits_its_contact(tmp_path, monkeypatch, checker):
     """A hop to a station is charged 7.5 s and its bytes, and each pass lasts 8 s."""
     scenario, path = create_ground_scenario(tmp_path), tmp_path / "plan.csv"
@@ -110,3 +104,9 @@ def test_stall_is_reported_if_a_hop_barely_fits_its_contact(tmp_path, monkeypatc
     else:
         findings = list_checker_violations(tmp_path / "run")
     assert any("was ready at" in text for text in findings)
+
+
+@pytest.mark.xfail(reason="D has a grid of W/64", raises=ViolationError, strict=True)
+def test_checkers_agree_if_a_route_of_several_hops_barely_fits():
+    """Only `checker/` reports the delivery of version 1."""
+    Trial(3010000041).run(compares_checkers=True)

@@ -65,7 +65,13 @@ class RouteTable:
         senders, receivers, starts_us, ends_us = columns
         firsts = np.maximum(-(-starts_us // step_us), 0)
         ends = np.minimum((ends_us - durations_us) // step_us + 1, step_count).astype(np.int64)
-        if time_hops and len(rows):
+        if not time_hops:
+            # A contact that fits the hop from no step still does for bytes that wait for its start.
+            is_tight = (firsts >= ends) & (starts_us >= 0) & (starts_us + durations_us <= ends_us)
+            firsts = np.where(is_tight, starts_us // step_us, firsts)
+            ends = np.where(is_tight, firsts + 1, ends)
+            durations_us = durations_us + is_tight * (starts_us % step_us)
+        elif len(rows):
             links, offsets = expand_counts((ends - firsts).clip(min=0))
             steps = firsts[links] + offsets
             times_us = steps * float(step_us)
