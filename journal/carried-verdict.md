@@ -73,6 +73,8 @@ In the other only `verify` found an eligible interval, which was not traced; it 
 - U and D lead to the real aggregator, so a satellite aggregator in a poor position lengthens them.
 - `verify` rounds each hop up to W/64. That skipped a route which `checker/` found in seeds 3010000041, 3510000107 and 3510000155; with W/1024 both agree.
   A finer grid only narrows that band, and multiplies the tables, so it was not adopted.
+  A contact that no step of the grid fits is now used by bytes that wait for its start. Before that, a plan of such contacts gave no bound at all.
+  That settled seed 3510000107. In the other two the rounding of successive hops adds up.
 
 ## A review against the promises
 
@@ -87,6 +89,8 @@ In the other only `verify` found an eligible interval, which was not traced; it 
 | A cold start restarted rule 5, but no cycle (seed 3399000078). | Both | More |
 | A status could show a fault before it happened (seed 3010000015). | It is issued W/2 after the fault. | More |
 | A relay had a cycle on a version on which it was refused as not valid, and was owed a later version that nobody could cause. | Neither | More |
+| After a refusal, a version was due only if it committed within a round and W of the result. | Of U, as in rule 5 | Less |
+| A setting for late messages or failing contacts excused a planned split in F1. | Only a logged failure of a contact does. A job without carriers has no such log, so there the second setting still does. | Less |
 
 A fault could also restart a cycle if it struck at any time in the 3W. That would have kept the old excuse: a fault in the last W/2 moves every cycle out of the interval.
 
