@@ -3,12 +3,14 @@
 | Case | Faults | The result must |
 |---|---|---|
 | `exact` | Signals that may change no result, an extension, and resumes with other `--processes` | equal that of one undisturbed process |
+| `fork` | The same signals, in a fork with another learning rate | the same, and its source must not change |
 | `sweep` | SIGKILL and SIGSTOP of every role of a sweep on standing hosts | the same, for each job |
 | `full` | The file system fills during a run or a sweep, which is then resumed | the same |
 | `crashes` | Those of kills.py; then SIGKILL of the launcher, two lost disks and a cold start | keep every version |
 
-`verify` and the independent checker judge every job, and no process or temporary file may
-remain. The jobs run in a user namespace, because root is exempt from the limit on descriptors in transit.
+`verify` and the independent checker judge every job, and no process or temporary file may remain.
+Each version and acknowledgement that a run's clients had received at a kill must be in its final
+history. The jobs run in a user namespace, because root is exempt from the limit on descriptors in transit.
 """
 
 import itertools
@@ -46,6 +48,7 @@ from orbitsplit.records.run import Run
 
 LIMITED_COMMAND = ("unshare", "--map-root-user", "prlimit", "--nofile=1024")
 HOST_ROLES = ("satellite", "relay", "sensor")
+INTERRUPTED_STATUS = 130
 SIGNAL_COUNT = 14  # of a job or sweep, at most
 MAX_RESTART_COUNT = 4  # A job fails at its fifth interruption without progress.
 FULL_DISK_SCRIPT = """
@@ -72,6 +75,8 @@ class MixedCase(Case):
         self.temporary_directory = self.directory / "tmp"
         self.temporary_directory.mkdir()
         self.seeds = [seed]
+        self.is_fork = False
+        self.received_rows: set[tuple] = set()
         self.write_scenario(format_settings(self.settings | {"seed": seed}))
 
     def convert_to_sweep(self) -> None:
@@ -106,6 +111,18 @@ class MixedCase(Case):
         else:
             self.start_job("--resume", *self.generator.choice([(), ("--processes=7",)]))
 
+    def record_received_rows(self) -> None:
+        """A sweep can undo a job's versions, and an extension those of the drain."""
+        if self.subcommand == "run" and not self.counts["extensions"]:
+            self.received_rows |= read_received_rows(self.output)
+
+    def require_received_rows(self) -> None:
+        if not self.received_rows:
+            return
+        if absent_rows := self.received_rows - read_received_rows(self.output):
+            raise JobFailureError(f"the final history lacks {sorted(absent_rows)[:5]}")
+        self.counts["rows_received_before_a_kill"] += len(self.received_rows)
+
     def list_role_pids(self, role: str) -> list[int]:
         status = self.job.run.status or {}
         if status.get("state") != "running":
@@ -123,9 +140,15 @@ class MixedCase(Case):
     def signal_role(self, role: str, action: str) -> None:
         """`pause` is a short SIGSTOP, and `hang` one that the watchdog must end."""
         job = self.job
-        if (role, action) == ("launcher", "kill"):
-            if job.kill():
-                self.counts["kill_launcher"] += 1
+        if role == "launcher" and action != "pause":
+            if action == "terminate":
+                job.process.terminate()
+                is_interrupted = job.wait_for_exit() == INTERRUPTED_STATUS
+            else:
+                is_interrupted = job.kill()
+            if is_interrupted:
+                self.counts[f"{action}_launcher"] += 1
+                self.record_received_rows()
                 self.resume_job()
             return
         if role == "launcher":
@@ -148,7 +171,10 @@ class MixedCase(Case):
         """The death of a role in `restarting` returns a job to its checkpoint."""
         generator = self.generator
         signals = [
-            (role, "kill" if role == "launcher" else generator.choice(["kill", "kill", "hang"]))
+            (
+                role,
+                generator.choice(["kill", "kill", "terminate" if role == "launcher" else "hang"]),
+            )
             for role in generator.choices(restarting, k=MAX_RESTART_COUNT)
         ]
         signals += [(role, generator.choice(["kill"] * 5 + ["hang"])) for role in harmless]
@@ -169,6 +195,8 @@ class MixedCase(Case):
             path, output = self.directory / f"{seed}.toml", self.directory / f"reference-{seed}"
             path.write_text(format_settings(self.settings | {"seed": seed}))
             options = ["--processes=1", "--set=runtime.checkpoint_interval_s=3600"]
+            if self.is_fork:  # This repeats it from the start, without its source's checkpoints.
+                path = directory / "scenario.toml"
             self.start_command(self._campaign.format_command(output, (), options, "run", path))
             self.wait_for_success()
             for read_result in (export_history, read_manifests, read_metrics):
@@ -192,6 +220,14 @@ class MixedCase(Case):
             raise JobFailureError(f"the case left {remains}")
 
 
+def read_received_rows(directory: Path) -> set[tuple]:
+    return {
+        (row["time_s"], row["client"], row["version"], row.get("digest") or row["payload_digest"])
+        for row in map(json.loads, export_history(directory).splitlines())
+        if row["event"] in ("version_adopted", "contribution_acknowledged")
+    }
+
+
 def read_manifests(directory: Path) -> list[dict]:
     return Run(directory).manifests
 
@@ -211,6 +247,27 @@ def run_exact(case: MixedCase) -> None:
     case.send_signals(["launcher", "launcher", "coordinator"], [*POOL_ROLES * 2, "evaluator"])
     case.wait_for_success()
     case.require_undisturbed_results()
+
+
+def run_fork(case: MixedCase) -> None:
+    source, fork_version = case.output, case.generator.randrange(2, case.version_count // 2)
+    case.start_job(f"--set=stop.max_versions={fork_version + 2}")
+    case.wait_for_success()
+    source_history, source_manifests = export_history(source), read_manifests(source)
+    case.output = case.directory / "fork"
+    case.settings["training"]["learning_rate"] = 0.013
+    case.write_scenario(format_settings(case.settings | {"seed": case.seed}))
+    case.is_fork = True
+    case.start_job(f"--fork={source}", f"--at-version={fork_version}")
+    case.job.wait_for_own_status()
+    case.send_signals(["launcher", "launcher", "coordinator"], [*POOL_ROLES, "evaluator"])
+    case.wait_for_success()
+    case.require_undisturbed_results()
+    manifests, shared_count = read_manifests(case.output), fork_version + 1
+    if manifests[:shared_count] != source_manifests[:shared_count]:
+        raise JobFailureError(f"the fork differs from its source up to version {fork_version}")
+    if export_history(source) != source_history or read_manifests(source) != source_manifests:
+        raise JobFailureError("the fork has changed its source")
 
 
 def run_sweep(case: MixedCase) -> None:
@@ -248,6 +305,7 @@ def run_crashes(case: MixedCase) -> None:
     for name in case.generator.sample(status["replicas"], 2):
         case.signal_nodes(status, [name], signal.SIGSTOP)
     case.kill_launcher()
+    case.record_received_rows()
     seen_digests = case.job.read_digests()
     keeps_relay_state = case.workload == "counter"
     for name in case.choose_nodes(status)[: -4 if keeps_relay_state else -2]:
@@ -267,7 +325,13 @@ def run_crashes(case: MixedCase) -> None:
     case.counts.update({f"nodes_{key}": value for key, value in injector.counts.items()})
 
 
-CASES = {"sweep": run_sweep, "exact": run_exact, "crashes": run_crashes, "full": run_full_disk}
+CASES = {
+    "sweep": run_sweep,
+    "exact": run_exact,
+    "crashes": run_crashes,
+    "full": run_full_disk,
+    "fork": run_fork,
+}
 
 
 def check_batteries(directory: Path, counts: Counter[str]) -> Iterator[str]:
@@ -323,6 +387,7 @@ def run_case(campaign: Campaign, key: tuple[str, int, str, str]) -> Counter[str]
     case, failures = MixedCase(campaign, *key), []
     try:
         CASES[key[0]](case)
+        case.require_received_rows()
         case.require_no_remains()
     except JobFailureError as error:
         failures.append(str(error))
@@ -349,9 +414,9 @@ def main() -> None:
     parser.set_defaults(parallel=9, timeout_s=600)
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
-    # Half of the workloads fill a disk. With its own lost disks, `large_faults` would lose three.
+    # Half of the workloads fill a disk. With their own lost disks, two would lose three.
     skipped = [(workload, "full") for workload in arguments.workload[1::2]]
-    skipped.append(("large_faults", "crashes"))
+    skipped += [("large_faults", "crashes"), ("crash_faults", "crashes")]
     pairs = [
         pair
         for pair in itertools.product(arguments.workload, arguments.case)

@@ -17,8 +17,22 @@ WORKLOADS = (
     "counter",
     "top_k",
     "batteries",
+    "ground",
+    "split",
+    "solar",
+    "batch_norm",
+    "crash_faults",
 )
-VERSION_COUNTS = {"large": 9, "large_top_k": 9, "large_faults": 9, "long": 60, "counter": 40}
+VERSION_COUNTS = {
+    "large": 9,
+    "large_top_k": 9,
+    "large_faults": 9,
+    "long": 60,
+    "counter": 40,
+    "ground": 20,
+    "split": 20,
+    "solar": 50,
+}
 LINK_PROFILES = ("fast", "slow", "lossy")
 
 
@@ -63,6 +77,61 @@ def generate_faults(generator: random.Random) -> list[dict[str, Any]]:
     ]
 
 
+def add_carriers(generator: random.Random, settings: dict[str, Any], has_ground_core: bool) -> None:
+    """Add stations. Without a ground core, the crosslinks split the constellation into rings."""
+    settings["ground"] = {
+        "stations": [
+            {
+                "name": f"site{index}",
+                "latitude_deg": generator.randint(-45, 45),
+                "longitude_deg": 120 * index - generator.randint(60, 180),
+                "antenna_count": generator.randint(2, 4),
+            }
+            for index in range(3)
+        ]
+    }
+    settings["constellation"]["satellite_count"] = 24 if has_ground_core else 32
+    settings["links"]["crosslink_topology"] = "none" if has_ground_core else "intra_plane"
+    settings["round"] = {
+        "aggregator_site": "ground" if has_ground_core else "satellite",
+        "max_staleness_versions": "auto",
+        "partial_sums": generator.random() < 0.5,
+    }
+    settings["faults"] = [
+        {
+            "kind": kind,
+            "targets": [target],
+            "count": 1,
+            "at_s": generator.randint(500, 5000),
+            "every_s": generator.randint(5000, 9000),
+            "duration_s": generator.randint(100, 1500),
+        }
+        for kind, target in [("link_outage", "stations"), ("partition", "satellites")]
+    ]
+
+
+def add_solar_batteries(generator: random.Random, settings: dict[str, Any]) -> None:
+    """About two days, with duty cycles, batteries that last no night, and daily link outages."""
+    settings["round"]["duration_s"] = 3600
+    settings["sensors"] |= {"awake_fraction": generator.choice([0.3, 0.6]), "duty_period_s": 900}
+    settings["energy"] = {
+        "deplete_batteries": True,
+        "battery_wh": 0.05,
+        "idle_mw": 10,
+        "solar_mw": generator.randint(35, 60),
+    }
+    settings["faults"] = [
+        {
+            "kind": "link_outage",
+            "targets": [target],
+            "at_s": generator.randint(1000, 60000),
+            "every_s": 86400,
+            "duration_s": generator.randint(1800, 14400),
+        }
+        for target in ("region:area0", "region:area1", "relay-1")
+    ]
+
+
 def generate_settings(seed: int, workload: str, link_profile: str) -> dict[str, Any]:
     generator, is_large = random.Random(seed), workload.startswith("large")
     regions = [
@@ -71,7 +140,7 @@ def generate_settings(seed: int, workload: str, link_profile: str) -> dict[str, 
             "latitude_deg": generator.randint(-50, 50),
             "longitude_deg": generator.randint(-180, 180),
             "radius_km": generator.randint(30, 250),
-            "relay_count": generator.randint(2, 3 if workload == "long" else 6),
+            "relay_count": generator.randint(2, 3 if workload in ("long", "solar") else 6),
         }
         for index in range(3)
     ]
@@ -114,8 +183,17 @@ def generate_settings(seed: int, workload: str, link_profile: str) -> dict[str, 
         settings["strategy"] = {"optimizer": "fedavg"}  # The checker's `adaptive` takes minutes.
     elif workload == "batteries":
         settings["energy"] = {"deplete_batteries": True, "battery_wh": 0.006}
+    elif workload in ("ground", "split"):
+        add_carriers(generator, settings, workload == "ground")
+    elif workload == "solar":
+        add_solar_batteries(generator, settings)
+    elif workload == "batch_norm":
+        settings["model"] = {"factory": f"{EXAMPLE_DIRECTORY}/model.py:create_model"}
+        settings["data"]["synthetic"]["image_shape"] = [16, 16]
+        settings["training"]["algorithm_factory"] = f"{EXAMPLE_DIRECTORY}/mixup.py:Mixup"
+        settings["training"]["algorithm_arguments"] = {"alpha": 0.4}
     settings["runtime"]["shared_memory"] = generator.random() < 0.8
-    if workload == "large_faults":
+    if workload.endswith("_faults"):
         settings["faults"] = generate_faults(generator)
     return settings
 
