@@ -6,7 +6,7 @@ from itertools import islice, pairwise
 
 import numpy as np
 from durability import check_copies_through_time
-from format_history import get_merge_facts
+from format_history import get_current_start_s, get_merge_facts
 from inclusion import check_inclusion_waits
 from merge_formulas import (
     FLAG_PREFIX,
@@ -346,17 +346,29 @@ def check_sensor_steps(run):
 
 
 def check_open_links(run):
-    """F1: handoffs use crosslinks, and every transmission lies within an open contact."""
+    """F1: handoffs use crosslinks, and every transmission lies within an open contact.
+
+    Before format 5, a crosslink that failed at a full hour still sent the messages in its queue.
+    """
+    settings = run.scenario["links"]
+    has_faults = settings["contact_failure_fraction"] or settings["contact_early_end_fraction"]
+    earlier_end_s = get_current_start_s(run) if has_faults else 0
     for row in run.links:
         run.counts["handoff transmissions"] += row["kind"] == "handoff"
         spans = run.contacts.get((row["source"], row["destination"]), [])
         if not any(
             start_s <= row["start_s"] and row["end_s"] <= end_s + 1e-5
             for start_s, end_s, _ in spans
-        ):
+        ) and not (row["start_s"] < earlier_end_s and was_crosslink_open_at_hour(row, spans)):
             yield f"no open contact: {row}"
     if run.summary["handoff_count"] and not run.counts["handoff transmissions"]:
         yield "handoff_count is positive, but no transmission has kind handoff"
+
+
+def was_crosslink_open_at_hour(row, spans):
+    hour_s = min(row["end_s"], row["start_s"] + 3600) // 3600 * 3600
+    is_crosslink = all(row[key].startswith("satellite") for key in ("source", "destination"))
+    return is_crosslink and any(start_s < hour_s <= end_s for start_s, end_s, _ in spans)
 
 
 def check_rates(run):

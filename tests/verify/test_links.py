@@ -239,6 +239,32 @@ def test_f2_outside_contact(builder, transmission):
     builder.assert_violation("F2", "is outside every contact")
 
 
+@pytest.mark.parametrize("start_s", [3590, 3605])
+@pytest.mark.parametrize(
+    ("migration_s", "failure_fraction", "source", "close_s", "is_violation"),
+    [
+        (3700, 0.1, 0, 3600, False),
+        (3700, 0.1, 0, 3603, False),  # The next hour's draw ends the contact early.
+        (3700, 0.1, 0, 3599, True),
+        (3700, 0.1, 6, 3600, True),
+        (3700, 0.0, 0, 3600, True),
+        (3500, 0.1, 0, 3600, True),
+    ],
+)
+def test_f2_earlier_release_emptied_a_crosslink_queue_after_the_full_hour(
+    builder, start_s, migration_s, failure_fraction, source, close_s, is_violation
+):
+    builder.settings = {"links": {"contact_failure_fraction": failure_fraction}}
+    builder.facts |= {
+        "initial_format_version": 4,
+        "migration": {"first_version": 1, "time_us": migration_s * SECOND_US},
+    }
+    builder.contacts.append(("satellite-0", "satellite-1", 3550, close_s, 10000))
+    builder.add_ground_contact(0, 1, 3550, close_s)
+    builder.add_transmission(source, 1, start_s, 3610, 1000)
+    assert ("is outside every contact" in builder.verify_files().format_text()) == is_violation
+
+
 def test_f2_contact_may_span_several_rows(builder):
     builder.add_ground_contact(0, 2, 100, 110)
     builder.add_ground_contact(0, 2, 110, 120)

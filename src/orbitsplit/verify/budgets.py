@@ -4,6 +4,7 @@ Each transmission has a constant rate, so a sweep over starts and ends finds the
 of a link or a satellite. The only tolerance is one microsecond at each end of a transmission.
 """
 
+import dataclasses
 import statistics
 from collections import Counter
 from collections.abc import Hashable
@@ -11,6 +12,7 @@ from functools import partial
 
 import numpy as np
 
+from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.records.events import FaultFired
 from orbitsplit.records.layout import LINK_LOG_PATTERN
 from orbitsplit.units import NEVER_US
@@ -107,8 +109,7 @@ class LinkTotals:
         )
         first_us = int(links.start_us.min(initial=NEVER_US)) - 2 * ROUNDING_US
         last_us = int(np.maximum(links.start_us, links.end_us).max(initial=0)) + ROUNDING_US
-        contacts = table.select_overlapping(first_us, last_us)
-        contact_indices = _match_contacts(records, contacts, links)
+        contacts, contact_indices = _find_contacts(records, table, links, first_us, last_us)
         is_open, is_current = (
             contact_indices >= 0,
             links.start_us >= records.facts.contacts_start_us,
@@ -195,6 +196,29 @@ def check_budgets(records: RunRecords, check: Check) -> dict[str, float]:
         records.work.paid_bytes.check_totals(records, check, *totals.node_byte_counts)
     _report_inclusion_waits(records, check)
     return totals.tier_byte_counts
+
+
+def _find_contacts(
+    records: RunRecords, table: ContactTable, links: Transmissions, first_us: int, last_us: int
+) -> tuple[Contacts, IntArray]:
+    """Return the contacts from `first_us` to `last_us`, and each transmission's index in them, or -1.
+
+    Before format 5, a crosslink still sent the messages that it had accepted before a full hour at
+    which its fault was drawn again. A migration rewrites `contacts.csv` without that remainder.
+    """
+    migration_us = records.format_history.current_start_us
+    if not (migration_us and records.scenario.links.has_contact_faults()):
+        contacts = table.select_overlapping(first_us, last_us)
+        return contacts, _match_contacts(records, contacts, links)
+    contacts = table.select_overlapping(first_us - BLOCK_US, last_us)
+    indices = _match_contacts(records, contacts, links)
+    hours_us = np.minimum(links.end_us, links.start_us + BLOCK_US) // BLOCK_US * BLOCK_US
+    at_hours = dataclasses.replace(links, start_us=hours_us - 2 * ROUNDING_US, end_us=hours_us)
+    is_earlier = records.node_table.is_crosslink(links.source, links.destination) & (
+        links.start_us < migration_us
+    )
+    hour_indices = _match_contacts(records, contacts, at_hours)
+    return contacts, np.where((indices < 0) & is_earlier, hour_indices, indices)
 
 
 def _match_contacts(records: RunRecords, contacts: Contacts, links: Transmissions) -> IntArray:
