@@ -480,7 +480,7 @@ def test_job_with_stations_passes_every_check(checker, repository_directory, tmp
     )
     records = checker.RunRecords(run.path)
     results = [checker.run_check(check, records) for check in checker.list_checks(records)]
-    assert results == [("pass", [])] * (len(checker.CHECKS) + 3)
+    assert results == [("pass", [])] * (len(checker.CHECKS) + 4)
     assert records.counts["waits"] and records.counts["buffer changes"]
     records.scenario["constellation"]["buffer_bytes"] = 1
     records.info["station_antenna_counts"] = [0.5]

@@ -61,9 +61,9 @@ def test_contacts_csv_of_a_run_with_failed_contacts_loads(build_world, tmp_path)
     assert list_rows(loaded, until_us) == list_rows(plan, until_us, real=True)
     for time_us in range(0, until_us, 97 * SECOND_US):
         for neighbor in plan.list_neighbors(3, time_us):
-            real_end_us = plan.get_real_end_us(plan.get_contact(3, neighbor, time_us))
-            if real_end_us > time_us:
-                assert loaded.get_contact(3, neighbor, time_us).end_us >= real_end_us
+            close_us = plan.find_close_us(plan.get_contact(3, neighbor, time_us), time_us)
+            contact = loaded.get_contact(3, neighbor, time_us)
+            assert contact.end_us >= close_us if close_us > time_us else contact is None
 
 
 def test_ion_special_cases(tmp_path, caplog):

@@ -388,7 +388,7 @@ def create_known_miss(seed, cause):
         create_known_miss(3270010518, "statuses_fill_a_slowed_station_link"),
         create_known_miss(3370010400, "full_buffers_postpone_the_first_merge_beyond_the_stop"),
         create_known_miss(3620000506, "failed_crosslinks_split_the_cores_ring"),
-        create_known_miss(3399000032, "outage_ends_just_before_the_deadline"),
+        pytest.param(3399000032, id="outage_ends_just_before_the_deadline"),
         create_known_miss(3147002020, "later_carrier_has_a_full_buffer"),
         create_known_miss(3000003220, "staleness_limit_below_the_cycle"),
     ],

@@ -32,7 +32,7 @@ def test_drain_waits_while_a_repair_makes_progress(tmp_path):
     simulation.crash_unplanned([victim], "empty")
     loss_us = simulation.now_us
     # The victim's disk accepts a tenth of the versions in each pass window.
-    store_version = ArchiveHolder._store_version
+    store_version = ArchiveHolder.store_version
 
     def store_slowly(holder, version):
         elapsed_window_count = (holder._context.now_us - loss_us) / (WINDOW_S * SECOND_US)
@@ -40,7 +40,7 @@ def test_drain_waits_while_a_repair_makes_progress(tmp_path):
             store_version(holder, version)
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(ArchiveHolder, "_store_version", store_slowly)
+        patch.setattr(ArchiveHolder, "store_version", store_slowly)
         simulation.run()
     assert simulation.now_us - loss_us > 9 * WINDOW_S * SECOND_US
     assert all(len(list_holders(trial, number)) >= 3 for number in range(len(trial.versions)))
