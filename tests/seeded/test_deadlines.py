@@ -172,3 +172,10 @@ def test_gateway_that_returns_late_after_a_takeover_delivers_a_version():
 )
 def test_outage_during_a_change_of_the_replicas_is_no_violation(seed, faults):
     run_with_faults(seed, [create_fault(*fault) for fault in faults])
+
+
+@pytest.mark.xfail(strict=True, reason="only checker/ counts no turn during an exemption")
+def test_checkers_agree_on_a_wait_that_begins_in_an_exemption():
+    with pytest.raises(ViolationError) as error:
+        Trial(52000664).run(compares_checkers=True)
+    assert not any(text.startswith("disagreement") for text in error.value.args)
