@@ -165,6 +165,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [What `verify` may exempt](verify-exemptions.md)
 - [Judging liveness from a log of usable sensors](sensor-availability.md)
 - [Verifying a long job](streaming-verification.md)
+- [Whole weeks: what still grew, and what a week costs](whole-weeks.md)
 - [Deterministic simulation testing](simulation-testing.md)
 - [Fault campaigns on real processes](fault-campaigns.md)
 - [The campaigns' targets, and where 5a3c2b2 stood](campaign-limits.md)

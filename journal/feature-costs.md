@@ -64,3 +64,20 @@ The [predicted round](field-rounds.md) and the [prompt relays](control-traffic.m
 
 A triggered fault that can hit any relay, or a sensor, still stops all cells while it is armed. If that is nearly always, as in the
 row above, it costs what that row did before its fix. Its victims would have to be drawn when it is armed.
+
+## The later features
+
+The same method, for 2,400 simulated seconds on one core, through the command line only. The plain job took 43.5, 43.5 and 44.3 CPU seconds for 1,000 contributions. The metrics by region cannot be turned off, so they are part of it.
+
+| Feature | Over the plain job |
+|---|---|
+| `solar` | 1.12 |
+| `seasons` | 1.03 |
+| `local_head` | 0.98 |
+| `privacy` | 1.10 |
+| `median`, `trimmed_mean`, `krum` | 1.34, 1.40, 1.38 |
+| `ground_core` | 0.77, for 495 contributions |
+| `split_core`, for 14,400 s | 1.9, for 2,081 contributions |
+
+The robust merges miss the goal, and their own arithmetic is only about 0.04 of that. Five replicas store each round's 43 MB of payloads. In a profile of the median, half of the excess was in the kernel, for new pages and copies, a fifth in Python and an eighth in CRC-32.
+A replica reads every blob of its record again at each write. Leaving the payloads to the scrub would save about 0.06, but a corrupt copy would then count towards a quorum for W instead of a tick, so that check stays.
