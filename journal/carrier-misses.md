@@ -76,3 +76,28 @@ The same new seeds ran before and after, in `tests.seeded`. None violated P1, P2
 
 Any change moves every later event of a trial, so a few seeds begin to miss as others stop. These counts are too small to prove a lower rate.
 The evidence for each rule is its trace.
+
+The second pass ran these new seeds, in equal shares from 3020, 3120, 3270, 3370, 3520, 3620, 3770 and 3870 million on, judged by `verify` alone.
+None of the 3,982 violated P1, P2, P3, P5 or F3. The goal was 20,000; a seed takes 4.7 CPU seconds.
+
+| Commit | Seeds | With a finding | Remark |
+|---|---|---|---|
+| 3301e0bb | 647 | 12 | Before the second pass. |
+| 281998f9 | 411 | 9 | With the rejected wider deadline |
+| f812c08e | 485 | 8 | |
+| 611c832c | 462 | 11 | From here on, F2 also reports a relay that the stop leaves in no version. |
+| 283ddb47, 6ec61d0a | 1,765, 212 | 28, 4 | The final protocol |
+
+P4 was missed by 11 of the first 647, and by 10 of the last 1,977. A script classified the last 32 findings by their refusals, deferrals and ring cuts, and the other eight were traced.
+
+| Cause | Count |
+|---|---|
+| F2: the relay's work was stale at least twice | 20 |
+| F2 or rule 5: full buffers deferred it at least twice | 2, 1 |
+| Failed crosslinks split the ring | 1 |
+| Rule 5: a station's pass had no volume left (3020010518, 3120000531) | 2 |
+| Rule 5: late by 0.1 s on a link of 0.34 kbit/s (3770000625), or by 34 s after a lost reply and a failed contact (3620000577) | 2 |
+| Rule 2 (3120010545, 3770000541, 3620000633) | 3 |
+| Rule 4: a slowed station link (3270010518) | 1 |
+
+The first two misses of rule 2 are shorter than the tick for which a late round awaits more bundles. Ending that wait once every relay has contributed was not tried.
