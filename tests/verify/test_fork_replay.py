@@ -1,5 +1,7 @@
 """A fork has no disks of its own until its replay has reached the source's version."""
 
+import io
+import json
 import shutil
 
 import pytest
@@ -11,6 +13,8 @@ from orbitsplit.experiment.continuation.replay import prepare_resume
 from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.job import coordinator
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
+from orbitsplit.records.export import write_history
+from orbitsplit.records.run import Run
 from orbitsplit.scenario import load_scenario
 
 
@@ -26,6 +30,17 @@ def test_copies_are_omitted_only_until_the_replay_has_caught_up(tmp_path):
     assert "replay" in verdict.format_text()
     (directory / "rewind.json").unlink()
     assert not verify_run(directory).passed
+
+
+def test_history_of_a_replaying_fork_has_no_later_rows_of_its_source(tmp_path):
+    source, directory = resume_run(tmp_path / "source").path, tmp_path / "fork"
+    scenario = load_scenario(source / "scenario.toml")
+    directory.mkdir()
+    initialize_fork(directory, scenario, describe_inputs(scenario), source, 2)
+    prepare_resume(directory, CheckpointStore(directory), is_in_sweep=False)
+    shutil.copy(source / "run.json", directory)
+    write_history(Run(directory), stream := io.StringIO())
+    assert [json.loads(line)["version"] for line in stream.getvalue().splitlines()] == [0, 1, 2]
 
 
 @pytest.mark.parametrize("is_prepared", [False, True])

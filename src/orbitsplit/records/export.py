@@ -11,6 +11,7 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
+from orbitsplit.records.fork_time import read_fork_time_us
 from orbitsplit.records.layout import (
     AVAILABILITY_LOG,
     EVENT_LOG,
@@ -158,7 +159,12 @@ def _partition_rows(run: Run, export: _Export) -> TimePartition:
     )
     end_us = to_microseconds(max(run.read_commit_times_s().values(), default=0))
     period_us = end_us * PERIOD_BYTE_COUNT // max(byte_count, 1)
-    return TimePartition(export.read_rows(run), max(period_us, SECOND_US))
+    return TimePartition(_omit_source_rows(run, export.read_rows(run)), max(period_us, SECOND_US))
+
+
+def _omit_source_rows(run: Run, rows: Iterable[Row]) -> Iterable[Row]:
+    end_us = read_fork_time_us(run.path)
+    return rows if end_us is None else (row for row in rows if row.time_us < end_us)
 
 
 def _require_whole_logs(run: Run, patterns: Iterable[str]) -> None:
@@ -206,7 +212,7 @@ def _trace_contribution(run: Run, contribution_id: str) -> list[Entry]:
             return row.version == base_version or row.version in merged_versions
         return getattr(row, "base_version", None) == base_version
 
-    rows = list(filter(is_traced, run.read_history()))
+    rows = list(filter(is_traced, _omit_source_rows(run, run.read_history())))
     if not merges and all(isinstance(row, events.RelayAdopted) for row in rows):
         raise InputError(f"{run.path} has no contribution {contribution_id!r}")
     times_us = [row.time_us for row in rows]

@@ -1,16 +1,15 @@
 """P3: every version has intact copies on three satellites' disks, so any two can be lost."""
 
-import json
 from collections.abc import Collection, Mapping
 from operator import attrgetter
 from pathlib import Path
 
 from orbitsplit.records.disk_reader import open_disk
+from orbitsplit.records.fork_time import read_fork_time_us
 from orbitsplit.records.layout import (
     CLUSTER_AGENTS_FILE,
     FROZEN_PART_FILE,
     NODE_DIRECTORY,
-    REWIND_FILE,
     UNPACKED_COPY_FILE,
 )
 from orbitsplit.records.partial_versions import complete_version, is_partial_version
@@ -97,11 +96,7 @@ def check_copies(records: RunRecords, check: Check) -> None:
 
 def _is_replaying_source(records: RunRecords) -> bool:
     """Return whether the job is a fork whose versions are all copies of its source's files."""
-    try:
-        rewind = json.loads((records.run.path / REWIND_FILE).read_bytes())
-    except (OSError, ValueError):
-        return False
-    return not records.is_finished and bool(rewind.get("fork_source"))
+    return not records.is_finished and read_fork_time_us(records.run.path) is not None
 
 
 def _is_unpacked_checkpoint(records: RunRecords) -> bool:
