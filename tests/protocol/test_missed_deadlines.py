@@ -1,4 +1,4 @@
-"""The deadlines of P4 on the default constellation and model, with slow satellites."""
+"""The deadlines of P4 in whole jobs, with slow satellites and outages."""
 
 from pathlib import Path
 
@@ -14,6 +14,9 @@ class MissedDeadlineError(Exception):
 OPEN_MISS = pytest.mark.xfail(
     strict=True, raises=MissedDeadlineError, reason="a slow satellite delays P4"
 )
+NO_SLACK_MISS = pytest.mark.xfail(
+    strict=True, raises=MissedDeadlineError, reason="the deadline allows only the ideal cycle"
+)
 
 
 @pytest.mark.parametrize(
@@ -25,6 +28,7 @@ OPEN_MISS = pytest.mark.xfail(
         pytest.param("aggregator_fault_after_gap", marks=OPEN_MISS),
         "uploads_share_slow_gateway",
         pytest.param("uploads_share_longer_slowdown", marks=OPEN_MISS),
+        pytest.param("outage_ends_while_other_relays_are_idle", marks=NO_SLACK_MISS),
     ],
 )
 def test_job_meets_its_deadlines(name, tmp_path):
