@@ -37,7 +37,8 @@ They take 10 GiB at version 10, so the same rise would bring them to between 13 
 Wrong guess: that the last one was each host's first full garbage collection. A census of live objects had shown only 3 kB a version in all hosts. `smaps` then showed whole huge pages.
 It depends on wall time, so no short run had it.
 
-`long_job.toml` then ran with default settings, in 126 processes. Its PSS was 1,760 MiB at version 500 and 1,934 MiB at version 4,100, or 1.10 times.
+`long_job.toml` then ran with default settings, in 126 processes. Its PSS was 1,761 MiB at version 500 and 1,950 MiB at the end, or 1.11 times, which just misses 1.1.
+A version took 0.78 CPU seconds in the first tenth and 0.86 in the last, or 1.10 times. The tenths between took 0.72 to 0.82, and followed the machine's load.
 Before the last two changes, it had 1.19 times as much by version 2,000. Most of the remaining rise is in the satellites' hosts, which copy ever more of their inherited pages.
 
 ## The verdict and the report
