@@ -100,4 +100,4 @@ P4 was missed by 11 of the first 647, and by 10 of the last 1,977. A script clas
 | Rule 2 (3120010545, 3770000541, 3620000633) | 3 |
 | Rule 4: a slowed station link (3270010518) | 1 |
 
-The first two misses of rule 2 are shorter than the tick for which a late round awaits more bundles. Ending that wait once every relay has contributed was not tried.
+All three misses of rule 2 are shorter than the tick for which a late round awaits more bundles. Ending that wait once every relay has contributed was not tried.
