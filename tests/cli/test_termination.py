@@ -67,3 +67,18 @@ module.read_status = lambda path: type("Owner", (), {"attribute": Descriptor()})
 main.main()
 """
     assert subprocess.run([sys.executable, "-c", script, "status", tmp_path]).returncode == 130
+
+
+def test_signal_before_the_arguments_are_parsed_is_an_interruption(tmp_path):
+    script = """
+import os, signal, time, typer.main
+from orbitsplit.cli import main
+
+def send_signal(app):
+    os.kill(os.getpid(), signal.SIGTERM)
+    time.sleep(60)
+
+typer.main.get_command = send_signal
+main.main()
+"""
+    assert subprocess.run([sys.executable, "-c", script, "status", tmp_path]).returncode == 130

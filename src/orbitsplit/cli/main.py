@@ -368,6 +368,8 @@ def main() -> None:
         sys.stdout.reconfigure(errors="surrogateescape" if is_utf8 else "backslashreplace")
     try:
         app(prog_name="orbitsplit")
+    except KeyboardInterrupt:  # Typer catches it only once it has built the commands.
+        sys.exit(128 + signal.SIGINT)
     except InputError as error:
         _exit_with_error(error, ExitStatus.INVALID_INPUT)
     except (ClusterTimeoutError, StorageUnavailableError) as error:
