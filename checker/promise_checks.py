@@ -346,10 +346,7 @@ def check_sensor_steps(run):
 
 
 def check_open_links(run):
-    """F1: handoffs use crosslinks, and every transmission lies within an open contact.
-
-    Before format 5, a crosslink that failed at a full hour still sent the messages in its queue.
-    """
+    """F1: handoffs use crosslinks, and every transmission lies within an open contact."""
     settings = run.scenario["links"]
     has_faults = settings["contact_failure_fraction"] or settings["contact_early_end_fraction"]
     earlier_end_s = get_current_start_s(run) if has_faults else 0
@@ -366,6 +363,7 @@ def check_open_links(run):
 
 
 def was_crosslink_open_at_hour(row, spans):
+    """Before format 5, a crosslink that failed at a full hour still sent the messages in its queue."""
     hour_s = min(row["end_s"], row["start_s"] + 3600) // 3600 * 3600
     is_crosslink = all(row[key].startswith("satellite") for key in ("source", "destination"))
     return is_crosslink and any(start_s < hour_s <= end_s for start_s, end_s, _ in spans)
