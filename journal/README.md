@@ -171,6 +171,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [The campaigns' targets, and where 5a3c2b2 stood](campaign-limits.md)
 - [Results of the fault campaigns at cdc722c](campaign-results.md)
 - [The independent campaign](promise-campaign.md)
+- [An independent check of format 5 under real faults](promise-check-format-5.md)
 - [An independent check of standing hosts, checkpoints and permits](process-fault-check.md)
 - [An independent check on several machines](cluster-faults.md)
 - [Assumptions about what the code relies on](assumptions.md)
