@@ -3,6 +3,19 @@
 These tables stood in the manual at be2a8d70. They are of that commit or of earlier ones, and those of release 8374605 say so.
 [Performance](../docs/performance.md) defines the workloads, and has the current figures.
 
+## Changes at 98fd0328
+
+The last measurements replaced three figures below. Each pair is from different virtual machines, so it does not separate the code from the host.
+
+| Figure | Before | After |
+|---|---|---|
+| `week.toml` to 4,800 s, over 15c6c52e on the same machine | 2.7 | 2.5 at edfc6fe9; 2.6, 2.8 and 2.3 by pair |
+| The sweep over the pool | 4.5 to 5.4 in release 8374605 | 4.0 to 4.7 |
+| Seconds a version of `lab.toml` | 0.47 to 0.49 in release 8374605 | 0.58 to 0.61 |
+
+`week.toml` took 4,134, 3,183 and 3,607 CPU seconds, against 6,550, 6,059 and 5,703. The host was not contended during the third pair, so contention does not explain its ratio of 2.3.
+A version of `lab.toml` takes 7.7 CPU seconds, of which 2.6 are not training. The cause of its longer wall time was not investigated.
+
 ## The sweeps
 
     orbitsplit sweep benchmarks/scenarios/week.toml --set data.path=wildlife30.npz --set stop.max_time_s=4800 --output OUTPUT
