@@ -203,3 +203,26 @@ The checkers seemed to disagree on 46020091 only because one starts the first ga
 | 4045020231 | F1: a partition ends 2.5 s before the setting, the known cause of 19002624. |
 | 4045020148 | P4 and F2: each sleep costs the whole `round.step_timeout_s`. It is pinned. |
 | 4500002156 | The same cause, but only `checker/` reports F2. `verify` starts attempts on a grid of W/16, which here misses a wake by 2 s. |
+
+## A comparison with 15c6c52e
+
+The 10,000 seeds from 52,000,000 ran at bc9ceea3 with `--checker`. The first 6,192 to finish, all below 52,006,203, also ran at 15c6c52e, and the `verify` of bc9ceea3 judged their P4 and F1.
+
+| | Trials | P4 | F1 |
+|---|---|---|---|
+| bc9ceea3 | 10,000 | 1 | 3 |
+| bc9ceea3, the seeds that both ran | 6,192 | 0 | 2 |
+| 15c6c52e | 6,192 | 0, and 29 `partial` | 2 |
+
+Such small counts show no difference. The checker is the same, but its evidence is not: format 4 has no availability log, so a commit gap without a real training is `partial`.
+Each of those 29 trials has faults of sensors. The release's own `verify` passes 28, and reports 52005720 for rule 1, by 0.04 s.
+
+| Seed | Promise | From the event log |
+|---|---|---|
+| 52001151 | F1 | A partition ends 11 s before the setting, and a replica restarts 3 s later. |
+| 52003170 | F1 | With three satellites paused, the term begins 3.5 s before its setting. |
+| 52009190 | F1 | The aggregator is cut off until 3 s before it sets. |
+| 52009830 | Rules 2 and 3 | The aggregator and a replica are paused for 3W, and nobody takes over until they return. Why was not traced. |
+| 52000664 | F2 | A relay restarts twice, once with an old disk, and a tenth of all messages is dropped. Only `verify` reports it, because it lets the two turns run during an exemption. |
+
+That is the checkers' only disagreement. `checker/` does not judge F1's times.
