@@ -1,5 +1,7 @@
 """Whatever a module carries, it trains as it does in PyTorch, or is refused by name."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import safetensors.torch
@@ -11,7 +13,7 @@ import orbitsplit
 from orbitsplit.errors import InputError
 from orbitsplit.learning.executor.program import INPUT_GRADIENT
 from orbitsplit.learning.layout import parse_tensors
-from orbitsplit.learning.models import torch_stage
+from orbitsplit.learning.models import torch_reference, torch_stage
 from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.user_code.factories import load_factory
 
@@ -307,7 +309,11 @@ def test_random_layers_do_not_depend_on_other_sensors(create_user_learner, name)
         ),
     ],
 )
-def test_state_outside_the_state_dict_is_refused(create_user_learner, layers, message, cut):
+def test_state_outside_the_state_dict_is_refused(
+    create_user_learner, monkeypatch, layers, message, cut
+):
+    # A job's check has one thread, but an earlier test may have left one in this process.
+    monkeypatch.setattr(torch_reference, "threading", SimpleNamespace(active_count=lambda: 1))
     with pytest.raises(InputError, match=message):
         create_user_learner(layers, cut)
 
