@@ -110,3 +110,15 @@ Of 132 us a clip in the last run, the kernels with evaluation take an estimated 
 - The 512 KB cache and memory traffic were expected to explain Zen 3's figures. Its passes have the same proportions as those of a busy Zen 5.
 - Mispredicted branches were thought to cost a third of the input gradient.
 - 16 registers were expected to make that loop spill. The compiler keeps each position's nine sums in registers.
+
+## A second comparison
+
+The ratio of 1.08 did not repeat. These are 15c6c52e and dd2ceb73, alternately on another virtual machine with 32 vCPUs. Its host was contended in the first run of 15c6c52e.
+
+| | 15c6c52e | dd2ceb73 | Ratio of the medians |
+|---|---|---|---|
+| `sweep.toml`, wall s | 64.4, 54.5, 51.9 | 56.6, 57.5, 54.0 | 0.96 |
+| One job of `lab.toml`, s a version | 0.86, 0.60, 0.57 | 0.61, 0.62, 0.56 | 0.98 |
+
+The later commit also has other changes of the protocol and the checker, and three pairs cannot separate those from the machine. So the clean sweep shows no gain over that release.
+A single job is level with it too. Its 0.47 to 0.49 s in [earlier figures](performance-figures.md) are of release 8374605 on another machine.
