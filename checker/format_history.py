@@ -2,22 +2,29 @@
 
 import math
 
-CURRENT_FORMAT = 5
-
 
 def get_initial_format(run):
     return run.info.get("initial_format_version", run.info["format_version"])
 
 
+def list_periods(run):
+    """Return the format, the first version and the start in seconds of each release's part."""
+    migrations = [*run.info.get("earlier_migrations", ()), run.info.get("migration")]
+    return [(get_initial_format(run), 0, 0.0)] + [
+        (entry.get("format_version", 5), entry["first_version"], entry["time_us"] / 1e6)
+        for entry in migrations
+        if entry
+    ]
+
+
 def get_formula_format(run, version):
     """Return the format of the release whose merge and server step computed `version`."""
-    first_version = run.info.get("migration", {}).get("first_version", math.inf)
-    return CURRENT_FORMAT if version >= first_version else get_initial_format(run)
+    return max(number for number, first, _ in list_periods(run) if first <= max(version, 0))
 
 
 def get_merge_facts(run, version):
     """Return `run.json` as it was for `version`, with the `merge_revision` of its formulas."""
-    if get_formula_format(run, version) == CURRENT_FORMAT:
+    if get_formula_format(run, version) >= 5:
         frozen_names = run.info.get("frozen_names", ())  # with the buffers of `model.local`
         merged = {
             key: [name for name in run.info.get(key, ()) if name not in frozen_names]
@@ -28,8 +35,7 @@ def get_merge_facts(run, version):
     return run.info | run.info.get("earlier_release", {"merge_revision": revision})
 
 
-def get_current_start_s(run):
-    """Return the simulated time from which the logs have the current format."""
-    if get_initial_format(run) == CURRENT_FORMAT:
-        return 0.0
-    return run.info.get("migration", {}).get("time_us", math.inf) / 1e6
+def get_start_s(run, format_version):
+    """Return the simulated time from which the logs have `format_version` or a later one."""
+    starts_s = (start_s for number, _, start_s in list_periods(run) if number >= format_version)
+    return next(starts_s, math.inf)

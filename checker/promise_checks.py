@@ -6,7 +6,7 @@ from itertools import islice, pairwise
 
 import numpy as np
 from durability import check_copies_through_time
-from format_history import get_current_start_s, get_merge_facts
+from format_history import get_merge_facts, get_start_s, list_periods
 from inclusion import check_inclusion_waits
 from merge_formulas import (
     FLAG_PREFIX,
@@ -146,7 +146,8 @@ def check_merge_arithmetic(run):
             expected[name] = (parent[name].astype(np.float64) + step).astype(np.float32)
         for name, change in buffer_changes.items():
             expected[name] = compute_buffer(name, versions, entries, change, optimizer, flags[name])
-        first_version = run.info.get("migration", {}).get("first_version", 1) - 1
+        first_version = min((first for n, first, _ in list_periods(run) if n >= 5), default=1)
+        first_version = max(first_version - 1, 0)
         for layer in optimizer.normalized_layers if optimizer.name != "fedavg" else ():
             if set(layer.values()) <= {*changes, *buffer_changes, None}:
                 expected |= correct_statistics(
@@ -349,7 +350,7 @@ def check_open_links(run):
     """F1: handoffs use crosslinks, and every transmission lies within an open contact."""
     settings = run.scenario["links"]
     has_faults = settings["contact_failure_fraction"] or settings["contact_early_end_fraction"]
-    earlier_end_s = get_current_start_s(run) if has_faults else 0
+    earlier_end_s = get_start_s(run, 5) if has_faults else 0
     for row in run.links:
         run.counts["handoff transmissions"] += row["kind"] == "handoff"
         spans = run.contacts.get((row["source"], row["destination"]), [])
