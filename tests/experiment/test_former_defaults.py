@@ -49,7 +49,7 @@ def test_fork_of_an_added_job_changes_only_the_assigned_key(added_job, tmp_path)
         ("mobility.max_distance_km", 40_000),
     ],
 )
-@pytest.mark.parametrize("format_version", [3, 4, 5])
+@pytest.mark.parametrize("format_version", [3, 4, 6])
 def test_removal_of_an_assigned_former_default_is_refused(key, value, format_version, tmp_path):
     overrides = {"stop.max_versions": 1, "seed": 5, "mobility.mobile_fraction": 0.5}
     run = run_job(SCENARIO_PATH, tmp_path / "run", overrides=overrides | {key: value}, **OPTIONS)

@@ -18,7 +18,7 @@ from orbitsplit.experiment.measures import compute_measures
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records import events, export, readers, time_partition
-from orbitsplit.records.format_history import FormatHistory
+from orbitsplit.records.format_history import FormatHistory, Period
 from orbitsplit.records.layout import MIGRATED_SUM_FILE
 from orbitsplit.records.log import LogWriter, encode_frame, read_frames, read_rows
 from orbitsplit.records.round_sums import decode_round_sum, encode_round_sum
@@ -226,7 +226,7 @@ def test_follower_finds_an_overload_by_a_transmission_of_an_earlier_step(directo
 
 
 def test_follower_finds_a_migrated_sum_that_was_damaged_later(directory, monkeypatch):
-    history = FormatHistory(first_current_version=7)
+    history = FormatHistory((Period(0, 0, 4), Period(7, 0, 6)))
     monkeypatch.setattr(run_index, "read_format_history", lambda _: history)
     path = Path(shutil.copy(directory / "audit/000007.safetensors", directory / MIGRATED_SUM_FILE))
     follower = follow_run(directory)

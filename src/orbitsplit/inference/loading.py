@@ -231,7 +231,7 @@ def _draw_clips(input_shape: tuple[int, ...]) -> FloatArray:
 
 def _was_trained_in_float32(run: Run, version: int) -> bool:
     """Formats 1 to 3 converted a model's float64 tensors too."""
-    is_earlier = version < run.format_history.first_current_version
+    is_earlier = version < run.format_history.get_first_version(5)
     return bool(is_earlier and run.earlier_release and run.earlier_release.format_version < 4)
 
 

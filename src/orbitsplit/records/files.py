@@ -14,8 +14,8 @@ from pathlib import Path
 from orbitsplit.errors import InputError
 from orbitsplit.records.sync_queue import get_sync_queue, sync_descriptor
 
-FORMAT_VERSION = 5
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5)
+FORMAT_VERSION = 6
+READABLE_FORMAT_VERSIONS = range(1, FORMAT_VERSION + 1)
 SECTOR_BYTES = 512
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2

@@ -13,7 +13,7 @@ from orbitsplit.units import NEVER_US
 
 
 class EarlierRelease(msgspec.Struct):
-    """`earlier_release` of `run.json`: what the versions before a migration were computed with."""
+    """`earlier_release` of `run.json`: what the versions of formats 1 to 4 were computed with."""
 
     format_version: int  # Format 4 gave a fork or an added job that of its source or sweep.
     merge_revision: Literal[1, 2]
@@ -24,47 +24,80 @@ class EarlierRelease(msgspec.Struct):
     parameter_aliases: dict[str, str] = {}
 
 
-class Migration(msgspec.Struct):
-    """`migration` of `run.json`: where this release took over."""
+class Period(msgspec.Struct, frozen=True):
+    """The part of a run that one release computed. `run.json` has one for each migration."""
 
     first_version: int
     time_us: int
+    format_version: int = 5  # Format 5 did not store it.
 
 
 class _Origin(msgspec.Struct):
     format_version: int = FORMAT_VERSION
     initial_format_version: int | None = None
-    migration: Migration | None = None
+    earlier_migrations: list[Period] = []
+    migration: Period | None = None
 
 
 class FormatHistory(NamedTuple):
-    """The defaults describe a run that began in the current format."""
+    """The default describes a run that began in the current format.
 
-    initial_format: int = FORMAT_VERSION
-    # The first version that this release's formulas computed. Without a migration, none did.
-    first_current_version: int = 0
-    current_start_us: int = 0  # the simulated time from which the logs have the current format
+    Formats 1 to 4 continued each other's runs without a migration, so they share one period.
+    """
+
+    periods: tuple[Period, ...] = (Period(0, 0, FORMAT_VERSION),)
+
+    @property
+    def initial_format(self) -> int:
+        return self.periods[0].format_version
+
+    @property
+    def last_format(self) -> int:
+        return self.periods[-1].format_version
+
+    @property
+    def first_current_version(self) -> int:
+        return self.get_first_version(5)
+
+    @property
+    def current_start_us(self) -> int:
+        return self.get_start_us(5)
 
     def get_formula_format(self, version: int) -> int:
         """Return the format of the release whose merge and server step computed `version`."""
-        return FORMAT_VERSION if version >= self.first_current_version else self.initial_format
+        periods = (period for period in self.periods if period.first_version <= version)
+        return max((period.format_version for period in periods), default=self.initial_format)
+
+    def get_log_format(self, time_us: int) -> int:
+        """Return the format of the release that wrote the logs at the simulated `time_us`."""
+        periods = (period for period in self.periods if period.time_us <= time_us)
+        return max((period.format_version for period in periods), default=self.initial_format)
+
+    def get_first_version(self, format_version: int) -> int:
+        """Return the first version that `format_version` or a later format computed, if any."""
+        return self._find_period(format_version).first_version
+
+    def get_start_us(self, format_version: int) -> int:
+        """Return the time from which the logs have `format_version` or a later one, or NEVER_US."""
+        return self._find_period(format_version).time_us
 
     def has_earlier_part(self) -> bool:
         return self.initial_format < FORMAT_VERSION
 
     def needs_migration(self) -> bool:
-        return self.current_start_us == NEVER_US
+        return self.last_format < FORMAT_VERSION
+
+    def _find_period(self, format_version: int) -> Period:
+        periods = (period for period in self.periods if period.format_version >= format_version)
+        return next(periods, Period(sys.maxsize, NEVER_US))
 
 
 def read_format_history(info: Mapping[str, Any]) -> FormatHistory:
     """`info` is the content of `run.json`."""
     origin: _Origin = _convert_info(info, _Origin)
-    initial_format = origin.initial_format_version or origin.format_version
-    if initial_format == FORMAT_VERSION:
-        return FormatHistory()
-    if migration := origin.migration:
-        return FormatHistory(initial_format, migration.first_version, migration.time_us)
-    return FormatHistory(initial_format, sys.maxsize, NEVER_US)
+    initial = Period(0, 0, origin.initial_format_version or origin.format_version)
+    latest = [origin.migration] if origin.migration else []
+    return FormatHistory((initial, *origin.earlier_migrations, *latest))
 
 
 def read_earlier_release(info: Mapping[str, Any], table: Mapping[str, Any]) -> EarlierRelease:

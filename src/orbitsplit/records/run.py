@@ -107,8 +107,8 @@ class Run:
 
     @cached_property
     def earlier_release(self) -> EarlierRelease | None:
-        """How an earlier release computed the run's first versions, if one did."""
-        if not self.format_history.has_earlier_part():
+        """How a release of formats 1 to 4 computed the run's first versions, if one did."""
+        if self.format_history.initial_format >= 5:
             return None
         return read_earlier_release(self.info, self.stored_settings)
 

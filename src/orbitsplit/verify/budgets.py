@@ -206,7 +206,7 @@ def _find_contacts(
     Before format 5, a crosslink still sent the messages that it had accepted before a full hour at
     which its fault was drawn again. A migration rewrites `contacts.csv` without that remainder.
     """
-    migration_us = records.format_history.current_start_us
+    migration_us = records.format_history.get_start_us(5)
     if not (migration_us and records.scenario.links.has_contact_faults()):
         contacts = table.select_overlapping(first_us, last_us)
         return contacts, _match_contacts(records, contacts, links)

@@ -52,8 +52,8 @@ def check_charges(records: RunRecords, check: Check) -> None:
 
 
 def _find_false_depletions(records: RunRecords) -> Iterator[tuple[str, int]]:
-    """An earlier release had other costs, and its part of a run has no availability log."""
-    start_us = records.format_history.current_start_us
+    """Formats 1 to 4 had other costs, and their part of a run has no availability log."""
+    start_us = records.format_history.get_start_us(5)
     reports = [row for row in records.get_rows(events.SensorsDepleted) if row.time_us >= start_us]
     if not reports:
         return

@@ -297,7 +297,7 @@ def _find_sensor_ends(window: Window) -> tuple[IntArray, IntArray]:
 def _hash_sums(records: RunRecords, numbers: list[int]) -> list[str]:
     paths = [records.run.path / format_sum_name(number) for number in numbers]
     migrated_path = records.run.path / MIGRATED_SUM_FILE
-    if records.format_history.first_current_version in numbers and migrated_path.exists():
+    if records.format_history.get_first_version(5) in numbers and migrated_path.exists():
         paths.append(migrated_path)
     return list(map(hash_file, paths))
 

@@ -114,7 +114,7 @@ class Window:
         records, sent = self.records, self.sent_contributions.get(key)
         if sent is None or records.scenario.training.update_codec_factory is None:
             release = records.run.earlier_release
-            is_earlier = sent and sent.time_us < records.format_history.current_start_us
+            is_earlier = sent and sent.time_us < records.format_history.get_start_us(5)
             return (release if release and is_earlier else records.facts).update_byte_count
         rows = self.computed_trainings.get((sent.relay, sent.base_version), ())
         sizes = (row.byte_count for row in rows if row.payload_digest == sent.payload_digest)

@@ -32,12 +32,10 @@ class Work:
         self.outcomes = OutcomeTotals(window, self.checks["P5"])
         self.steps = StepTotals(window, self.checks["P5"], self.checks["F3"])
         check_held_clips(window, self.checks["F3"])
-        # An earlier release had other costs.
+        # Formats 1 to 4 had other costs.
         is_judged = records.scenario.energy.deplete_batteries
         self.spending = (
-            Spending(window)
-            if is_judged and not records.format_history.has_earlier_part()
-            else None
+            Spending(window) if is_judged and records.format_history.initial_format >= 5 else None
         )
         self.trainings = Trainings(window)
         self.relay_times = RelayTimes(window) if records.node_table.has_carriers else None

@@ -8,7 +8,8 @@ import msgspec
 from orbitsplit.experiment.job.summary import describe_run, describe_step_costs
 from orbitsplit.experiment.migration.disks import convert_disks
 from orbitsplit.experiment.output_directory import write_json
-from orbitsplit.records.format_history import EarlierRelease, Migration
+from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.format_history import EarlierRelease, Period
 from orbitsplit.records.layout import RUN_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.world import World
@@ -31,19 +32,23 @@ def migrate_job(world: World, directory: Path, start_us: int) -> None:
     No process of the job is running. The write of run.json completes the migration.
     """
     run = Run(directory)
-    if not (run.earlier_release and run.format_history.needs_migration()):
+    if not run.format_history.needs_migration():
         return
     if world.scenario.training.scheme == "central":
         first_version = len(run.list_manifest_paths())
     else:
-        first_version = convert_disks(world, run, run.earlier_release)
+        first_version = convert_disks(world, run)
     current = describe_run(world)
-    migration = msgspec.to_builtins(Migration(first_version, start_us))
+    migration = msgspec.to_builtins(Period(first_version, start_us, FORMAT_VERSION))
     info = _merge_facts(run.info, current) | {
         "migration": migration | {"provenance": current["provenance"]},
         "min_final_version": run.final_version or 0,
     }
-    if _may_have_other_contacts(world, run.info["pass_window_s"], current["pass_window_s"]):
+    if previous := run.info.get("migration"):
+        info["earlier_migrations"] = [*run.info.get("earlier_migrations", ()), previous]
+    if run.format_history.last_format < 5 and _may_have_other_contacts(
+        world, run.info["pass_window_s"], current["pass_window_s"]
+    ):
         info |= {"pass_window_s": current["pass_window_s"], "contacts_start_us": start_us}
     if world.scenario.energy.deplete_batteries:  # Readers would otherwise only estimate the costs.
         info |= describe_step_costs(world)
@@ -51,7 +56,7 @@ def migrate_job(world: World, directory: Path, start_us: int) -> None:
 
 
 def _may_have_other_contacts(world: World, stored_window_s: float, window_s: float) -> bool:
-    """Earlier releases had other rules for W, for blank waypoints and for filling a plan's gaps."""
+    """Formats 1 to 4 had other rules for W, for blank waypoints and for filling a plan's gaps."""
     scenario = world.scenario
     is_filled_plan = (
         scenario.links.always_connected and scenario.constellation.kind == "contact_plan"

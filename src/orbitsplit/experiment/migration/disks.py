@@ -49,19 +49,29 @@ from orbitsplit.verify.earlier_merge import build_earlier_merger
 Stores = dict[str, bytes | None]  # None deletes the key.
 
 
-def convert_disks(world: World, run: Run, release: EarlierRelease) -> int:
+def convert_disks(world: World, run: Run) -> int:
     """Return the number of the version whose round is open."""
-    disks, learner = list_satellite_disks(run.path), world.learner
+    disks = list_satellite_disks(run.path)
     if (write := find_highest_record(disks)) is None:
         raise JobError(
             f"no disk in {layout.NODE_DIRECTORY}/ holds a record, and a job of format "
-            f"{run.initial_format_version} continues only from its disks"
+            f"{run.format_history.last_format} continues only from its disks"
         )
-    converter = _Converter(world, release, write, disks, run)
+    if release := _get_unconverted_release(run):
+        _convert_encodings(world, run, write, _Converter(world, release, write, disks, run))
+    return write.record.round.versions[-1].number + 1
+
+
+def _get_unconverted_release(run: Run) -> EarlierRelease | None:
+    """Format 5 has the current encodings."""
+    return run.earlier_release if run.format_history.last_format < 5 else None
+
+
+def _convert_encodings(world: World, run: Run, write: Write, converter: "_Converter") -> None:
     if obstacle := converter.describe_inexact_round():
         raise JobError(f"the job {obstacle}")
     open_sum = np.frombuffer(write.blobs.get(write.record.round.open_sum_digest, b""), np.int64)
-    if len(open_sum) not in (0, learner.merger.word_count):  # `verify` audits the original.
+    if len(open_sum) not in (0, world.learner.merger.word_count):  # `verify` audits the original.
         content = safetensors.numpy.save({"sum": open_sum})
         write_atomically(run.path / layout.MIGRATED_SUM_FILE, content, sync=True)
     for directory in sorted(run.path.glob(f"{layout.NODE_DIRECTORY}/*/")):
@@ -76,17 +86,16 @@ def convert_disks(world: World, run: Run, release: EarlierRelease) -> int:
         if stores := converter.convert_values(values.get):
             values = {key: value for key, value in (values | stores).items() if value is not None}
             write_atomically(path, encode_disk(values), sync=True)
-    return write.record.round.versions[-1].number + 1
 
 
 def find_migration_obstacle(world: World, run: Run) -> str:
     """Return why the job's disks cannot be converted, as a sentence without its subject, or no text."""
-    if not (run.format_history.needs_migration() and world.learner.merger.large_buffers):
+    if not ((release := _get_unconverted_release(run)) and world.learner.merger.large_buffers):
         return ""
     disks = list_satellite_disks(layout.find_record_root(run.path, layout.NODE_DIRECTORY))
-    if not (run.earlier_release and (write := find_highest_record(disks))):
+    if not (write := find_highest_record(disks)):
         return ""
-    return _Converter(world, run.earlier_release, write, disks, run).describe_inexact_round()
+    return _Converter(world, release, write, disks, run).describe_inexact_round()
 
 
 class _Converter:

@@ -20,10 +20,9 @@ def describe_formulas(run: Run, final_version: int | None = None) -> str:
             text = f"format {release.format_version}"
             if release.merge_revision == 1 and release.format_version > 2:
                 text += " with revision 1"
-    first_version = history.first_current_version
-    is_migrated = history.has_earlier_part() and not history.needs_migration()
-    if is_migrated and (final_version is None or first_version <= final_version):
-        text += f", then {CURRENT_FORMULAS} from version {first_version}"
+    for period in history.periods[1:]:
+        if final_version is None or period.first_version <= final_version:
+            text += f", then format {period.format_version} from version {period.first_version}"
     return text
 
 
@@ -32,6 +31,6 @@ def summarize_formulas(run: Run, summary: Mapping[str, Any]) -> dict[str, Any]:
     fields: dict[str, Any] = {"formulas": describe_formulas(run, summary.get("version_count"))}
     if (history := run.format_history).has_earlier_part():
         fields["initial_format_version"] = history.initial_format
-        if not history.needs_migration():
-            fields["first_migrated_version"] = history.first_current_version
+        if len(history.periods) > 1:
+            fields["first_migrated_version"] = history.periods[-1].first_version
     return fields

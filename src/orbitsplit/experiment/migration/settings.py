@@ -36,12 +36,13 @@ def migrate_settings(directory: Path) -> None:
     run = Run(directory)
     if not (directory / layout.KEPT_DEFAULTS_FILE).exists():
         write_kept_defaults(directory, read_kept_defaults(directory))
-    if (release := run.earlier_release) and "earlier_release" not in run.info:
+    if run.format_history.needs_migration() and run.info["format_version"] < FORMAT_VERSION:
         info = run.info | {
             "format_version": FORMAT_VERSION,
             "initial_format_version": run.initial_format_version,
-            "earlier_release": convert_to_toml(release),
         }
+        if release := run.earlier_release:
+            info["earlier_release"] = convert_to_toml(release)
         if run.info["format_version"] == 1:  # An extension deletes this row, and keeps the drain.
             info["format_1_stop_time_s"] = run.read_stop_time_s()
         write_json(directory / layout.RUN_FILE, info)
