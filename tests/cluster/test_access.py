@@ -34,21 +34,15 @@ def test_idle_connections_stay_open_while_the_root_is_admitted(create_certificat
     credentials = wire.Credentials(b"secret", tls)
     with wire.create_listener("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
         idle = socket.create_connection(listener.getsockname())
-        accepted = pool.submit(wire.accept_root, listener, credentials)
-        # It gets its challenge while another handshake is open, and answers only later.
-        root = wire.wrap_stream(socket.create_connection(listener.getsockname()), tls, False)
-        challenge = bytes(wire.receive_exactly(root, wire.TOKEN_BYTES))
-        idle.setblocking(False)
-        is_idle_open = False
-        try:
-            while idle.recv(1024):
-                pass
-        except BlockingIOError:
-            is_idle_open = True
-        root.sendall(wire.hmac.digest(b"secret", challenge, "sha256"))
-        accepted.result(WAIT_TIMEOUT_S).stream.sendall(b"x")
+        roots = wire.iterate_roots(listener, credentials)
+        accepted = pool.submit(next, roots)
+        root = wire.connect_listener(*listener.getsockname(), credentials, WAIT_TIMEOUT_S).stream
+        accepted.result(WAIT_TIMEOUT_S)[1].stream.sendall(b"x")
         assert root.recv(1) == b"x"
-    assert is_idle_open
+        idle.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            idle.recv(1)
+        roots.close()
 
 
 @pytest.fixture
@@ -108,6 +102,13 @@ def test_worker_refuses_a_parent_whose_entries_a_stranger_can_replace(
     parent_directory.rmdir()
     create_entry(parent_directory)
     with pytest.raises(JobError, match=f"{parent_directory}.*--local-directory"):
+        tasks.prepare_worker([])
+
+
+@needs_root
+def test_worker_refuses_a_directory_below_one_of_another_user(parent_directory):
+    os.chown(parent_directory.parent, OTHER_USER_ID, OTHER_USER_ID)
+    with pytest.raises(JobError, match=f"{parent_directory.parent} belongs to user"):
         tasks.prepare_worker([])
 
 

@@ -78,7 +78,8 @@ def test_idle_command_computes_rounds_until_it_is_killed(
     address = wait_until(lambda: find_pool_address(study))
     with socket.create_connection(address, WAIT_TIMEOUT_S) as stream:
         if not uses_tls:
-            receive_exactly(stream, wire.TOKEN_BYTES)
+            stream.sendall(bytes(wire.TOKEN_BYTES))
+            receive_exactly(stream, 2 * wire.TOKEN_BYTES)
         stream.sendall(bytes(wire.TOKEN_BYTES))  # neither the HMAC nor a TLS record
         with pytest.raises(OSError):
             receive_exactly(stream, wire.TOKEN_BYTES)
@@ -129,3 +130,16 @@ def test_command_listens_on_another_address_only_if_it_is_given(monkeypatch):
     monkeypatch.setattr(access, "_resolve_own_address", lambda host: "192.0.2.1")
     assert access.choose_listener_address(None) == "127.0.0.1"
     assert access.choose_listener_address("node") == "192.0.2.1"
+
+
+@pytest.mark.parametrize(
+    ("addresses", "expected"),
+    [(["192.0.2.1"], "192.0.2.1"), (["192.0.2.1", "192.0.2.2"], "127.0.0.1")],
+)
+def test_host_name_with_a_loopback_address(monkeypatch, caplog, addresses, expected):
+    bind = socket.socket.bind
+    monkeypatch.setattr(socket.socket, "bind", lambda stream, _: bind(stream, ("127.0.0.1", 0)))
+    monkeypatch.setattr(access, "_list_network_addresses", lambda: addresses)
+    assert access.choose_listener_address("localhost") == "127.0.0.1" and not caplog.text
+    assert access.choose_listener_address("node") == expected
+    assert ("192.0.2.1, 192.0.2.2" in caplog.text) == (len(addresses) > 1)

@@ -12,10 +12,11 @@ import pytest
 
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.frames import Endpoint
+from orbitsplit.backends.cluster.handshake import Handshake, PolledHandshake
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
 from orbitsplit.backends.frames import EnvelopeBatch
-from orbitsplit.backends.transport import SEND_BUFFER_BYTES, Connection, Poller
+from orbitsplit.backends.transport import SEND_BUFFER_BYTES, Connection, Poller, receive_exactly
 
 pytest.importorskip("psutil")
 
@@ -45,13 +46,13 @@ def create_tls(create_certificate):
     return create_settings
 
 
-def send_to_host(data, host_tls, client_tls, expected_count):
+def send_to_host(data, host_tls, client_tls, expected_count, ticket=TICKET):
     """Return the frames that a host's listener accepts of `data`, until it closes or has enough."""
     frames, poller = [], Poller()
     with contextlib.closing(poller), wire.create_listener("127.0.0.1") as listener:
         TcpPeers(
             listener,
-            Endpoint("", 0, TICKET, 0),
+            Endpoint(*listener.getsockname(), TICKET, 0),
             host_tls,
             None,
             poller,
@@ -59,6 +60,13 @@ def send_to_host(data, host_tls, client_tls, expected_count):
             4,
         )
         stream = wrap_stream(socket.create_connection(listener.getsockname()), client_tls, False)
+        stream.setblocking(False)
+        handshake, ends = Handshake(stream, ticket, listener.getsockname(), is_listener=False), []
+        handshake._check_proof = lambda *_: handshake._receive_token()  # It accepts any listener.
+        PolledHandshake(handshake, poller, ends.append)
+        wait_until(lambda: poller.dispatch_events(0) or ends)
+        if not ends[0]:
+            return frames
         client = Connection(stream, poller, lambda *_: None)
         client.send_vectors([data])
 
@@ -73,30 +81,30 @@ def send_to_host(data, host_tls, client_tls, expected_count):
 
 @pytest.mark.parametrize("tls_name", [None, "cluster"])
 @pytest.mark.parametrize(
-    ("data", "is_admitted"),
+    ("ticket", "data", "is_admitted"),
     [
-        (TICKET + VALID_FRAME, True),
-        (b"x" * wire.TOKEN_BYTES + VALID_FRAME, False),
-        (TICKET + struct.pack("<QQ", 2**40, 0) + VALID_FRAME, False),
-        (TICKET + format_frame(b"\xc1") + VALID_FRAME, False),
+        (TICKET, VALID_FRAME, True),
+        (b"x" * wire.TOKEN_BYTES, VALID_FRAME, False),
+        (TICKET, struct.pack("<QQ", 2**40, 0) + VALID_FRAME, False),
+        (TICKET, format_frame(b"\xc1") + VALID_FRAME, False),
     ],
     ids=["valid", "wrong ticket", "oversized", "malformed"],
 )
-def test_host_listener_admits_only_valid_frames(create_tls, tls_name, data, is_admitted):
+def test_host_listener_admits_only_valid_frames(create_tls, tls_name, ticket, data, is_admitted):
     tls = create_tls(tls_name)
-    assert bool(send_to_host(data, tls, tls, 1)) == is_admitted
+    assert bool(send_to_host(data, tls, tls, 1, ticket)) == is_admitted
 
 
 @pytest.mark.parametrize("client_name", [None, "other"])
 def test_host_listener_refuses_a_client_without_a_trusted_certificate(create_tls, client_name):
-    assert not send_to_host(TICKET + VALID_FRAME, create_tls("cluster"), create_tls(client_name), 1)
+    assert not send_to_host(VALID_FRAME, create_tls("cluster"), create_tls(client_name), 1)
 
 
 def test_tls_stream_delivers_frames_that_follow_a_large_one(create_tls):
     header = msgspec.msgpack.encode(EnvelopeBatch(7, []))
     large_frame = struct.pack("<QQ", len(header), 600_001) + header + bytes(600_001)
     tls = create_tls("cluster")
-    assert len(send_to_host(TICKET + large_frame + 3 * VALID_FRAME, tls, tls, 4)) == 4
+    assert len(send_to_host(large_frame + 3 * VALID_FRAME, tls, tls, 4)) == 4
 
 
 @pytest.mark.parametrize("tls_name", [None, "cluster"])
@@ -146,9 +154,11 @@ def test_agent_listener_refuses_a_wrong_secret(create_tls, tls_name):
     credentials = wire.Credentials(b"secret", create_tls(tls_name))
     with wire.create_listener("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
         accepted = pool.submit(wire.accept_root, listener, credentials)
-        wrong = wire.Credentials(b"other", credentials.tls)
-        unauthorized = wire.connect_listener(*listener.getsockname(), wrong, WAIT_TIMEOUT_S)
-        assert unauthorized.stream.recv(1) == b""
+        address = listener.getsockname()
+        with wrap_stream(socket.create_connection(address), credentials.tls, False) as stream:
+            stream.sendall(bytes(wire.TOKEN_BYTES))
+            stream.sendall(receive_exactly(stream, 2 * wire.TOKEN_BYTES)[wire.TOKEN_BYTES :])
+            assert stream.recv(1) == b""  # The listener's own proof is no valid answer.
         root = wire.connect_listener(*listener.getsockname(), credentials, WAIT_TIMEOUT_S)
         root.send(7)
         assert accepted.result(WAIT_TIMEOUT_S).receive(int) == 7

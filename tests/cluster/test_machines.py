@@ -6,16 +6,18 @@ import zlib
 from types import SimpleNamespace
 
 import pytest
+from tests.cluster.loopback import wait_until
 
 import orbitsplit
 from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.cluster.archive import unpack_files
 from orbitsplit.backends.cluster.disks import ClusterDisks
+from orbitsplit.backends.cluster.handshake import Handshake
 from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.frames import EnvelopeBatch
-from orbitsplit.backends.transport import Poller, RequestStream, receive_exactly
+from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import get_domain
 from orbitsplit.records.events import RelayAdopted
@@ -145,8 +147,10 @@ def test_frame_does_not_leave_before_the_root_has_the_history():
         link.wait_for_acknowledgement()
         peer.setblocking(True)
         with peer.accept()[0] as stream:
-            poller.dispatch_events(0)
-            assert receive_exactly(stream, 6) == b"ticket"
+            stream.setblocking(False)
+            handshake = Handshake(stream, b"ticket", peer.getsockname(), is_listener=True)
+            wait_until(lambda: poller.dispatch_events(0) or handshake.advance_exchange())
+            stream.setblocking(True)
             assert RequestStream(stream).receive(frames.ChannelPosition).frame_index == 0
             assert RequestStream(stream).receive(EnvelopeBatch).token == 7
         peers.disconnect_host(1)

@@ -169,7 +169,7 @@ def test_backlog_may_exceed_the_bytes_between_resets():
 
 
 def test_last_frame_is_retransmitted_without_a_later_call():
-    with connect_hosts([wire.TOKEN_BYTES + 20]) as host:
+    with connect_hosts([2 * wire.TOKEN_BYTES + 20]) as host:
         host.peers.send_frame(1, EnvelopeBatch(7, []))
         counts = itertools.count()
         host.run_until(lambda: host.frames or next(counts) == 200)

@@ -6,7 +6,7 @@ from orbitsplit.simulation.control import Command, Frame
 
 
 class Endpoint(Frame):
-    """A host's listener. It admits any peer that presents `ticket`, which only the root issues."""
+    """A host's listener. `ticket` is its secret, which only the root hands out."""
 
     address: str
     port: int

@@ -8,12 +8,14 @@ import os
 import socket
 import time
 from collections import deque
+from functools import partial
 
 import msgspec
 
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.frame_packing import FramePacker
 from orbitsplit.backends.cluster.frames import AcknowledgementRequest, ChannelPosition, Endpoint
+from orbitsplit.backends.cluster.handshake import Handshake, PolledHandshake
 from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
 from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.peers import PeerHandler
@@ -52,13 +54,14 @@ class OutgoingChannel:
         self._packer = FramePacker()
         self._position = ChannelPosition(os.urandom(CHANNEL_ID_BYTES), 0, self._packer.version)
         self._unrequested_byte_count = 0
+        self._connection: PolledHandshake | Connection
         self._open_connection()
 
     def send_frame(self, header: object) -> None:
         self._packer.pack_frame(header)
         frame = encode_header_frame(header)
         self.backlog.append((frame, self._packer.version))
-        self._connection.send_vectors([frame])
+        self._send_vectors([frame])
         self._unrequested_byte_count += len(frame)
         if self._unrequested_byte_count >= self._acknowledgement_interval_bytes:
             self.request_acknowledgement()
@@ -66,23 +69,40 @@ class OutgoingChannel:
     def request_acknowledgement(self) -> None:
         if self._unrequested_byte_count and not self.is_closed:
             self._unrequested_byte_count = 0
-            self._connection.send_vectors([_ACKNOWLEDGEMENT_REQUEST])
+            self._send_vectors([_ACKNOWLEDGEMENT_REQUEST])
 
     def close(self) -> None:
+        if not self.is_closed:
+            self._connection.close()
         self.is_closed = True
         self.backlog.clear()
-        self._connection.close()
+
+    def _send_vectors(self, vectors: list[Buffer]) -> None:
+        if isinstance(self._connection, Connection):  # Otherwise `_end_handshake` sends them.
+            self._connection.send_vectors(vectors)
 
     def _open_connection(self) -> None:
         address, port = self.endpoint.address, self.endpoint.port
         stream = wire.configure_stream(socket.socket(wire.get_family(address)))
         stream = wrap_stream(stream, self._tls, is_server=False)
         stream.setblocking(False)
-        stream.connect_ex((address, port))  # The connection reads a failure as its end.
+        stream.connect_ex((address, port))  # A failure ends the handshake.
+        handshake = Handshake(stream, self.endpoint.ticket, (address, port), is_listener=False)
+        self._connection = PolledHandshake(
+            handshake, self._poller, partial(self._end_handshake, stream)
+        )
+
+    def _end_handshake(self, stream: socket.socket, is_admitted: bool) -> None:
+        if not is_admitted:
+            self._handle_close()
+            return
         self._connection = Connection(
             stream, self._poller, self._handle_acknowledgement, self._handle_close
         )
-        self._connection.send_vectors([self.endpoint.ticket, encode_header_frame(self._position)])
+        self._send_vectors([encode_header_frame(self._position)])
+        for frame, _ in self.backlog:  # Another reset then repeats only the remaining frames.
+            self._send_vectors([frame, _ACKNOWLEDGEMENT_REQUEST])
+        self._unrequested_byte_count = 0
 
     def _handle_acknowledgement(self, header: memoryview, payload: memoryview) -> None:
         try:
@@ -99,9 +119,6 @@ class OutgoingChannel:
             return
         time.sleep(wire.RETRY_INTERVAL_S)
         self._open_connection()
-        for frame, _ in self.backlog:  # Another reset then repeats only the remaining frames.
-            self._connection.send_vectors([frame, _ACKNOWLEDGEMENT_REQUEST])
-        self._unrequested_byte_count = 0
 
 
 class IncomingConnection(Connection):

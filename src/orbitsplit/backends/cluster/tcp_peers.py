@@ -1,18 +1,18 @@
 """A remote host's direct TCP connections to the other hosts."""
 
-import hmac
 import socket
 from functools import partial
 
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.frames import Endpoint
+from orbitsplit.backends.cluster.handshake import PolledHandshake
 from orbitsplit.backends.cluster.peer_channel import (
     ACKNOWLEDGEMENT_INTERVAL_BYTES,
     IncomingConnection,
     OutgoingChannel,
 )
 from orbitsplit.backends.cluster.root_link import RootLink
-from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
+from orbitsplit.backends.cluster.tls import TlsSettings
 from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.peers import PeerHandler, Peers
 from orbitsplit.backends.transport import Poller
@@ -35,7 +35,7 @@ class TcpPeers(Peers[OutgoingChannel]):
         self._endpoint = endpoint
         self._tls = tls
         self._root = root
-        self._unadmitted: dict[socket.socket, bytes] = {}
+        self._unadmitted: dict[socket.socket, PolledHandshake] = {}  # the oldest first
         self._frame_counts: dict[bytes, int] = {}
         self._dead_hosts: set[int] = set()
         self._is_draining = False
@@ -77,35 +77,23 @@ class TcpPeers(Peers[OutgoingChannel]):
 
     def _accept_stream(self, stream: socket.socket) -> None:
         if len(self._unadmitted) >= MAX_UNADMITTED_COUNT:
-            self._forget_stream(next(iter(self._unadmitted))).close()
-        stream.setblocking(False)
+            self._unadmitted.pop(next(iter(self._unadmitted))).close()
+        endpoint = self._endpoint
+        credentials = wire.Credentials(endpoint.ticket, self._tls)
         try:
-            stream = wrap_stream(wire.configure_stream(stream), self._tls, is_server=True)
+            handshake = wire.accept_handshake(
+                stream, credentials, (endpoint.address, endpoint.port)
+            )
         except OSError:  # the peer has already disconnected
             return
-        self._unadmitted[stream] = b""
-        self._poller.add_descriptor(stream.fileno(), partial(self._read_ticket, stream))
-
-    def _read_ticket(self, stream: socket.socket, mask: int) -> None:
-        try:
-            data = stream.recv(wire.TOKEN_BYTES - len(self._unadmitted[stream]))
-        except BlockingIOError:
-            return
-        except OSError:
-            data = b""
-        ticket = self._unadmitted[stream] = self._unadmitted[stream] + data
-        if data and len(ticket) < wire.TOKEN_BYTES:
-            return
-        self._forget_stream(stream)
-        if not hmac.compare_digest(ticket, self._endpoint.ticket):
-            stream.close()
-            return
-        connection = IncomingConnection(
-            stream, self._poller, self._handle_frame, self._frame_counts
+        self._unadmitted[handshake.stream] = PolledHandshake(
+            handshake, self._poller, partial(self._end_handshake, handshake.stream)
         )
-        connection.read_input()  # TLS may have buffered some
 
-    def _forget_stream(self, stream: socket.socket) -> socket.socket:
+    def _end_handshake(self, stream: socket.socket, is_admitted: bool) -> None:
         del self._unadmitted[stream]
-        self._poller.remove_descriptor(stream.fileno())
-        return stream
+        if is_admitted:
+            connection = IncomingConnection(
+                stream, self._poller, self._handle_frame, self._frame_counts
+            )
+            connection.read_input()  # TLS may have buffered some

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import hmac
 import itertools
 import os
 import select
@@ -13,10 +12,11 @@ from pathlib import Path
 
 import msgspec
 
+from orbitsplit.backends.cluster.handshake import TOKEN_BYTES as TOKEN_BYTES
+from orbitsplit.backends.cluster.handshake import Handshake
 from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
-from orbitsplit.backends.transport import RequestStream, receive_exactly
+from orbitsplit.backends.transport import RequestStream
 
-TOKEN_BYTES = 32
 LISTEN_BACKLOG = 4096
 MAX_HANDSHAKE_COUNT = 128  # Beyond this number, the oldest incomplete one is dropped.
 RETRY_INTERVAL_S = 0.01
@@ -50,47 +50,29 @@ def create_listener(address: str) -> socket.socket:
     return socket.create_server((address, 0), family=get_family(address), backlog=LISTEN_BACKLOG)
 
 
-class _Handshake:
-    """The listener's side of a challenge. It never blocks."""
-
-    def __init__(self, stream: socket.socket, credentials: Credentials, index: int) -> None:
-        stream.setblocking(False)
-        self.stream = wrap_stream(configure_stream(stream), credentials.tls, is_server=True)
-        self.index = index
-        self._unsent = os.urandom(TOKEN_BYTES)
-        self._expected = hmac.digest(credentials.secret, self._unsent, "sha256")
-        self._answer = b""
-
-    def advance_exchange(self) -> bool:
-        """Return whether the peer has proved that it holds the secret. Raise OSError if it cannot."""
-        try:
-            while self._unsent:
-                self._unsent = self._unsent[self.stream.send(self._unsent) :]
-            while len(self._answer) < TOKEN_BYTES:
-                if not (data := self.stream.recv(TOKEN_BYTES - len(self._answer))):
-                    raise ConnectionError("the peer has closed the connection")
-                self._answer += data
-        except BlockingIOError:
-            return False
-        if not hmac.compare_digest(self._answer, self._expected):
-            raise ConnectionError("the peer has another secret")
-        return True
+def accept_handshake(
+    stream: socket.socket, credentials: Credentials, listener_address: tuple[str, int]
+) -> Handshake:
+    """Return the listener's side, which never blocks. Raise OSError if the peer has disconnected."""
+    stream.setblocking(False)
+    stream = wrap_stream(configure_stream(stream), credentials.tls, is_server=True)
+    return Handshake(stream, credentials.secret, listener_address, is_listener=True)
 
 
 def iterate_roots(
     listener: socket.socket, credentials: Credentials
 ) -> Generator[tuple[int, RequestStream], None, None]:
-    """Yield each connection that answers a challenge, with its index in the order of arrival.
+    """Yield each connection that proves the secret, with its index in the order of arrival.
 
     The handshakes are concurrent. Raise TimeoutError if `listener`'s timeout passes without an event.
     """
-    handshakes: dict[int, _Handshake] = {}  # by descriptor, the oldest first
+    handshakes: dict[int, tuple[int, Handshake]] = {}  # by descriptor, the oldest first
     poll, indices, timeout_s = select.poll(), itertools.count(), listener.gettimeout()
     poll.register(listener, select.POLLIN)
 
     def remove_handshake(descriptor: int) -> socket.socket:
         poll.unregister(descriptor)
-        return handshakes.pop(descriptor).stream
+        return handshakes.pop(descriptor)[1].stream
 
     try:
         while events := poll.poll(None if timeout_s is None else 1000 * timeout_s):
@@ -101,13 +83,13 @@ def iterate_roots(
                     remove_handshake(next(iter(handshakes))).close()
                 stream = listener.accept()[0]
                 try:
-                    handshake = _Handshake(stream, credentials, next(indices))
+                    handshake = accept_handshake(stream, credentials, listener.getsockname()[:2])
                 except OSError:  # The peer has already disconnected.
                     stream.close()
                     continue
-                handshakes[descriptor := handshake.stream.fileno()] = handshake
+                handshakes[descriptor := handshake.stream.fileno()] = next(indices), handshake
                 poll.register(descriptor, select.POLLIN)
-            handshake = handshakes[descriptor]
+            index, handshake = handshakes[descriptor]
             try:
                 is_admitted = handshake.advance_exchange()
             except OSError:
@@ -115,10 +97,10 @@ def iterate_roots(
                 continue
             if is_admitted:
                 remove_handshake(descriptor).setblocking(True)
-                yield handshake.index, RequestStream(handshake.stream)
+                yield index, RequestStream(handshake.stream)
         raise TimeoutError(f"no root has connected within {timeout_s} s")
     finally:
-        for handshake in handshakes.values():
+        for _, handshake in handshakes.values():
             handshake.stream.close()
 
 
@@ -137,12 +119,12 @@ def accept_root(listener: socket.socket, credentials: Credentials) -> RequestStr
 def connect_listener(
     address: str, port: int, credentials: Credentials, timeout_s: float
 ) -> RequestStream:
-    """Connect as the root, to a listener in `iterate_roots`."""
+    """Connect as the root, to a listener in `iterate_roots`. Raise OSError if it lacks the secret."""
     stream = configure_stream(_connect_when_reachable(address, port, timeout_s))
     stream = wrap_stream(stream, credentials.tls, is_server=False)
     try:
-        challenge = bytes(receive_exactly(stream, TOKEN_BYTES))
-        stream.sendall(hmac.digest(credentials.secret, challenge, "sha256"))
+        handshake = Handshake(stream, credentials.secret, stream.getpeername()[:2], False)
+        handshake.advance_exchange()
     except OSError:
         stream.close()
         raise

@@ -17,9 +17,10 @@ class ScratchError(JobError):
 
 def prepare_scratch_directory(parent_directory: Path) -> Path:
     """Return a private directory in `parent_directory`. A second user's has that user's id."""
+    parent_directory = parent_directory.resolve()  # Another user may own a symbolic link.
     paths = [parent_directory / name for name in (f"{SCRATCH_NAME}-{os.geteuid()}", SCRATCH_NAME)]
     try:
-        _check_ancestors(parent_directory.resolve())
+        _check_ancestors(parent_directory)
         if not any(map(_is_private, paths)):
             with contextlib.suppress(FileExistsError):
                 paths[0 if os.path.lexists(paths[1]) else 1].mkdir(mode=0o700)
@@ -42,8 +43,9 @@ def _is_private(path: Path) -> bool:
 
 def _check_ancestors(directory: Path) -> None:
     """Whoever can rename a directory's entries can replace the scratch directory below it."""
-    if (owner_id := directory.stat().st_uid) not in (0, os.geteuid()):
-        raise JobError(f"{directory} belongs to user {owner_id}; {_ADVICE}")
     for path in (directory, *directory.parents):
-        if path.stat().st_mode & (stat.S_IWOTH | stat.S_ISVTX) == stat.S_IWOTH:
+        status = path.stat()
+        if status.st_uid not in (0, os.geteuid(), os.stat("/").st_uid):  # A container maps root.
+            raise JobError(f"{path} belongs to user {status.st_uid}; {_ADVICE}")
+        if status.st_mode & (stat.S_IWOTH | stat.S_ISVTX) == stat.S_IWOTH:
             raise JobError(f"any user can replace the entries of {path}; {_ADVICE}")

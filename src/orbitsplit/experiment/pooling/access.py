@@ -1,7 +1,10 @@
 """Where the pools of a sweep without a Dask cluster listen, and with which certificates."""
 
+import contextlib
+import fcntl
 import importlib.util
 import ipaddress
+import logging
 import socket
 
 from orbitsplit.backends.cluster import wire
@@ -9,6 +12,9 @@ from orbitsplit.backends.cluster.tls import TlsSettings, convert_dask_security, 
 from orbitsplit.errors import InputError
 
 LOOPBACK_ADDRESS = "127.0.0.1"
+_SIOCGIFADDR = 0x8915
+
+_logger = logging.getLogger(__name__)
 
 
 def choose_listener_address(host: str | None) -> str:
@@ -51,4 +57,24 @@ def _resolve_own_address(host: str) -> str:
         address: str = stream.getsockname()[0]
     if ipaddress.ip_address(address).is_unspecified:
         raise OSError("other machines cannot connect to it")
+    # Debian's /etc/hosts maps a machine's own name to 127.0.1.1.
+    if is_loopback(address) and host != address and "localhost" not in host:
+        if len(addresses := _list_network_addresses()) == 1:
+            return addresses[0]
+        _logger.warning(
+            "--host %s is the loopback address %s here, so this command computes no round for "
+            "other machines. Give the address of their network: this machine has %s.",
+            *(host, address, ", ".join(addresses) or "none"),
+        )
     return address
+
+
+def _list_network_addresses() -> list[str]:
+    """Return the IPv4 address of each interface but the loopback one."""
+    addresses = []
+    with socket.socket(type=socket.SOCK_DGRAM) as stream:
+        for _, name in socket.if_nameindex():
+            with contextlib.suppress(OSError):  # It has no address.
+                request = fcntl.ioctl(stream, _SIOCGIFADDR, name.encode().ljust(40, b"\0"))
+                addresses.append(socket.inet_ntoa(request[20:24]))
+    return [address for address in addresses if not is_loopback(address)]
