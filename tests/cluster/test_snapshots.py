@@ -21,9 +21,15 @@ from tests.experiment.studies import (
     write_study,
 )
 from tests.user_code.test_artifacts import LOGGING_STRATEGY
+from tests.user_code.test_private_files import (
+    assert_private_copies,
+    default_umask,  # noqa: F401
+    write_private_study,
+)
 
 from orbitsplit import InputError, load_run, read_status
 from orbitsplit.errors import JobError
+from orbitsplit.records.permissions import Access
 from orbitsplit.user_code import artifacts
 
 SETTINGS = 'training.algorithm_factory = "algorithm.py:Algorithm"\nfiles.external = ["../shared"]'
@@ -109,6 +115,13 @@ def test_files_reach_workers_and_return(
         extend_study(study, job_path)
 
 
+def test_files_from_a_worker_are_as_private_as_their_sources(cluster, tmp_path):
+    study = write_private_study(tmp_path / "study")
+    arguments = ("run", "scenario.toml", "--output=out", "--processes=1")
+    assert cluster.start_command(*arguments, cwd=study, span_machines="auto").wait() == 0
+    assert_private_copies(study / "out")
+
+
 def test_files_up_to_a_checkpoint_survive_the_loss_of_their_worker(cluster, tmp_path, version_gate):
     files = {"strategy.py": LOGGING_STRATEGY, "sweep.toml": SWEEP}
     study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
@@ -189,7 +202,7 @@ def collect_outbox(tmp_path, monkeypatch):
 def write_batch(outbox, files):
     with artifacts.open_batch(outbox) as batch:
         for name, content in files.items():
-            artifacts.install_file(io.BytesIO(content), batch / name)
+            artifacts.install_file(io.BytesIO(content), batch / name, Access(0o644))
 
 
 def test_worker_keeps_its_batches_until_they_are_stored(tmp_path, collect_outbox, monkeypatch):

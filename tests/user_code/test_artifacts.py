@@ -110,13 +110,13 @@ def test_files_of_an_evaluation_are_kept(tmp_path):
 
 KILLED_COPY = """
 import os, pathlib, sys, types
-from orbitsplit.user_code.artifacts import install_file
+from orbitsplit.user_code.artifacts import Access, install_file
 
-install_file(types.SimpleNamespace(read=lambda _: os._exit(0)), pathlib.Path(sys.argv[1]))
+stream = types.SimpleNamespace(read=lambda _: os._exit(0))
+install_file(stream, pathlib.Path(sys.argv[1]), Access(0o644))
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no command searches artifacts/")
 def test_resume_removes_the_temporary_file_of_a_killed_copy(tmp_path):
     run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": LOGGING_STRATEGY}))
     (path,) = list_artifacts(run.path, "versions.log")

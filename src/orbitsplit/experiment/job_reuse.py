@@ -18,6 +18,7 @@ from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
 from orbitsplit.records.layout import JOB_DIRECTORY
 from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.permissions import copy_file
 from orbitsplit.records.run import list_job_directories
 
 Identity = frozenset[tuple[str, str]]
@@ -73,7 +74,7 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
     try:
         paths = (original.directory / name for name in list_entries(original.directory).foreign)
         user_links = set(filter(Path.is_symlink, paths))
-        shutil.copytree(original.directory, staged, ignore=list_user_links)
+        shutil.copytree(original.directory, staged, ignore=list_user_links, copy_function=copy_file)
         sync_tree(staged)
         staged.rename(duplicate.directory)
     except OSError as error:

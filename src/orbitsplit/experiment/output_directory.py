@@ -48,6 +48,7 @@ from orbitsplit.records.ownership import (
     remove_entries,
     remove_own_entries,
 )
+from orbitsplit.records.permissions import copy_file
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.files import is_utf8_text
 
@@ -225,7 +226,9 @@ def copy_settings(source: Path, target: Path) -> None:
         if (source / name).exists():
             shutil.copyfile(source / name, target / name)
     if (snapshot := source / CODE_SNAPSHOT_DIRECTORY).exists():
-        shutil.copytree(snapshot, target / snapshot.name, dirs_exist_ok=True)
+        shutil.copytree(
+            snapshot, target / snapshot.name, copy_function=copy_file, dirs_exist_ok=True
+        )
 
 
 def remove_temporary_files(directory: Path) -> None:
@@ -236,6 +239,9 @@ def remove_temporary_files(directory: Path) -> None:
         if get_temporary_target(os.path.basename(name)):
             names.append(name)
         names += (str(path.relative_to(directory)) for path in (directory / name).rglob(".*.tmp"))
+    for name in (ARTIFACT_DIRECTORY, CODE_SNAPSHOT_DIRECTORY):  # The user's code may write others.
+        paths = (directory / name).rglob(f".{'[0-9a-f]' * 32}.tmp")
+        names += (str(path.relative_to(directory)) for path in paths)
     remove_entries(directory, [*names, WORKSPACE_PLAN_FILE])
 
 

@@ -12,6 +12,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.permissions import copy_file
 from orbitsplit.records.sync_queue import get_sync_queue, sync_descriptor
 
 FORMAT_VERSION = 6
@@ -103,8 +104,10 @@ def move_entry(source: Path, target: Path) -> None:
             source.rmdir()
             return
         temporary_path = _get_temporary_path(target)
-        shutil.copy2(source, temporary_path, follow_symlinks=False)
-        if not temporary_path.is_symlink():
+        if source.is_symlink():
+            shutil.copy2(source, temporary_path, follow_symlinks=False)
+        else:
+            copy_file(source, temporary_path)
             sync_paths([temporary_path])
         temporary_path.replace(target)
         sync_directory(target.parent)
@@ -118,7 +121,7 @@ def link_or_copy_file(source: Path, target: Path) -> None:
         os.link(source.resolve(), target)
     except OSError:  # Another file system, or another user's file. Any other cause fails the copy.
         with add_path_to_errors(target):
-            shutil.copy2(source, target)
+            copy_file(source, target)
 
 
 def write_once(path: Path, data: bytes) -> None:

@@ -23,6 +23,7 @@ import msgspec
 from orbitsplit.records.file_digests import TIME_STAMP_RESOLUTION_NS
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.layout import ARTIFACT_DIRECTORY
+from orbitsplit.records.permissions import Access
 from orbitsplit.records.private_directory import list_private_directories, remove_orphans
 from orbitsplit.user_code.snapshot import STORE_KIND, copy_content, encode_json
 
@@ -90,7 +91,7 @@ def save_artifacts(workspace_directory: Path, destination: Path | None = None) -
         if not state.is_outbox and not os.path.isdir(state.destination):  # The run was deleted.
             return
         root, known_files = str(workspace_directory / ROOT_NAME), dict(state.known_files)
-        for path, status in _iterate_files(root, "", state.placeholder_names):
+        for path, status, mode in _iterate_files(root, "", 0o666, state.placeholder_names):
             stamp, digest = known_files.get(path, (None, ""))
             if stamp == get_stamp(status) or (stat.S_ISLNK(status.st_mode) and path in state.links):
                 continue
@@ -104,7 +105,7 @@ def save_artifacts(workspace_directory: Path, destination: Path | None = None) -
                     stream.seek(0)
                     output_directory = output_directory or stack.enter_context(_open_output(state))
                     name = _get_artifact_name(path + suffix, state.study_directory)
-                    digest = install_file(stream, output_directory / name)
+                    digest = install_file(stream, output_directory / name, Access(mode))
             state.known_files[path] = None if is_recent else get_stamp(status), digest
         stack.close()
         if state.known_files != known_files:
@@ -123,12 +124,12 @@ def remove_orphaned_workspaces() -> None:
     remove_orphans(STORE_KIND)
 
 
-def install_file(stream: IO[bytes], path: Path) -> str:
+def install_file(stream: IO[bytes], path: Path, access: Access) -> str:
     """Replace `path` atomically, so that it survives a power loss. Return its SHA-256."""
     _create_directory(path.parent)
     temporary_path = path.with_name(f".{uuid.uuid4().hex}.tmp")
     try:
-        digest = copy_content(stream, temporary_path, sync=True)
+        digest = copy_content(stream, temporary_path, access, sync=True)
         if path.is_dir():
             _move_aside(path)
         temporary_path.replace(path)
@@ -189,9 +190,12 @@ def _open_content(path: str, status: os.stat_result) -> tuple[io.BytesIO | io.Bu
 
 
 def _iterate_files(
-    root: str, directory: str, placeholder_names: dict[str, list[str]]
-) -> Iterator[tuple[str, os.stat_result]]:
-    """The code may delete any entry meanwhile. A listing of a placeholder would fail the job."""
+    root: str, directory: str, mode_mask: int, placeholder_names: dict[str, list[str]]
+) -> Iterator[tuple[str, os.stat_result, int]]:
+    """Yield each file with its mode, less the bits of those who cannot enter its directories.
+
+    The code may delete any entry meanwhile. A listing of a placeholder would fail the job.
+    """
     names = placeholder_names.get(directory, [])
     if not is_placeholder(root + directory):
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):
@@ -202,8 +206,9 @@ def _iterate_files(
         except (FileNotFoundError, NotADirectoryError):
             continue
         if stat.S_ISDIR(status.st_mode):
-            yield from _iterate_files(root, path, placeholder_names)
+            search_mask = stat.S_IRWXU | 7 * (status.st_mode & (stat.S_IXGRP | stat.S_IXOTH))
+            yield from _iterate_files(root, path, mode_mask & search_mask, placeholder_names)
         elif status.st_mtime_ns == PLACEHOLDER_TIME_NS:
             continue
         elif stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
-            yield path, status
+            yield path, status, status.st_mode & mode_mask

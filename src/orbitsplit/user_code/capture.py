@@ -9,12 +9,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.permissions import read_effective_access
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.scenario.files import list_argument_strings, list_code_files
 from orbitsplit.user_code import imports
 from orbitsplit.user_code.quoted_placeholders import find_quoted_placeholders, list_setting_strings
 from orbitsplit.user_code.selection import UNREADABLE_REASON, Selection
-from orbitsplit.user_code.snapshot import FileEntry, Snapshot, copy_content, restrict_mode
+from orbitsplit.user_code.snapshot import FileEntry, Snapshot, copy_content
 
 _JOIN_NAMES = ("join", "joinpath", "Path")
 _PATTERN = re.compile(r"[\w.-]*\*[\w.*-]*\w")
@@ -162,6 +163,9 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
             {name for name in map(os.path.basename, modules.literals) if _PATTERN.fullmatch(name)}
         ),
         external=list(scenario.files.external),
+        private_directories=sorted(
+            path for path in selection.directories if _is_more_private(path, directory)
+        ),
     )
 
 
@@ -173,13 +177,25 @@ def _store_file(path: str, store: Path) -> FileEntry | None:
         return None
     with stream:
         try:
-            digest = copy_content(stream, copy := store / "partial")
+            access = read_effective_access(Path(path))
+            digest = copy_content(stream, copy := store / "partial", access)
         except OSError as error:
             raise InputError(f"cannot copy {path} into the job's snapshot: {error}") from error
         status = os.fstat(stream.fileno())
-    restrict_mode(copy, status.st_mode)
     byte_count = copy.replace(store / digest).stat().st_size
-    return FileEntry(digest, byte_count, bool(status.st_mode & stat.S_IXUSR), status.st_mtime_ns)
+    is_executable = bool(status.st_mode & stat.S_IXUSR)
+    return FileEntry(digest, byte_count, is_executable, status.st_mtime_ns, not access.is_public)
+
+
+def _is_more_private(path: str, study_directory: Path) -> bool:
+    try:
+        status, study_status = os.stat(path), study_directory.stat()
+    except OSError:
+        return False
+    if status.st_mode & stat.S_IXOTH or study_directory.is_relative_to(path):
+        return False
+    lost_bits = study_status.st_mode & ~status.st_mode & (stat.S_IXGRP | stat.S_IXOTH)
+    return bool(lost_bits) or status.st_gid != study_status.st_gid
 
 
 def _iterate_literals(source_code: bytes) -> Iterator[str]:

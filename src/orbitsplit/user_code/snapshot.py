@@ -7,7 +7,6 @@ import contextlib
 import hashlib
 import json
 import os
-import stat
 import uuid
 import zipfile
 from collections.abc import Iterable, Iterator, Mapping
@@ -25,6 +24,7 @@ from orbitsplit.records.files import (
     write_atomically,
 )
 from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG, SNAPSHOT_MANIFEST_FILE, SNAPSHOT_STORE
+from orbitsplit.records.permissions import OWNER_ACCESS, Access, create_file, read_access
 
 STORE_KIND = "store"  # of the `PrivateDirectory` with all bytes of a command's snapshots
 LISTED = "listed"  # in place of a SHA-256, for an input that is a directory
@@ -39,6 +39,7 @@ class FileEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     byte_count: int
     is_executable: bool = False
     modification_time_ns: int = 0  # Code may choose the newest file, or test a cache's age.
+    is_private: bool = False  # Not every user can read it.
 
 
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
@@ -54,12 +55,13 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     quoted_files: list[str] = []  # that a string literal of the factories' modules names
     patterns: list[str] = []  # those literals' last components that look like glob patterns
     external: list[str] = []
+    private_directories: list[str] = []  # that exclude a user whom `directory` admits
 
 
-def copy_content(source: IO[bytes], target: Path, sync: bool = False) -> str:
+def copy_content(source: IO[bytes], target: Path, access: Access, sync: bool = False) -> str:
     """Return the SHA-256 of the copied bytes."""
     digest = hashlib.sha256()
-    with add_path_to_errors(target), target.open("wb") as stream:
+    with add_path_to_errors(target), create_file(target, access) as stream:
         while block := source.read(_BLOCK_BYTE_COUNT):
             digest.update(block)
             stream.write(block)
@@ -67,12 +69,6 @@ def copy_content(source: IO[bytes], target: Path, sync: bool = False) -> str:
             stream.flush()
             os.fsync(stream.fileno())
     return digest.hexdigest()
-
-
-def restrict_mode(copy: Path, source_mode: int) -> None:
-    """Remove the permissions of group and others that its source lacks."""
-    with contextlib.suppress(OSError):  # The file system has no modes.
-        copy.chmod(stat.S_IMODE(copy.stat().st_mode) & (source_mode | stat.S_IRWXU))
 
 
 def restore_file(sources: Iterable[Source], digest: str, target: Path, sync: bool = False) -> bool:
@@ -83,9 +79,8 @@ def restore_file(sources: Iterable[Source], digest: str, target: Path, sync: boo
         except OSError:
             continue
         with stream:
-            if copy_content(stream, target, sync) == digest:
-                if isinstance(source, Path):
-                    restrict_mode(target, os.fstat(stream.fileno()).st_mode)
+            access = read_access(stream.fileno()) if isinstance(source, Path) else OWNER_ACCESS
+            if copy_content(stream, target, access, sync) == digest:
                 return True
     target.unlink(missing_ok=True)
     return False

@@ -10,6 +10,7 @@ import itertools
 import mmap
 import os
 import socket
+import stat
 import threading
 import time
 import uuid
@@ -20,6 +21,7 @@ import msgspec
 
 from orbitsplit.errors import InputError, register_workspace_root
 from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG
+from orbitsplit.records.permissions import OWNER_ACCESS
 from orbitsplit.records.private_directory import PrivateDirectory
 from orbitsplit.user_code import artifacts
 from orbitsplit.user_code.access import ReadPolicy
@@ -195,13 +197,15 @@ class Workspace:
             *map(os.path.dirname, [*snapshot.files, *self._omitted]),
         }:
             os.makedirs(self.locate_path(path), exist_ok=True)
+        for path in snapshot.private_directories:
+            os.chmod(self.locate_path(path), stat.S_IRWXU)
         for path, entry in snapshot.files.items():
             copy, sources = Path(self.locate_path(path)), (store / entry.sha256 for store in stores)
             if restore_file(
                 itertools.chain(sources, find_copies(path, entry.sha256)), entry.sha256, copy
             ):
-                if entry.is_executable:
-                    copy.chmod(0o755)
+                mode = 0o755 if entry.is_executable else 0o644  # An artifact inherits it.
+                copy.chmod(mode & stat.S_IRWXU if entry.is_private else mode)
                 os.utime(copy, ns=(time.time_ns(), entry.modification_time_ns))
                 self._stamps[path] = artifacts.get_stamp(copy.stat()), entry.sha256
             else:
@@ -262,7 +266,7 @@ class Workspace:
         if plan.is_outbox:
             with artifacts.open_batch(Path(plan.destination)) as batch:
                 content = io.BytesIO(encode_inputs(record_id, inputs))
-                artifacts.install_file(content, batch / SNAPSHOT_INPUT_LOG)
+                artifacts.install_file(content, batch / SNAPSHOT_INPUT_LOG, OWNER_ACCESS)
         else:
             record_inputs(Path(plan.destination), record_id, inputs, map(Path, plan.stores))
 

@@ -82,7 +82,7 @@ def get_outbox_name(run_directory: Path) -> str:
 
 def read_input(file: InputFile, cache_directory: Path) -> bytes:
     """Return the recorded content, or raise InputError. A copy serves the workers that join later."""
-    copy_path = cache_directory / f"input-{file.digest}"
+    copy_path = cache_directory / "inputs" / file.digest
     for path in (copy_path, file.path):
         try:
             content = path.read_bytes()
@@ -91,6 +91,7 @@ def read_input(file: InputFile, cache_directory: Path) -> bytes:
         if hashlib.sha256(content).hexdigest() == file.digest:
             if file.key and path != copy_path and len(content) <= MAX_RETAINED_BYTE_COUNT:
                 with contextlib.suppress(OSError):
+                    copy_path.parent.mkdir(mode=0o700, exist_ok=True)
                     write_once(copy_path, content)
             return content
     raise InputError(format_change(file.key or "the snapshot", file.path))

@@ -22,6 +22,7 @@ from orbitsplit.experiment.cluster.inputs import get_outbox_name
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.records.layout import ARTIFACT_DIRECTORY, SNAPSHOT_INPUT_LOG
 from orbitsplit.records.ownership import remove_empty_directories
+from orbitsplit.records.permissions import Access, read_access
 from orbitsplit.records.private_directory import remove_unlocked_directories
 from orbitsplit.user_code import artifacts
 from orbitsplit.user_code.snapshot import decode_inputs, record_inputs
@@ -43,6 +44,7 @@ class Chunk(NamedTuple):
     position: Position
     content: bytes
     is_last: bool  # of its file
+    mode: int
 
 
 def read_chunks(outbox_name: str, start: Position) -> tuple[list[Chunk], Position | None]:
@@ -60,9 +62,9 @@ def read_chunks(outbox_name: str, start: Position) -> tuple[list[Chunk], Positio
                 position = max(start, Position(batch.name, name))
                 with (batch / os.fsdecode(name)).open("rb") as stream:
                     stream.seek(position.offset)
-                    content = stream.read(free_byte_count)
+                    content, mode = stream.read(free_byte_count), read_access(stream.fileno()).mode
                 free_byte_count -= len(content)
-                chunks.append(Chunk(position, content, is_last=free_byte_count > 0))
+                chunks.append(Chunk(position, content, free_byte_count > 0, mode))
                 if not free_byte_count:
                     return chunks, position._replace(offset=position.offset + len(content))
     return chunks, None
@@ -172,5 +174,5 @@ class OutboxCollector:
                     f"the artifact {name!r} lies outside {directory / ARTIFACT_DIRECTORY}"
                 )
             elif batch_name > self._batch_names.get(directory / name, ""):
-                artifacts.install_file(stream, directory / name)
+                artifacts.install_file(stream, directory / name, Access(chunk.mode))
                 self._batch_names[directory / name] = batch_name

@@ -21,9 +21,9 @@ from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records import layout
 from orbitsplit.records.ownership import get_temporary_target, remove_entries
+from orbitsplit.records.permissions import read_access
 from orbitsplit.user_code.artifacts import install_file
 from orbitsplit.user_code.comparison import read_stored_files
-from orbitsplit.user_code.snapshot import restrict_mode
 
 _SIDE_NAMES = (layout.CODE_SNAPSHOT_DIRECTORY, layout.ARTIFACT_DIRECTORY, layout.MACHINE_FILE)
 _DESCRIPTION_NAMES = (layout.INPUTS_FILE, layout.STATUS_FILE)  # A successor has its own.
@@ -134,8 +134,7 @@ def _copy_changed_files(
         with (source / name).open("rb") as stream:
             status = os.fstat(stream.fileno())
             if stamps.get(name) != _get_stamp(status):
-                install_file(stream, target / name)
-                restrict_mode(target / name, status.st_mode)
+                install_file(stream, target / name, read_access(stream.fileno()))
                 stamps[name] = _get_stamp(status)
 
 

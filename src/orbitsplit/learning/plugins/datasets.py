@@ -142,7 +142,7 @@ def _parse_result(result: object) -> tuple[dict[str, Any], list[str] | None]:
 def _write_arrays(source: _Source, splits: Sequence[str], directory: Path) -> None:
     staging = directory.with_suffix(".partial")
     shutil.rmtree(staging, ignore_errors=True)  # Its writer was killed.
-    staging.mkdir()
+    staging.mkdir(mode=0o700)  # The clips may be private.
     input_names: set[str] = set()
     for split in sorted(source.open_datasets().keys() & splits):
         labels, names = _write_clips(source, split, staging / f"{split}_images.npy")

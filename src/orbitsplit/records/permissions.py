@@ -1,0 +1,92 @@
+"""Creates each copy of a user's file so that nobody can read it who could not read its source."""
+
+import contextlib
+import os
+import shutil
+import stat
+from collections.abc import Sequence
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+ANY_GROUP = -1
+
+
+class Access(NamedTuple):
+    """Who may read a file."""
+
+    mode: int
+    group_id: int = ANY_GROUP  # to which the group's bits apply
+
+    @property
+    def is_public(self) -> bool:
+        return bool(self.mode & stat.S_IROTH)
+
+
+OWNER_ACCESS = Access(0o600)
+
+
+def read_access(path: Path | int) -> Access:
+    """Return that of a file or descriptor by itself, as for a copy that this module has created."""
+    return _combine_access(path, ())
+
+
+def read_effective_access(path: Path) -> Access:
+    """Like `read_access`, without the users whom a directory above the file excludes."""
+    return _combine_access(path := path.resolve(), path.parents)
+
+
+def create_file(path: Path, access: Access) -> BinaryIO:
+    """Replace `path` by an empty file that has no wider access at any time, and open it to write."""
+    path.unlink(missing_ok=True)  # Another user may have it open.
+    mode = access.mode | OWNER_ACCESS.mode
+    is_for_group = access.group_id != ANY_GROUP
+    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+    descriptor = os.open(path, flags, mode & stat.S_IRWXU if is_for_group else mode)
+    if is_for_group:
+        _admit_group(descriptor, Access(mode, access.group_id))
+    return open(descriptor, "wb")
+
+
+def restrict_file(path: Path, source: str | None) -> None:
+    """Exclude those who cannot read `source` from a file that holds some of its content."""
+    with contextlib.suppress(OSError):  # One of them is absent, or the file system has no modes.
+        if source and not (access := read_effective_access(Path(source))).is_public:
+            mode = path.stat().st_mode & 0o777 & (access.mode | stat.S_IRWXU)
+            path.chmod(mode & stat.S_IRWXU)
+            if access.group_id != ANY_GROUP:
+                _admit_group(path, Access(mode, access.group_id))
+
+
+def copy_file(source: str | Path, target: str | Path) -> None:
+    """Like `shutil.copy2`, which restricts the copy only once it is written, and changes its group."""
+    status = os.stat(source)
+    create_file(Path(target), read_access(Path(source))).close()
+    shutil.copyfile(source, target)
+    os.utime(target, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def _admit_group(path: Path | int, access: Access) -> None:
+    with contextlib.suppress(OSError):  # This user is not in that group.
+        os.chown(path, -1, access.group_id)
+        os.chmod(path, access.mode)
+
+
+def _combine_access(path: Path | int, directories: Sequence[Path]) -> Access:
+    mode = os.stat(path).st_mode & 0o777
+    groups: set[int | None] = set()  # to which an entry limits the access; None for its owner
+    for entry, bit in ((path, stat.S_IROTH), *((item, stat.S_IXOTH) for item in directories)):
+        if not (status := os.stat(entry)).st_mode & bit:
+            has_group = status.st_mode & bit << 3 and not _has_acl(entry)
+            groups.add(status.st_gid if has_group else None)
+    if not groups:
+        return Access(mode)
+    if len(groups) == 1 and (group_id := groups.pop()) is not None:
+        return Access(mode & ~stat.S_IRWXO, group_id)
+    return Access(mode & stat.S_IRWXU)
+
+
+def _has_acl(path: Path | int) -> bool:
+    """With one, the group's bits are only an upper bound."""
+    with contextlib.suppress(OSError):
+        return bool(os.getxattr(path, "system.posix_acl_access"))
+    return False

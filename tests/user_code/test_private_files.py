@@ -1,0 +1,76 @@
+"""No copy of a file is more readable than its source, whose directories count too."""
+
+import hashlib
+import os
+
+import numpy as np
+import pytest
+from tests.experiment.studies import (
+    MODEL_SETTINGS,
+    STRATEGY_SETTINGS,
+    format_model,
+    format_strategy,
+    list_artifacts,
+    run_study,
+    write_study,
+)
+
+from orbitsplit.records.permissions import Access, copy_file, read_access
+
+OTHER_GROUP_ID = 65534
+PRIVATE_HEADER = """
+    import os
+    SITES = Path("private/sites.txt").read_text()
+    with open(os.open("notes.txt", os.O_WRONLY | os.O_CREAT, 0o600), "w") as stream:
+        stream.write(SITES)
+    Path("private/copy.txt").write_text(SITES)
+    with open("log.txt", "a") as stream:
+        stream.write("more")
+    Path("public.txt").write_text("")
+    """
+
+
+@pytest.fixture(autouse=True)
+def default_umask():
+    previous = os.umask(0o022)
+    yield
+    os.umask(previous)
+
+
+def write_private_study(directory):
+    files = {"strategy.py": format_strategy(PRIVATE_HEADER, "1"), "log.txt": "private log"}
+    study = write_study(directory, STRATEGY_SETTINGS, files | {"private/sites.txt": "nest"})
+    (study / "private").chmod(0o700)
+    (study / "log.txt").chmod(0o600)
+    return study
+
+
+def assert_private_copies(run_directory):
+    store = run_directory / "snapshot/files"
+    assert read_access(store / hashlib.sha256(b"nest").hexdigest()) == Access(0o600)
+    modes = {"notes.txt": 0o600, "private/copy.txt": 0o600, "log.txt": 0o600, "public.txt": 0o644}
+    for name, mode in modes.items():
+        assert {read_access(path) for path in list_artifacts(run_directory, name)} == {Access(mode)}
+
+
+def test_inputs_and_artifacts_are_as_private_as_their_sources(tmp_path):
+    assert_private_copies(run_study(write_private_study(tmp_path / "study")).path)
+
+
+def test_probe_clips_are_as_private_as_the_data(tmp_path):
+    images, labels = np.random.default_rng(0).random((400, 12, 12)), np.arange(400) % 4
+    arrays = {"train_images": images, "train_labels": labels}
+    np.savez(tmp_path / "calls.npz", **arrays, test_images=images[:8], test_labels=labels[:8])
+    (tmp_path / "calls.npz").chmod(0o600)
+    settings = f'{MODEL_SETTINGS}data.path = "calls.npz"'
+    run = run_study(write_study(tmp_path, settings, {"model.py": format_model(gain="1")}))
+    assert read_access(run.path / "probe-clips.safetensors") == Access(0o600)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_copy_keeps_the_group_that_may_read_it(tmp_path):
+    (source := tmp_path / "source").write_text("nest")
+    source.chmod(0o640)
+    os.chown(source, -1, OTHER_GROUP_ID)
+    copy_file(source, tmp_path / "copy")
+    assert read_access(tmp_path / "copy") == Access(0o640, OTHER_GROUP_ID)
