@@ -19,7 +19,11 @@ def small_blocks(monkeypatch):
 
 def aggregate_changes(changes, **settings):
     vectors = [FORMAT.quantize_change(LAYOUT.view_tensors(row), np.float64) for row in changes]
-    return robust.aggregate_words(Strategy(**settings), FORMAT, vectors, [LAYOUT.slices["weight"]])
+    strategy, parts = Strategy(**settings), [LAYOUT.slices["weight"]]
+    aggregate = robust.aggregate_words(strategy, FORMAT, vectors, parts, ["running_var"])
+    values = aggregate.buffer_changes["running_var"]
+    is_kept = robust.select_values(strategy, values, np.ones_like(values, bool), aggregate.selected)
+    return np.concatenate([np.average(values, 0, is_kept), aggregate.change[3:]])
 
 
 def draw_changes(count):

@@ -244,3 +244,28 @@ def test_sweep_with_plugins_has_the_digests_of_one_process(
 def test_invalid_setting_is_refused(run_tiny, overrides, message):
     with pytest.raises(InputError, match=message):
         run_tiny("run", overrides)
+
+
+@pytest.mark.parametrize("aggregation", ["median", "trimmed_mean", "krum"])
+def test_variance_is_near_the_values_of_stale_relays(
+    run_tiny, write_plugin, repository_directory, aggregation
+):
+    overrides = {"model.factory": write_plugin(BATCH_NORM_MODEL), "record.payloads": True}
+    overrides |= {"round.commit_rule": "buffer", "round.buffer_size": 4}
+    run = run_tiny("run", overrides | {"strategy.aggregation": aggregation})
+    name, base_counts = "1.1.running_var", []
+    for version, manifest in enumerate(run.manifests[1:], 1):
+        entries = manifest["contributions"]
+        base_counts.append(len({entry["base_version"] for entry in entries}))
+        values = [
+            run.load_version(entry["base_version"])[name]
+            + safetensors.numpy.load_file(run.path / f"payloads/{entry['id']}.safetensors")[name]
+            for entry in entries
+        ]
+        merged = run.load_version(version)[name]
+        assert (np.min(values, 0) / 2 < merged).all() and (merged < 2 * np.max(values, 0)).all()
+    assert max(base_counts) > 1
+    assert not list_violations(run)
+    command = [sys.executable, repository_directory / "checker/check_promises.py", "--run"]
+    result = subprocess.run([*command, run.path], capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -13,6 +13,8 @@ from orbitsplit.learning.layout import Array, Tensors
 HISTORY_PREFIX = "buffer_history/"  # then VERSION/NAME, if NAME differs in the next version
 NEGATIVE_VARIANCE_DIVISOR = 256
 STATISTIC_SUFFIXES = ("running_mean", "running_var")
+# The total weight of each base version. A robust aggregation has one for each element of a buffer.
+BaseWeights = Mapping[int, int | Array]
 
 
 class BufferHistory:
@@ -29,7 +31,7 @@ class BufferHistory:
         self,
         name: str,
         parent: Array,
-        base_weights: Mapping[int, int],
+        base_weights: BaseWeights,
         clear_sentinels: Callable[[Array], Array],
     ) -> Array:
         """Return the mean of base - `parent`, given the total weight of each base version."""
@@ -41,7 +43,7 @@ class BufferHistory:
                 with np.errstate(invalid="ignore"):  # An unchanged element may be infinite.
                     difference = np.subtract(base, parent, dtype=np.float64)
                 total += weight * np.where(np.isfinite(parent), difference, 0)
-        return np.asarray(total / float(sum(base_weights.values())))
+        return np.asarray(total / np.maximum(sum(base_weights.values()), 1))
 
     def record_change(self, name: str, parent_version: int, parent: Array, updated: Array) -> None:
         if parent.tobytes() != updated.tobytes():
@@ -77,27 +79,12 @@ def list_channel_buffers(tensors: Tensors, buffer_names: Sequence[str]) -> list[
     ]
 
 
-def remove_statistics_lag(
-    changes: Tensors, base: Tensors, momenta: Mapping[str, float | None]
-) -> None:
-    """Scale each BatchNorm layer's `changes`, so that base + change describes this round alone.
+def compute_round_share(momentum: float | None, step_count: float, base_count: float) -> float:
+    """Return the weight of the last `step_count` steps in a moving average.
 
-    `momenta` has each layer's `momentum` by its tensors' prefix. None is a cumulative average.
+    Without a `momentum`, it is cumulative, and began `base_count` steps earlier.
     """
-    for prefix, momentum in momenta.items():
-        counter_name = f"{prefix}.num_batches_tracked"
-        step_count = float(changes.get(counter_name, 0))
-        if not step_count > 0 or momentum == 0:
-            continue
-        if momentum is None:
-            round_fraction = step_count / (float(base[counter_name]) + step_count)
-        else:
-            round_fraction = 1 - max(1 - momentum, 0) ** step_count
-        for name in changes.keys() & {f"{prefix}.{suffix}" for suffix in STATISTIC_SUFFIXES}:
-            changes[name] /= round_fraction
-
-
-def remove_average_lag(changes: Tensors, momenta: Mapping[str, float], step_count: int) -> None:
-    """Like `remove_statistics_lag`, for the moving averages of `momenta`, which have no counter."""
-    for name in changes.keys() & momenta.keys():
-        changes[name] /= 1 - (1 - momenta[name]) ** max(step_count, 1)
+    if momentum is None:
+        return step_count / (base_count + step_count) if step_count else 0.0
+    share: float = 1 - max(1 - momentum, 0) ** step_count
+    return share

@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -28,7 +29,7 @@ class FixedPointFormat:
         long_names = list(dict.fromkeys(wide_names + fine_names))
         self._long_layout = layout.select_tensors(long_names)
         self._long_scales = self._list_scales(self._long_layout)
-        self.long_indices = _list_indices(layout, long_names)
+        self._long_indices = _list_indices(layout, long_names)
         self._long_wide_indices = _list_indices(self._long_layout, wide_names)
         self._long_fine_indices = _list_indices(self._long_layout, fine_names)
         # The segments are each tensor's first words, then its high words, and its fraction words.
@@ -69,7 +70,7 @@ class FixedPointFormat:
         np.rint(values, out=values)
         high_words[:] = high_values = np.trunc(values[self._long_wide_indices] / HIGH_WORD_UNIT)
         values[self._long_wide_indices] -= high_values * HIGH_WORD_UNIT
-        low_words[self.long_indices] = values
+        low_words[self._long_indices] = values
         return words if _is_in_range(high_values) and _is_in_range(values) else None
 
     def restore_change(self, words: Array) -> Array:
@@ -79,6 +80,11 @@ class FixedPointFormat:
         values[self._fine_indices] += FRACTION_WORD_UNIT * fraction_words
         change: Array = values / self._all_scales
         return change
+
+    def restore_tensors(self, words: Array, names: Sequence[str]) -> Tensors:
+        """Return the change of only `names` in one payload's `words`."""
+        change = self.restore_change(words.astype(np.float64)) if names else words
+        return {name: self._layout.view_tensor(change, name).copy() for name in names}
 
 
 def _list_indices(layout: Layout, names: list[str]) -> Array:

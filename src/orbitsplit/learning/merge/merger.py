@@ -37,10 +37,15 @@ from orbitsplit.learning.layout import (
     list_slices,
     parse_tensors,
 )
-from orbitsplit.learning.merge.buffers import BufferHistory, list_channel_buffers, update_buffer
+from orbitsplit.learning.merge.buffers import (
+    BaseWeights,
+    BufferHistory,
+    list_channel_buffers,
+    update_buffer,
+)
 from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.fixed_point import FixedPointFormat
-from orbitsplit.learning.merge.robust import aggregate_words
+from orbitsplit.learning.merge.robust import Aggregate, aggregate_words, select_values
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer, has_large_value
 from orbitsplit.learning.merge.statistic_correction import (
     compute_terms,
@@ -153,12 +158,7 @@ class Merger:
             for layer in parameter_roles.normalized_layers
             if set(astuple(layer)) <= {*tensors, None}
         ]
-        # The tensors whose change is a real number, without sentinels
-        self.float_names = [
-            name
-            for name, value in tensors.items()
-            if value.dtype.kind == "f" and name not in self.large_buffers
-        ]
+        self.float_names = [name for name, value in tensors.items() if value.dtype.kind == "f"]
         self.keeps_payloads = scenario.strategy.keeps_payloads()
         # A mask in a parameter has no gradient. A strategy gets 0 for it, and cannot change it.
         self.non_finite_masks = {
@@ -368,11 +368,13 @@ class Merger:
         return math.sqrt(math.fsum(squares)) / 2.0 ** self._scenario.training.get_fixed_point_bits()
 
     @keep_denormals()
-    def aggregate_payloads(self, payloads: Sequence[Buffer]) -> Array:
-        """Return the change for `commit` if `keeps_payloads`. They are in the manifest's order."""
+    def aggregate_payloads(self, payloads: Sequence[Buffer]) -> Aggregate:
+        """Return the argument of `commit` if `keeps_payloads`. They are in the manifest's order."""
         vectors = [self.codec.decode_values(payload) for payload in payloads]
         slices = [self.layout.slices[name] for name in self.distinct_names]
-        return aggregate_words(self._settings, self._format, vectors, slices)
+        flag_names = [name for name in self.layout.slices if name.startswith(FLAG_PREFIX)]
+        buffer_names = self._buffer_names + flag_names
+        return aggregate_words(self._settings, self._format, vectors, slices, buffer_names)
 
     def create_sum(self) -> NDArray[np.int64]:
         """Return the sum of an empty round."""
@@ -414,7 +416,7 @@ class Merger:
         merged_sum: NDArray[np.int64],
         entries: Sequence[MergedEntry],
         version: int,
-        aggregate: Array | None = None,
+        aggregate: Aggregate | None = None,
     ) -> tuple[bytes, bytes]:
         """Return the file and the strategy state of `version`: a pure function of the arguments.
 
@@ -424,11 +426,15 @@ class Merger:
         if total_weight <= 0:
             raise ValueError(f"total_weight = {total_weight} must be positive")
         tensors = self.version_format.parse_version(parent_file)
-        if aggregate is None:
-            aggregate = self._format.restore_change(merged_sum / float(total_weight))
-        change = self.layout.view_tensors(aggregate)
         state_tensors = parse_tensors(state)
         history, parent_tensors = BufferHistory(state_tensors), dict(tensors)
+        base_weights = dict.fromkeys(self._buffer_names, _sum_base_weights(entries))
+        if aggregate is None:
+            mean_words = merged_sum / float(total_weight)
+            change = self.layout.view_tensors(self._format.restore_change(mean_words))
+        else:
+            change = self.layout.view_tensors(aggregate.change)
+            self._aggregate_buffers(change, base_weights, aggregate, tensors, history, entries)
         parameters = self.copy_parameters(tensors, self._strategy_names)
         staleness = sum(entry.weight * (version - 1 - entry.base_version) for entry in entries)
         summary = RoundSummary(
@@ -453,9 +459,9 @@ class Merger:
             new_state = _convert_finite_tensors(new_state, "state tensor", None)
             if self._buffer_names:
                 fraction = self._compute_buffer_fraction(new_state, len(entries))
-                self._update_buffers(tensors, change, history, entries, version, fraction)
+                self._update_buffers(tensors, change, history, base_weights, version, fraction)
                 self._correct_statistics(
-                    tensors, parent_tensors, history, entries, version, fraction
+                    tensors, parent_tensors, history, base_weights, version, fraction
                 )
                 max_staleness = self._scenario.round.get_max_staleness()
                 new_state |= history.export_tensors(version - max_staleness)
@@ -490,22 +496,56 @@ class Merger:
             return 1.0
         return min(1.0, 2 * contribution_count / float(state["peak_count"]))
 
+    def _aggregate_buffers(
+        self,
+        changes: Tensors,
+        base_weights: dict[str, BaseWeights],
+        aggregate: Aggregate,
+        parent: Tensors,
+        history: BufferHistory,
+        entries: Sequence[MergedEntry],
+    ) -> None:
+        """Replace each buffer's `changes` and `base_weights` by those of the values that are kept."""
+        bases = np.array([entry.base_version for entry in entries])
+        for name in self._buffer_names:
+            offsets = {
+                base: self._compute_base_offset(name, parent[name], history, {base: 1})
+                for base in base_weights[name]
+            }
+            own_changes = aggregate.buffer_changes[name]
+            values = own_changes + np.stack([offsets[base] for base in bases])
+            is_set = np.ones(values.shape, np.bool_)
+            if (flags := aggregate.buffer_changes.get(FLAG_PREFIX + name)) is not None:
+                is_set[:, self.large_buffers[name].has_sentinel] = flags > 0
+            is_kept = select_values(self._settings, values, is_set, aggregate.selected)
+            counts = is_kept.sum(axis=0)
+            changes[name] = np.asarray(sum(own_changes * is_kept) / np.maximum(counts, 1))
+            base_weights[name] = {base: is_kept[bases == base].sum(axis=0) for base in offsets}
+            if flags is not None:
+                is_merged = np.asarray(counts > 0, np.float64)
+                changes[FLAG_PREFIX + name] = is_merged[self.large_buffers[name].has_sentinel]
+
+    def _compute_base_offset(
+        self, name: str, parent: Array, history: BufferHistory, base_weights: BaseWeights
+    ) -> Array:
+        large_buffer = self.large_buffers.get(name)
+        clear = large_buffer.clear_sentinels if large_buffer else np.asarray
+        return history.compute_base_offset(name, parent, base_weights, clear)
+
     def _update_buffers(
         self,
         tensors: Tensors,
         changes: Tensors,
         history: BufferHistory,
-        entries: Sequence[MergedEntry],
+        base_weights: Mapping[str, BaseWeights],
         version: int,
         fraction: float,
     ) -> None:
         """Replace the parent's buffers in `tensors`, and add them to `history`."""
-        base_weights = _sum_base_weights(entries)
         for name in self._buffer_names:
-            parent, change = tensors[name], changes[name]
-            large_buffer = self.large_buffers.get(name)
-            clear = large_buffer.clear_sentinels if large_buffer else np.asarray
-            change = change + history.compute_base_offset(name, parent, base_weights, clear)
+            parent, large_buffer = tensors[name], self.large_buffers.get(name)
+            offset = self._compute_base_offset(name, parent, history, base_weights[name])
+            change = changes[name] + offset
             step_fraction = fraction if parent.dtype.kind == "f" else 1
             tensors[name] = update_buffer(name, parent, step_fraction * change)
             if large_buffer and (flags := changes.get(FLAG_PREFIX + name)) is not None:
@@ -518,23 +558,22 @@ class Merger:
         tensors: Tensors,
         parent: Tensors,
         history: BufferHistory,
-        entries: Sequence[MergedEntry],
+        base_weights: Mapping[str, BaseWeights],
         version: int,
         fraction: float,
     ) -> None:
         """Move the statistics in `tensors` from the contributions' bases to the new weights."""
-        base_weights = _sum_base_weights(entries)
         for layer in self._normalized_layers:
             terms, new_terms = compute_terms(layer, parent), compute_terms(layer, tensors)
             key = TERMS_PREFIX + layer.mean_name
             if not np.isfinite(terms).all():
                 continue
-            offset = history.compute_base_offset(key, terms, base_weights, np.asarray)
-            history.record_change(key, version - 1, terms, new_terms)  # also for a later fork
             corrections = {layer.mean_name: correct_mean, layer.variance_name: correct_variance}
             for name, correct in corrections.items() if self._settings.is_step_normalized() else ():
+                offset = history.compute_base_offset(key, terms, base_weights[name], np.asarray)
                 tensors[name] = correct(tensors[name], terms + fraction * offset, new_terms)
                 history.record_change(name, version - 1, parent[name], tensors[name])
+            history.record_change(key, version - 1, terms, new_terms)  # also for a later fork
 
     def _select_state(self, tensors: Tensors, version: int) -> Tensors:
         """After a fork, another strategy starts afresh, unless its state has the same tensors."""
@@ -611,7 +650,7 @@ class Merger:
         return f"strategy.factory = {self._settings.factory!r}"
 
 
-def _sum_base_weights(entries: Sequence[MergedEntry]) -> Counter[int]:
+def _sum_base_weights(entries: Sequence[MergedEntry]) -> BaseWeights:
     base_weights = Counter[int]()
     for entry in entries:
         base_weights[entry.base_version] += entry.weight

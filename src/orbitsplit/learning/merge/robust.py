@@ -1,16 +1,18 @@
 """The median, the trimmed mean and Krum of a round's payloads.
 
-Sums are computed in integers, so no result depends on the machine or on the order of arrival.
+No result depends on the machine or on the order of arrival. A parameter's changes are aggregated
+here. A buffer's are relative to different bases, so the commit selects among the values that they reach.
 """
 
 import math
 from collections.abc import Sequence
 from fractions import Fraction
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.learning.layout import Array, list_slices
+from orbitsplit.learning.layout import Array, Tensors, list_slices
 from orbitsplit.learning.merge.fixed_point import FixedPointFormat
 from orbitsplit.scenario.sections.learning import Strategy
 from orbitsplit.threads import map_in_threads
@@ -19,30 +21,58 @@ BLOCK_VALUE_COUNT = 1 << 20  # of all contributions together
 LIMB_BITS = 16  # Float64 holds a sum of BLOCK_VALUE_COUNT products of two limbs exactly.
 
 
+class Aggregate(NamedTuple):
+    change: Array  # in the order of the layout; of a tensor that has one word for each value
+    buffer_changes: Tensors  # of the buffers and their flags, with a first axis for the payloads
+    selected: list[int] | None  # the indices of Krum's payloads
+
+
 def aggregate_words(
     settings: Strategy,
     word_format: FixedPointFormat,
     vectors: Sequence[Array],
     parameter_slices: Sequence[slice],
+    buffer_names: Sequence[str],
+) -> Aggregate:
+    """Apply `settings.aggregation` to the int32 `vectors`. `buffer_names` include the flags."""
+    count, rows = (
+        len(vectors),
+        [word_format.restore_tensors(item, buffer_names) for item in vectors],
+    )
+    buffer_changes = {name: np.stack([row[name] for row in rows]) for name in buffer_names}
+    if settings.aggregation != "krum":
+        mean = compute_trimmed_mean(vectors, count_outliers(settings, count))
+        return Aggregate(word_format.restore_change(mean), buffer_changes, None)
+    outlier_count = count_outliers(settings, count)
+    ranking = _rank_by_krum(_compute_squared_distances(vectors, parameter_slices), outlier_count)
+    selected = ranking[: min(settings.krum_count, count - outlier_count)].tolist()
+    total = sum((vectors[index] for index in selected), np.zeros(len(vectors[0]), np.int64))
+    return Aggregate(word_format.restore_change(total / len(selected)), buffer_changes, selected)
+
+
+def count_outliers(settings: Strategy, count: int) -> int:
+    """Return how many of `count` values are trimmed at each end, or may be corrupt under Krum."""
+    if settings.aggregation == "median":
+        return max(count - 1, 0) // 2
+    return math.floor(Fraction(str(settings.outlier_fraction)) * count)
+
+
+def select_values(
+    settings: Strategy, values: Array, is_set: Array, selected: list[int] | None
 ) -> Array:
-    """Return the change that `settings.aggregation` makes of the int32 `vectors`."""
-    count = len(vectors)
-    outlier_count = math.floor(Fraction(str(settings.outlier_fraction)) * count)
-    if settings.aggregation == "krum":
-        ranking = _rank_by_krum(
-            _compute_squared_distances(vectors, parameter_slices), outlier_count
-        )
-        selected = ranking[: min(settings.krum_count, count - outlier_count)]
-        total = sum((vectors[index] for index in selected), np.zeros(len(vectors[0]), np.int64))
-        return word_format.restore_change(total / len(selected))
-    trim_count = (count - 1) // 2 if settings.aggregation == "median" else outlier_count
-    change = word_format.restore_change(_compute_trimmed_mean(vectors, trim_count))
-    if len(indices := word_format.long_indices):  # A value of several words is ordered as a whole.
-        values = [
-            word_format.restore_change(words.astype(np.float64))[indices] for words in vectors
-        ]
-        change[indices] = _compute_trimmed_mean(values, trim_count)
-    return change
+    """Return the mask of the `values` whose mean along the first axis is the robust aggregate.
+
+    Only those of `is_set` take part. Equal values are ordered by their index.
+    """
+    if selected is not None:
+        is_selected = np.zeros_like(is_set)
+        is_selected[selected] = is_set[selected]
+        return is_selected
+    ranks = np.where(is_set, values, np.nan).argsort(axis=0, kind="stable").argsort(axis=0)
+    counts = is_set.sum(axis=0)
+    trim_counts = np.array([count_outliers(settings, n) for n in range(len(values) + 1)])[counts]
+    is_kept: Array = (trim_counts <= ranks) & (ranks < counts - trim_counts)
+    return is_kept
 
 
 def _list_blocks(vectors: Sequence[Array], part: slice) -> list[slice]:
@@ -54,7 +84,7 @@ def _list_blocks(vectors: Sequence[Array], part: slice) -> list[slice]:
     ]
 
 
-def _compute_trimmed_mean(vectors: Sequence[Array], trim_count: int) -> Array:
+def compute_trimmed_mean(vectors: Sequence[Array], trim_count: int) -> Array:
     """Return each element's mean without its `trim_count` lowest and highest values."""
 
     def average_block(block: slice) -> Array:
