@@ -132,19 +132,20 @@ def test_independent_checker_accepts_a_migrated_run(format_version, repository_d
     assert process.returncode == 0, process.stdout + process.stderr
 
 
-@pytest.mark.xfail(reason="the audit takes a run of format 5 for an unmigrated one")
 def test_run_that_passed_through_two_releases_verifies_and_is_extended(
     repository_directory, tmp_path
 ):
     directory = unpack_directory(5, "migrated", tmp_path / "buffers")
     open_version = len(load_run(directory).manifests)
     check = get_merge_check(verify_run(directory))
-    assert (check.violations, check.omissions) == ([], [])
+    # The release that wrote the run reports this omission too.
+    omissions = ["the unsynced rows that an interruption lost from 0 s to 182.5 s"]
+    assert (check.violations, check.omissions) == ([], omissions)
     run = resume_study(directory, 10)
     assert run.summary["formulas"] == (
         f"format 4, then format 5 from version 3, then format 6 from version {open_version}"
     )
-    assert not get_merge_check(run.verdict).omissions
+    assert get_merge_check(run.verdict).omissions == omissions
     process = run_checker(repository_directory, run.path)
     assert process.returncode == 0, process.stdout + process.stderr
 

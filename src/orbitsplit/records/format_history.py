@@ -55,14 +55,6 @@ class FormatHistory(NamedTuple):
     def last_format(self) -> int:
         return self.periods[-1].format_version
 
-    @property
-    def first_current_version(self) -> int:
-        return self.get_first_version(5)
-
-    @property
-    def current_start_us(self) -> int:
-        return self.get_start_us(5)
-
     def get_formula_format(self, version: int) -> int:
         """Return the format of the release whose merge and server step computed `version`."""
         periods = (period for period in self.periods if period.first_version <= version)

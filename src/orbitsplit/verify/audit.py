@@ -18,13 +18,15 @@ from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.learning.layout import Array, parse_tensors
+from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.merge.checksums import compute_checksums
 from orbitsplit.learning.merge.merger import Merger, Origin
+from orbitsplit.learning.merge.robust import Aggregate
 from orbitsplit.learning.process_settings import isolate_caller
 from orbitsplit.learning.version_format import VersionFormat
 from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.files import format_version_stem
+from orbitsplit.records.format_history import FormatHistory
 from orbitsplit.records.layout import AUDIT_DIRECTORY, MIGRATED_SUM_FILE
 from orbitsplit.records.round_sums import (
     STATE_INTERVAL,
@@ -36,7 +38,7 @@ from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.units import NEVER_US
 from orbitsplit.user_code.stored_code import open_stored_code
 from orbitsplit.verify.contributions import Checksums, sum_checksums
-from orbitsplit.verify.earlier_merge import EarlierMerger, build_earlier_merger
+from orbitsplit.verify.earlier_merge import EarlierMerger, Format5Merger, build_earlier_merger
 from orbitsplit.verify.manifests import Manifest, compute_hex_digest
 from orbitsplit.verify.run_index import RunIndex
 from orbitsplit.verify.verdict import Check
@@ -54,15 +56,16 @@ Result = TypeVar("Result")
 
 
 class _Mergers(NamedTuple):
-    """Those of a run's versions before and after its migration."""
-
-    earlier: EarlierMerger | None
-    current: Merger
-    first_current_version: int
+    by_format: dict[int, Merger]  # for each of the run's periods
+    earlier: EarlierMerger | None  # that of formats 1 to 4
+    history: FormatHistory
 
     def get_merger(self, version: int) -> Merger:
-        earlier = self.earlier if version < self.first_current_version else None
-        return (earlier or self.current).get_phase(version - 1)
+        return self.by_format[self.history.get_formula_format(version)].get_phase(version - 1)
+
+    def get_successor(self) -> Merger:
+        """Return the one to whose words and state a migration converted those of `earlier`."""
+        return self.by_format[min(number for number in self.by_format if number >= 5)]
 
 
 @dataclass
@@ -209,7 +212,7 @@ def _audit_segment(
     for number in numbers:
         manifest = records.manifests[number].read_manifest()
         merged_sum = _load_sum(records, check, format_sum_name(number))
-        is_first = number == records.format_history.first_current_version
+        is_first = number == records.format_history.get_first_version(5)
         if merged_sum is None:
             state = None
         elif is_first and (records.run.path / MIGRATED_SUM_FILE).exists():
@@ -222,10 +225,10 @@ def _audit_segment(
         _check_weights(records, check, phase, manifest)
         if state is None or merged_sum is None:
             continue
-        if mergers.earlier and number == mergers.first_current_version:
+        if mergers.earlier and is_first:
             try:
                 state = mergers.earlier.convert_state(
-                    state, mergers.current, number - 1, records.run.load_version
+                    state, mergers.get_successor(), number - 1, records.run.load_version
                 )
             except InputError:  # P1 reports the damaged version.
                 state = None
@@ -264,9 +267,7 @@ def _load_mergers(records: RunIndex, scenario: Scenario) -> _Mergers | str:
                 if release
                 else None
             )
-            if earlier and history.needs_migration():
-                return _Mergers(earlier, earlier, history.first_current_version)
-            current = Merger(
+            arguments = (
                 scenario,
                 initial_file,
                 facts.buffer_names,
@@ -277,7 +278,13 @@ def _load_mergers(records: RunIndex, scenario: Scenario) -> _Mergers | str:
                 facts.fine_buffer_names,
                 facts.parameter_roles,
             )
-            return _Mergers(earlier, current, history.first_current_version)
+            mergers = {
+                number: (Format5Merger if number == 5 else Merger)(*arguments)
+                if number >= 5 or not earlier
+                else earlier
+                for number in (period.format_version for period in history.periods)
+            }
+            return _Mergers(mergers, earlier, history)
         except InputError as error:
             omission = f"{UNLOADED_CODE_OMISSION} ({error})"
     return omission
@@ -308,7 +315,7 @@ def _check_migrated_sum(
         return False
     if (len(original_sum), len(merged_sum)) != (
         mergers.earlier.word_count,
-        mergers.current.word_count,
+        mergers.get_successor().word_count,
     ):
         check.add_violation(
             f"{MIGRATED_SUM_FILE} or the sum of version {version} has a wrong length"
@@ -321,12 +328,12 @@ def _check_migrated_sum(
             window = Window(records, index, [version])
             for _, entry in window.entries:
                 sent = window.find_sent_row(entry)
-                is_later = sent and sent.time_us >= records.format_history.current_start_us
+                is_later = sent and sent.time_us >= records.format_history.get_start_us(5)
                 terms = later_terms if is_later else earlier_terms
                 terms.append((entry.weight, sent.checksums if sent else None))
     parent, weight = parse_tensors(parent_file), sum(weight for weight, _ in earlier_terms)
     later_sum = merged_sum - mergers.earlier.convert_words(
-        original_sum, mergers.current, parent, weight
+        original_sum, mergers.get_successor(), parent, weight
     )
     are_compared = [
         check_checksums(check, version, sum_checksums(terms), compute_checksums(part))
@@ -357,7 +364,7 @@ def _check_weights(records: RunIndex, check: Check, merger: Merger, manifest: Ma
             )
 
 
-def _aggregate_payloads(merger: Merger, manifest: Manifest, payloads: list[bytes]) -> Array:
+def _aggregate_payloads(merger: Merger, manifest: Manifest, payloads: list[bytes]) -> Aggregate:
     """Raise ValueError unless `payloads` are exactly the manifest's."""
     digests = [entry.payload_digest for entry in manifest.contributions]
     if list(map(compute_hex_digest, payloads)) != digests:

@@ -1,14 +1,15 @@
-"""The merge of formats 1 to 4, with which their versions are verified and their disks migrated."""
+"""The merge of formats 1 to 5, with which their versions are verified and their disks migrated."""
 
 import itertools
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import numpy as np
 
 from orbitsplit.learning.codecs import Int8PayloadCodec, MixedPayloadCodec
 from orbitsplit.learning.layout import Array, Buffer, Tensors, format_tensors, parse_tensors
-from orbitsplit.learning.merge.buffers import BufferHistory
+from orbitsplit.learning.merge.buffers import BaseWeights, BufferHistory
 from orbitsplit.learning.merge.merger import MergedEntry, Merger
+from orbitsplit.learning.merge.robust import Aggregate, compute_trimmed_mean, count_outliers
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, MIN_LARGE_MAGNITUDE, LargeBuffer
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.plugins.codecs import PluginPayloadCodec
@@ -30,7 +31,25 @@ def is_first_change(buffer: LargeBuffer, base: Array, parent: Array, change: Arr
     return bool((is_set | is_replaced).any())
 
 
-class EarlierMerger(Merger):
+class Format5Merger(Merger):
+    """A robust aggregation acted on the buffers' changes, and all bases counted with their weights."""
+
+    def _aggregate_buffers(
+        self,
+        changes: Tensors,
+        base_weights: dict[str, BaseWeights],
+        aggregate: Aggregate,
+        parent: Tensors,
+        history: BufferHistory,
+        entries: Sequence[MergedEntry],
+    ) -> None:
+        trim_count = count_outliers(self._settings, len(entries))
+        for name, rows in aggregate.buffer_changes.items() if aggregate.selected is None else ():
+            mean = compute_trimmed_mean(list(rows.reshape(len(rows), -1)), trim_count)
+            changes[name] = mean.reshape(rows.shape[1:])
+
+
+class EarlierMerger(Format5Merger):
     """Revision 2 of the merge, which formats 3 and 4 had by default."""
 
     @staticmethod
@@ -118,7 +137,7 @@ class _Revision1Merger(EarlierMerger):
         tensors: Tensors,
         changes: Tensors,
         history: BufferHistory,
-        entries: Sequence[MergedEntry],
+        base_weights: Mapping[str, BaseWeights],
         version: int,
         fraction: float,
     ) -> None:
