@@ -121,32 +121,46 @@ def compute_buffer_fraction(entries, optimizer):
     return 1 if optimizer.name == "fedavg" else min(1, 2 * len(entries) / optimizer.peak_count)
 
 
-def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
+class Buffer:
+    """The buffer `name` in `versions`, by number. The last of those is the parent."""
+
+    def __init__(self, name, versions, has_flags):
+        self.name, self.versions = name, versions
+        self.parent, self.initial = versions[max(versions)][name], versions[0][name]
+        self.has_sentinel = find_sentinels(self.initial) & has_flags
+
+    def find_unset(self, value):
+        value, initial = value.astype(np.float32), self.initial.astype(np.float32)
+        return self.has_sentinel & np.isclose(value, initial, 0, 0, True)
+
+    def clear_unset(self, value):
+        is_omitted = np.where(self.has_sentinel, self.find_unset(value), ~np.isfinite(self.parent))
+        return np.where(is_omitted, 0, value).astype(np.float64)
+
+    def compute_offset(self, number):
+        return self.clear_unset(self.versions[number][self.name]) - self.clear_unset(self.parent)
+
+
+def average_bases(compute_offset, entries, weights):
+    """Return B. Each of `weights`, one for each of `entries`, is a number or has a buffer's shape."""
+    totals = Counter()
+    for entry, weight in zip(entries, weights, strict=True):
+        totals[entry["base_version"]] += weight
+    total = sum(totals[number] * compute_offset(number) for number in sorted(totals))
+    return total / np.maximum(totals.total(), 1)
+
+
+def compute_buffer(name, versions, entries, optimizer, change, mean_flags, weights):
     """Return the buffer `name` of the version after the last of `versions`, by number.
 
     `mean_flags` is None unless the buffer has sentinels.
     """
-    parent, initial = versions[max(versions)][name], versions[0][name]
-    is_float = parent.dtype.kind == "f"
-    has_sentinel = find_sentinels(initial) & (mean_flags is not None)
-
-    def find_unset(value):
-        is_equal = np.isclose(value.astype(np.float32), initial.astype(np.float32), 0, 0, True)
-        return has_sentinel & is_equal
-
-    def clear_unset(value):
-        is_omitted = np.where(has_sentinel, find_unset(value), ~np.isfinite(parent))
-        return np.where(is_omitted, 0, value).astype(np.float64)
-
+    buffer = Buffer(name, versions, mean_flags is not None)
+    parent, initial, has_sentinel = buffer.parent, buffer.initial, buffer.has_sentinel
+    is_float, start = parent.dtype.kind == "f", buffer.clear_unset(parent)
     if optimizer.revision > 1:
-        weights = Counter()
-        for entry in entries:
-            weights[entry["base_version"]] += entry["weight"]
-        start, total = clear_unset(parent), 0
-        for number, weight in sorted(weights.items()):
-            total = total + weight * (clear_unset(versions[number][name]) - start)
         fraction = compute_buffer_fraction(entries, optimizer) if is_float else 1
-        mean_change = change + total / weights.total()
+        mean_change = change + average_bases(buffer.compute_offset, entries, weights)
         change = fraction * mean_change
     updated = (parent + (change if is_float else np.rint(change).astype(int))).astype(parent.dtype)
     if name.endswith("running_var"):
@@ -155,7 +169,7 @@ def compute_buffer(name, versions, entries, change, optimizer, mean_flags):
         shares = np.zeros(parent.shape)
         shares[has_sentinel] = mean_flags
         mean = (start + mean_change) / np.where(shares > 0, shares, 1)
-        value = np.where(find_unset(parent), mean, start + fraction * (mean - start))
+        value = np.where(buffer.find_unset(parent), mean, start + fraction * (mean - start))
         value = np.where(has_sentinel, value if is_float else np.rint(value), 0)
         value = np.where(shares > 0, value.astype(parent.dtype), initial)
         updated = np.where(has_sentinel, value, updated)
@@ -172,27 +186,30 @@ def list_terms(layer, tensors):
 
 
 @np.errstate(all="ignore")
-def correct_statistics(layer, versions, entries, expected, optimizer, first_version):
+def correct_statistics(layer, versions, entries, expected, optimizer, first_version, weights):
     """Return the statistics of `layer` in `expected`, corrected for the step to those weights.
 
     A base before `first_version` counts as that version, because an earlier release merged it.
+    `weights` are those of `average_bases`, by buffer.
     """
-    weights = Counter()
-    for entry in entries:
-        weights[entry["base_version"]] += entry["weight"]
-    parent, new, total = list_terms(layer, versions[max(versions)]), list_terms(layer, expected), 0
+    parent, new = list_terms(layer, versions[max(versions)]), list_terms(layer, expected)
     if not np.isfinite(parent).all():
         return {}
-    for number, weight in sorted(weights.items()):
-        total = total + weight * (list_terms(layer, versions[max(number, first_version)]) - parent)
-    old = parent + compute_buffer_fraction(entries, optimizer) * (total / weights.total())
-    mean, variance, change = (
-        expected[layer["mean_name"]],
-        expected[layer["variance_name"]],
-        new - old,
-    )
+
+    def compute_old_terms(name):
+        offset = average_bases(
+            lambda number: list_terms(layer, versions[max(number, first_version)]) - parent,
+            entries,
+            weights[name],
+        )
+        return parent + compute_buffer_fraction(entries, optimizer) * offset
+
+    mean, variance = expected[layer["mean_name"]], expected[layer["variance_name"]]
+    old = compute_old_terms(layer["mean_name"])
+    change = new - old
     divisor = max(np.sum(old[1] ** 2), np.sum(change[1] ** 2))
     input_mean = np.sum(old[1] * (mean - old[0])) / divisor if divisor else 0
+    old = compute_old_terms(layer["variance_name"])
     best_score, ratios = -1, None
     for share in 0.5 ** np.arange(8):
         old_gains, new_gains = (share * terms[2] + (1 - share) * terms[3] for terms in (old, new))

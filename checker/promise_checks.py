@@ -6,7 +6,7 @@ from itertools import islice, pairwise
 
 import numpy as np
 from durability import check_copies_through_time
-from format_history import get_merge_facts, get_start_s, list_periods
+from format_history import get_formula_format, get_merge_facts, get_start_s, list_periods
 from inclusion import check_inclusion_waits
 from merge_formulas import (
     FLAG_PREFIX,
@@ -15,7 +15,7 @@ from merge_formulas import (
     encode_entry,
     list_payload_formats,
 )
-from robust_merges import aggregate_payloads
+from robust_merges import aggregate_buffers, aggregate_payloads
 from safetensors.numpy import load_file
 from sensors import check_depletions
 from server_steps import ServerOptimizer
@@ -115,8 +115,15 @@ def check_merge_arithmetic(run):
         if is_robust:
             changes = aggregate_payloads(payload_format, payloads, strategy, facts)
         buffer_names = facts["buffer_names"]
-        buffer_changes = {name: changes.pop(name) for name in buffer_names}
-        flags = {name: changes.pop(FLAG_PREFIX + name, None) for name in buffer_names}
+        weights = [entry["weight"] for entry in entries]
+        buffers = {
+            name: (changes.pop(name), changes.pop(FLAG_PREFIX + name, None), weights)
+            for name in buffer_names
+        }
+        if is_robust and get_formula_format(run, number) >= 6:
+            buffers = aggregate_buffers(
+                payload_format, payloads, strategy, facts, versions, entries
+            )
         extras = {
             name: changes.pop(name) for name in list(changes) if name.startswith(EXTRAS_PREFIX)
         }
@@ -144,14 +151,15 @@ def check_merge_arithmetic(run):
         )
         for name, step in steps.items():
             expected[name] = (parent[name].astype(np.float64) + step).astype(np.float32)
-        for name, change in buffer_changes.items():
-            expected[name] = compute_buffer(name, versions, entries, change, optimizer, flags[name])
+        for name, terms in buffers.items():
+            expected[name] = compute_buffer(name, versions, entries, optimizer, *terms)
+        buffer_weights = {name: terms[2] for name, terms in buffers.items()}
         first_version = min((first for n, first, _ in list_periods(run) if n >= 5), default=1)
         first_version = max(first_version - 1, 0)
         for layer in optimizer.normalized_layers if optimizer.name != "fedavg" else ():
-            if set(layer.values()) <= {*changes, *buffer_changes, None}:
+            if set(layer.values()) <= {*changes, *buffers, None}:
                 expected |= correct_statistics(
-                    layer, versions, entries, expected, optimizer, first_version
+                    layer, versions, entries, expected, optimizer, first_version, buffer_weights
                 )
         versions[number] = load_file(run.directory / f"versions/{number:06d}.safetensors")
         for name in sorted(expected.keys() - versions[number].keys()):
