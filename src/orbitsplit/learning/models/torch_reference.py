@@ -10,7 +10,7 @@ import functools
 import math
 import threading
 import time
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -19,7 +19,7 @@ from torch import nn
 
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.layout import FloatArray, Tensors, map_tensors
-from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES
+from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES, compute_round_share
 from orbitsplit.learning.merge.step_gains import NO_ROLES, ParameterRoles
 from orbitsplit.learning.models.architecture import describe_cut
 from orbitsplit.learning.models.check_steps import MIN_CLIP_COUNT, Step, StepSource
@@ -325,7 +325,7 @@ class Reference:
         return front.get_mean(clip_count), back.get_mean(clip_count)
 
     def analyze_statistics(
-        self, batch_norm_prefixes: Container[str]
+        self, batch_norm_momenta: Mapping[str, float | None]
     ) -> tuple[ParameterRoles, dict[str, float]]:
         """Return `SplitModel.parameter_roles` and `SplitModel.statistic_momenta`."""
         module, step = self._module, self._steps[-1]
@@ -345,14 +345,25 @@ class Reference:
             outputs = self._train_module(module, step._replace(tensors=step.tensors | statistics))
             return {name: outputs[f"the value of {name}"] for name in statistics}
 
-        others = {
-            name: step.tensors[name]
-            for name in names
-            if name.rpartition(".")[0] not in batch_norm_prefixes
-        }
+        def is_counted(name: str, momentum: float) -> bool:
+            """Return whether BatchNorm's `momentum` and counter explain the measured `momentum`."""
+            prefix = name.rpartition(".")[0]
+            counter = f"{prefix}.num_batches_tracked"
+            if prefix not in batch_norm_momenta or counter not in step.tensors:
+                return False
+            start = float(step.tensors[counter])
+            count = float(self._expected[-1][f"the value of {counter}"]) - start
+            share = compute_round_share(batch_norm_momenta[prefix], count, start)
+            return math.isclose(share, momentum, rel_tol=0.01)
+
         try:
             roles = find_parameter_roles(module, names, compute_logits)
-            return roles, measure_momenta(others, update_statistics) if others else {}
+            momenta = measure_momenta(
+                {name: step.tensors[name] for name in names}, update_statistics
+            )
+            return roles, {
+                name: value for name, value in momenta.items() if not is_counted(name, value)
+            }
         except (Exception, SystemExit) as error:
             raise self._describe_failure(error) from error
 

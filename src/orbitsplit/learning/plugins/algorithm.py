@@ -47,13 +47,13 @@ class RoundContext:
 
     relay: int
     base_version: int
-    step_count: int  # that the relay completes
+    step_count: float  # of this copy of a half; for a mean of unequal copies, their mean
     learning_rate: float
     base_parameters: Tensors
     broadcast: Tensors
     relay_state: Tensors
     # By name in `base_parameters`: the optimiser steps of that tensor. The default is `step_count`.
-    step_counts: dict[str, int] = field(default_factory=dict)
+    step_counts: dict[str, float] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         if not self.step_counts:

@@ -77,7 +77,7 @@ class ModelHalf:
         self._pending_step: tuple[FloatArray, int, set[str]] | None = None
         self.gradient_norm = 0.0  # of the last `start_step`, if there is clipping
         self.correct_gradient: GradientCorrection | None = None
-        self._early_statistics, self._step_count = early_statistics, 0
+        self._early_statistics, self.step_count = early_statistics, 0
         self._early_values: list[tuple[slice, FloatArray]] = []
 
     def forward(self, inputs: Batch, output_buffer: FloatArray | None = None) -> FloatArray:
@@ -85,10 +85,10 @@ class ModelHalf:
         if self._pending_step:
             self.finish_step(0.0)
         names, early_step_count = self._early_statistics
-        if names and self._step_count == early_step_count:
+        if names and self.step_count == early_step_count:
             parts = [part for name, part in self._chain.layout.slices.items() if name in names]
             self._early_values = [(part, self.weights[part].copy()) for part in parts]
-        self._step_count += 1
+        self.step_count += 1
         return self._passes.forward(inputs, output_buffer)
 
     def finish_round(self) -> FloatArray:

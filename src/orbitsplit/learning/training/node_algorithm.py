@@ -33,14 +33,14 @@ class _SharedFlag:
 
 @dataclass(frozen=True, repr=False)
 class _SequentialContext(RoundContext):
-    """A relay's context if the back half takes more steps than the front."""
+    """A relay's context if the halves take different numbers of steps."""
 
     steps_ended: _SharedFlag = field(default_factory=_SharedFlag)
 
     def __getattribute__(self, name: str) -> Any:
         if name == "step_count" and self.steps_ended.is_set:
             raise ValueError(
-                'with training.scheme = "splitfed_v2", the back half takes a step for each sensor, '
+                'the halves take different numbers of steps, as with training.scheme = "splitfed_v2" or training.local_epochs, '
                 "so no context.step_count fits the whole change; use context.step_counts[name]"
             )
         return super().__getattribute__(name)
@@ -51,6 +51,9 @@ class _SequentialContext(RoundContext):
 
 class NodeAlgorithm:
     """Only the two methods that see a batch import PyTorch."""
+
+    # It gets the same steps, and its results are discarded: its later methods may read what it keeps.
+    observer: "NodeAlgorithm | None" = None
 
     def __init__(
         self,
@@ -97,10 +100,14 @@ class NodeAlgorithm:
     ) -> tuple[FloatArray, float]:
         from orbitsplit.learning.plugins.batches import differentiate_loss
 
+        if self.observer:
+            self.observer.differentiate_loss(logits.copy(), targets.copy())
         return differentiate_loss(self._instance, logits, targets, self._context)
 
     def correct_gradient(self, chain: Chain, gradient: FloatArray, parameters: FloatArray) -> None:
         """Replace `gradient` of the `parameters` of `chain`, tensor by tensor."""
+        if self.observer:
+            self.observer.correct_gradient(chain, gradient.copy(), parameters)
         layout, aliases = chain.parameter_layout, self._setup.merger.aliases
         views, values = layout.view_tensors(gradient), layout.view_tensors(parameters)
         local_names = self._setup.local_tensors.initial_tensors
@@ -147,14 +154,14 @@ def differentiate_targets(
 def start_algorithm(
     setup: TrainingSetup,
     seed: int,
-    position: tuple[int, int, int],
+    position: tuple[int, int, float],
     dictionaries: Sequence[Tensors],
-    back_step_count: int | None = None,
+    back_step_count: float | None = None,
     role: str = "",
 ) -> NodeAlgorithm | None:
     """`position` is the context's relay, base version and step count, and `dictionaries` the rest.
 
-    `back_step_count` is for a relay whose back half takes a step for each sensor.
+    On a relay, that step count is the front's, and `back_step_count` the back's.
     """
     if (algorithm := setup.merger.algorithm) is None:
         return None

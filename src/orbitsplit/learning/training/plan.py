@@ -1,5 +1,8 @@
 """The plan of a round: all that its arithmetic depends on, beside its base version."""
 
+import itertools
+from collections import Counter
+
 import msgspec
 
 
@@ -17,6 +20,16 @@ class RoundPlan(msgspec.Struct, array_like=True, frozen=True):
     relay_state: bytes = b""  # of the user's algorithm; empty for the initial one
     change_scale: float = 1.0  # of `corrupt_update` faults
     flipped_sensors: tuple[int, ...] = ()  # of `label_flip` faults
+
+    def count_sensor_steps(self) -> Counter[int]:
+        return Counter(itertools.chain(*self.steps))
+
+    def compute_mean_step_count(self) -> float:
+        """Return that of the sensors whose layers are averaged, with the weights of that average."""
+        counts = self.count_sensor_steps()
+        total = sum(weight * counts[sensor] for sensor, weight in self.clip_counts.items())
+        total_weight = sum(self.clip_counts.values())
+        return total / total_weight if total % total_weight else total // total_weight
 
     def list_returning_sensors(self, step_index: int) -> list[int]:
         """Return the sensors whose last step that is, and whose layers then reach the relay."""

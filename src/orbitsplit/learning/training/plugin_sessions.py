@@ -6,7 +6,6 @@ version. An invitation holds the front layers, and then the sensors' parts of th
 
 import dataclasses
 import itertools
-from collections.abc import Sequence
 
 import numpy as np
 
@@ -16,6 +15,7 @@ from orbitsplit.learning.merge.merger import Update
 from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX, add_prefix
 from orbitsplit.learning.plugins.codecs import PluginActivationCodec, count_encoded_bytes
 from orbitsplit.learning.plugins.instances import find_plugin
+from orbitsplit.learning.training.halves import ModelHalf
 from orbitsplit.learning.training.losses import compute_target_offsets, expand_labels, is_multilabel
 from orbitsplit.learning.training.node_algorithm import (
     NodeAlgorithm,
@@ -25,8 +25,11 @@ from orbitsplit.learning.training.node_algorithm import (
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.sections.learning import Training
 
-_STEP_METHODS = {"augment_batch", "compute_loss", "correct_gradient"}
+_BACK_METHODS = {"compute_loss", "correct_gradient"}
+_STEP_METHODS = {"augment_batch", *_BACK_METHODS}
+_RESULT_METHODS = {"correct_change", "compute_extras", "update_relay_state"}
 
 
 class PluginSetup:
@@ -66,20 +69,21 @@ class PluginSetup:
         )
 
 
-def _start_algorithm(
-    setup: TrainingSetup,
-    plan: RoundPlan | None,
-    seed: int,
-    dictionaries: Sequence[Tensors],
-    is_relay: bool,
-) -> NodeAlgorithm | None:
-    """`dictionaries` are the context's. Without a `plan`, the round is relay 0's first."""
-    position = (plan.relay, plan.base_version, len(plan.steps)) if plan else (0, 0, 1)
-    back_step_count = None
-    if is_relay and setup.settings.scheme == "splitfed_v2":
-        back_step_count = sum(map(len, plan.steps)) if plan else setup.settings.sensors_per_round
-    role = "relay" if is_relay else "sensor"
-    return start_algorithm(setup, seed, position, dictionaries, back_step_count, role)
+def _get_position(plan: RoundPlan | None, step_count: float) -> tuple[int, int, float]:
+    """Without a `plan`, the round is relay 0's first."""
+    return (plan.relay, plan.base_version, step_count) if plan else (0, 0, step_count)
+
+
+def _count_half_steps(settings: Training, plan: RoundPlan | None) -> tuple[float, float]:
+    """Return the optimiser steps in the front's change and in the back's."""
+    if plan is None:
+        return 1, settings.sensors_per_round if settings.scheme == "splitfed_v2" else 1
+    mean_count = plan.compute_mean_step_count()
+    back_count = {"splitfed_v1": mean_count, "splitfed_v2": sum(map(len, plan.steps))}.get(
+        settings.scheme, len(plan.steps)
+    )
+    is_averaged = plan.has_fronts or settings.scheme == "splitfed_v1"
+    return mean_count if is_averaged else len(plan.steps), back_count
 
 
 class PluginFrontSession(FrontSession):
@@ -93,6 +97,7 @@ class PluginFrontSession(FrontSession):
         clip_indices: Array,
         seed: int,
         plan: RoundPlan | None,
+        step_count: int,
     ) -> None:
         chain, layouts = setup.model.front, plugins.sensor_layouts
         values = np.frombuffer(invitation, np.float32)
@@ -103,7 +108,8 @@ class PluginFrontSession(FrontSession):
             return
         dictionaries = [chain.parameter_layout.view_tensors(front)]
         dictionaries += map(Layout.view_tensors, layouts, vectors)
-        self._algorithm = _start_algorithm(setup, plan, seed, dictionaries, is_relay=False)
+        position = _get_position(plan, step_count)
+        self._algorithm = start_algorithm(setup, seed, position, dictionaries, role="sensor")
         if self._algorithm and "correct_gradient" in plugins.methods:
             self._half.correct_gradient = self._algorithm.correct_gradient
             if plugins.sends_targets:  # The two methods must be called in the order of the steps.
@@ -130,7 +136,8 @@ class PluginBackSession(BackSession):
         super().__init__(setup, version_file, seed, plan.relay_state if plan else b"")
         self._codec, self._plugins = plugins.create_codec(seed, "relay") or setup.codec, plugins
         self._allows_fused_step = not plugins.changes_steps
-        self._algorithm = None
+        self._algorithm, self._plan = None, plan
+        self._nodes: dict[ModelHalf, NodeAlgorithm | None] = {}
         if (algorithm := plugins.algorithm) is None or plugins.methods == {"augment_batch"}:
             return
         tensors = view_file_tensors(version_file)
@@ -142,20 +149,39 @@ class PluginBackSession(BackSession):
         vectors = map(Layout.flatten_tensors, plugins.sensor_layouts, dictionaries)
         self.invitation = b"".join([self.front, *(vector.tobytes() for vector in vectors)])
         parameters = {name: tensors[name] for name in self._parameter_layout.shapes}
-        self._algorithm = _start_algorithm(
-            setup, plan, seed, [parameters, *dictionaries], is_relay=True
+        self._dictionaries = [parameters, *dictionaries]
+        self._algorithm = self._start_node(seed, *_count_half_steps(setup.settings, plan), "relay")
+
+    def _start_node(
+        self, seed: int, front_step_count: float, back_step_count: float, role: str
+    ) -> NodeAlgorithm:
+        position = _get_position(self._plan, front_step_count)
+        node = start_algorithm(
+            self._setup, seed, position, self._dictionaries, back_step_count, role
         )
-        if self._algorithm:
-            self._algorithm.prepare_relay_witness()
-        if self._algorithm and "correct_gradient" in plugins.methods:
-            self._correct_gradient = self._algorithm.correct_gradient
+        assert node
+        node.prepare_relay_witness()
+        return node
+
+    def _create_half(self, sensor: int | None, seed: int) -> ModelHalf:
+        """A sensor's own copy of the back has its own object, as it has its own optimiser."""
+        half, node = super()._create_half(sensor, seed), self._algorithm
+        if node and sensor is not None and not node.methods.isdisjoint(_BACK_METHODS):
+            step_count = self._plan.count_sensor_steps()[sensor] if self._plan else 1
+            node = self._start_node(seed, step_count, step_count, "back copy")
+            if not node.methods.isdisjoint(_RESULT_METHODS):
+                node.observer = self._algorithm
+        if node and "correct_gradient" in node.methods:
+            half.correct_gradient = node.correct_gradient
+        self._nodes[half] = node
+        return half
 
     def _compute_logit_gradient(
-        self, logits: FloatArray, labels: bytes
+        self, half: ModelHalf, logits: FloatArray, labels: bytes
     ) -> tuple[FloatArray, float]:
-        setup, plugins, node = self._setup, self._plugins, self._algorithm
+        setup, plugins, node = self._setup, self._plugins, self._nodes[half]
         if plugins.methods.isdisjoint(("augment_batch", "compute_loss")):
-            return super()._compute_logit_gradient(logits, labels)
+            return super()._compute_logit_gradient(half, logits, labels)
         if plugins.sends_targets:
             targets = np.frombuffer(labels, np.float32).reshape(logits.shape)
         else:

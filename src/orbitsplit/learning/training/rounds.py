@@ -5,9 +5,7 @@ of that sensor's messages in turn, and each side overwrites it with its reply.
 """
 
 import functools
-import itertools
 import struct
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
@@ -64,7 +62,9 @@ class StagedFronts:
         layout, pairs = self._layout, []
         for clip_indices, seed, buffer, step_count in starts:
             invitation = buffer[layout.invitation]
-            session = self._learner.create_front(invitation, clip_indices, seed, self._plan)
+            session = self._learner.create_front(
+                invitation, clip_indices, seed, self._plan, step_count or 1
+            )
             session.undrawn_step_count = step_count or 0
             session.offer_buffer(buffer[layout.activations])
             pairs.append((session, buffer))
@@ -113,7 +113,7 @@ class SensorRounds:
     def start_fronts(self, seeds: Mapping[int, int], buffers: SensorBuffers) -> None:
         """Replace the front layers in the buffer of each sensor of `seeds` by its first activations."""
         get_clip_indices = self._learner.partition.get_clip_indices
-        step_counts = Counter(itertools.chain(*self._plan.steps) if self._plan else ())
+        step_counts = self._plan.count_sensor_steps() if self._plan else dict[int, int]()
         time_us = self._plan.invited_us if self._plan else NEVER_US
         starts = [
             FrontStart(

@@ -10,6 +10,7 @@ import dataclasses
 import functools
 import math
 import random
+from collections import Counter
 from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -31,17 +32,13 @@ from orbitsplit.learning.layout import (
     view_file_tensors,
 )
 from orbitsplit.learning.local_tensors import LocalTensors
-from orbitsplit.learning.merge.buffers import (
-    STATISTIC_SUFFIXES,
-    remove_average_lag,
-    remove_statistics_lag,
-)
+from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES, compute_round_share
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer
 from orbitsplit.learning.models.stages import Chain, SplitModel
 from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
-from orbitsplit.learning.training.halves import EarlyStatistics, GradientCorrection, ModelHalf
+from orbitsplit.learning.training.halves import EarlyStatistics, ModelHalf
 from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
 from orbitsplit.learning.training.privacy import GaussianMechanism
 from orbitsplit.learning.training.sampler import BatchSampler
@@ -197,7 +194,6 @@ class BackSession:
         self.change_scale = 1.0
         self.noise_seed = [seed]
         self._allows_fused_step = True
-        self._correct_gradient: GradientCorrection | None = None
         self._algorithm_state, self._local_bases = setup.local_tensors.split_relay_state(
             relay_state
         )
@@ -209,7 +205,7 @@ class BackSession:
         self._large_bases = {name: tensors[name].copy() for name in setup.large_buffers}
         self._generator = random.Random(seed)
         self._halves: dict[int | None, ModelHalf] = {}  # by sensor in SplitFed V1
-        self._step_count = self._batch_count = 0
+        self._step_counts = Counter[int]()  # by sensor
         self._loss_sum = 0.0
         self._last_sensors: dict[ModelHalf, list[int]] = {}  # of each half's last step
         self.gradient_norms: dict[
@@ -224,8 +220,7 @@ class BackSession:
         It is None if the back detaches its input.
         """
         scheme = self._setup.settings.scheme
-        self._step_count += 1
-        self._batch_count += len(batches)
+        self._step_counts.update(batch[0] for batch in batches)
         if scheme not in ("splitfed_v1", "splitfed_v2"):
             return self._train_half(None, batches)
         order = self._generator.sample(range(len(batches)), len(batches))
@@ -250,11 +245,10 @@ class BackSession:
         model, large_buffers = self._setup.model, self._setup.large_buffers
         front_terms = [(np.frombuffer(front, np.float32), count) for _, front, count in fronts]
         if self._setup.settings.scheme == "splitfed_v1":
-            back_terms = [
-                (self._get_half(sensor).finish_round(), count) for sensor, _, count in fronts
-            ]
+            backs = [(self._get_half(sensor), count) for sensor, _, count in fronts]
         else:
-            back_terms = [(self._get_half(None).finish_round(), 1)]
+            backs = [(self._get_half(None), 1)]
+        back_terms = [(half.finish_round(), count) for half, count in backs]
         if self._setup.settings.scheme != "central":  # It merges no buffers.
             _check_buffers(model.front, self._base_front, front_terms, large_buffers)
             _check_buffers(model.back, self._base_back, back_terms, large_buffers)
@@ -266,11 +260,13 @@ class BackSession:
         if local_state is None and self._setup.mechanism:  # A refusal would depend on the data.
             local_state = b"".join(value.tobytes() for value in self._local_bases.values())
         if self._setup.has_lag_correction and model.buffer_names:
-            is_sequential = self._setup.settings.scheme == "splitfed_v2"
-            back_step_count = self._batch_count if is_sequential else self._step_count
-            self._remove_lag(model.front, self._base_front, front_changes, self._step_count)
-            self._remove_lag(model.back, self._base_back, back_changes, back_step_count)
-        loss = self._loss_sum / max(self._batch_count * self._setup.settings.batch_size, 1)
+            front_counts = [self._step_counts[sensor] for sensor, _, _ in fronts]
+            back_counts = [half.step_count for half, _ in backs]
+            self._remove_lag(
+                model.front, self._base_front, front_changes, front_terms, front_counts
+            )
+            self._remove_lag(model.back, self._base_back, back_changes, back_terms, back_counts)
+        loss = self._loss_sum / max(self._step_counts.total() * self._setup.settings.batch_size, 1)
         if local_state is None:
             merger = self._setup.merger
             update = merger.encode_change(np.full(merger.layout.value_count, np.nan, np.float32))
@@ -282,12 +278,35 @@ class BackSession:
         return dataclasses.replace(update, loss=loss)
 
     def _remove_lag(
-        self, chain: Chain, base: FloatArray, changes: Tensors, step_count: int
+        self, chain: Chain, base: FloatArray, changes: Tensors, terms: Terms, step_counts: list[int]
     ) -> None:
-        model = self._setup.model
-        remove_statistics_lag(changes, chain.layout.view_tensors(base), model.batch_norm_momenta)
-        step_count = min(step_count, self._setup.get_statistic_step_count(chain) or step_count)
-        remove_average_lag(changes, model.statistic_momenta, step_count)
+        """Scale the statistics' `changes`, so that base + change describes this round alone.
+
+        `step_counts` has an item for each of `terms`.
+        """
+        model, layout, weights = self._setup.model, chain.layout, [count for _, count in terms]
+
+        def divide_change(
+            name: str, momentum: float | None, counts: Sequence[float], base_count: float = 0
+        ) -> None:
+            shares = [compute_round_share(momentum, count, base_count) for count in counts]
+            if name in changes and (share := float(np.average(shares, weights=weights))) > 0:
+                changes[name] /= share
+
+        if not any(weights):
+            return
+        limit = self._setup.get_statistic_step_count(chain) or math.inf
+        for name, measured_momentum in model.statistic_momenta.items():
+            divide_change(name, measured_momentum, [min(count, limit) for count in step_counts])
+        for prefix, momentum in model.batch_norm_momenta.items():
+            if (counter := f"{prefix}.num_batches_tracked") in layout.slices:
+                start, *ends = (
+                    float(layout.view_tensor(values, counter))
+                    for values in (base, *(values for values, _ in terms))
+                )
+                for name in (f"{prefix}.{suffix}" for suffix in STATISTIC_SUFFIXES):
+                    if name not in model.statistic_momenta:
+                        divide_change(name, momentum, [end - start for end in ends], start)
 
     def _compute_changes(self, chain: Chain, base: FloatArray, terms: Terms) -> Tensors:
         """Return the mean change of each tensor of `chain`, and the flags of its large buffers."""
@@ -332,10 +351,11 @@ class BackSession:
 
     def _get_half(self, sensor: int | None) -> ModelHalf:
         if sensor not in self._halves:
-            setup, seed = self._setup, self._generator.getrandbits(63)
-            self._halves[sensor] = setup.create_half(setup.model.back, self._base_back.copy(), seed)
-            self._halves[sensor].correct_gradient = self._correct_gradient
+            self._halves[sensor] = self._create_half(sensor, self._generator.getrandbits(63))
         return self._halves[sensor]
+
+    def _create_half(self, sensor: int | None, seed: int) -> ModelHalf:
+        return self._setup.create_half(self._setup.model.back, self._base_back.copy(), seed)
 
     def _train_half(
         self, sensor: int | None, batches: Sequence[tuple[int, Buffer, bytes]]
@@ -346,6 +366,7 @@ class BackSession:
         is_writable = all(values.flags.writeable for values in inputs)
         if self._allows_fused_step and setup.fused_back and setup.fused_loss:
             gradient = inputs if is_writable else [values.copy() for values in inputs]
+            half.step_count += 1
             self._loss_sum += fused.step_back(
                 setup.fused_back, setup.fused_loss, half.weights, gradient, labels
             )
@@ -365,14 +386,14 @@ class BackSession:
     def _step_stages(self, half: ModelHalf, inputs: list[FloatArray], labels: bytes) -> Any:
         # Backpropagating the sum of the sensors' mean losses gives each sensor its own gradient
         # without rescaling the activations' gradient; the back then divides by the sensor count.
-        logit_gradient, loss_sum = self._compute_logit_gradient(half.forward(inputs), labels)
+        logit_gradient, loss_sum = self._compute_logit_gradient(half, half.forward(inputs), labels)
         self._loss_sum += loss_sum
         gradient = half.backward(logit_gradient, needs_input_gradient=True, divisor=len(inputs))
         half.start_step()
         return gradient
 
     def _compute_logit_gradient(
-        self, logits: FloatArray, labels: bytes
+        self, half: ModelHalf, logits: FloatArray, labels: bytes
     ) -> tuple[FloatArray, float]:
         setup, items = self._setup, np.frombuffer(labels, self._setup.labels.dtype)
         offsets = compute_logit_offsets(
