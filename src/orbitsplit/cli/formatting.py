@@ -118,7 +118,9 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome += f"; digests may differ from one machine's ({differences})"
     for worker, reason in summary.get("excluded_machines", {}).items():
         outcome += f"; {worker} was excluded: {reason}"
-    for note in filter(None, map(summary.get, ("round_duration_note", "slow_sensor_note"))):
+    for note in filter(
+        None, map(summary.get, ("round_duration_note", "slow_sensor_note", "privacy_note"))
+    ):
         outcome += f"; {note}"
     if forks := summary.get("forks"):
         outcome += f"; forked at version {', '.join(str(fork['version']) for fork in forks)}"

@@ -38,8 +38,14 @@ MAX_MEAN_SHIFT = 1.5
 # A larger data set stays in its stored type, and each batch is converted (journal/large-data.md).
 MAX_CONVERTED_BYTE_COUNT = 256 << 20
 
-_Scaling = tuple[float, float] | None  # the mean and deviation to use, if not the training values'
 Labels = NDArray[Any]  # N int64 class indices, or N x classes Boolean flags
+
+
+class Scaling(NamedTuple):
+    """How a job standardises its clips."""
+
+    moments: tuple[float, float] | None  # the mean and deviation to use, if not the data set's
+    is_private: bool  # If so, a split that no sensor holds stands for the training clips.
 
 
 class Split(NamedTuple):
@@ -66,7 +72,9 @@ class Dataset:
     mean: float = 0.0  # with which the images were standardised
     standard_deviation: float = 1.0
     origin: ClipOrigin | None = None
-    moments: tuple[float, float] | None = None  # the stored training values' mean and deviation
+    moments: tuple[float, float] | None = (
+        None  # the stored values' mean and deviation: see `Scaling`
+    )
 
     @property
     def is_multilabel(self) -> bool:
@@ -86,6 +94,10 @@ class Dataset:
         images = self.train_images.transpose(0, 2, 3, 1)
         return images if isinstance(images, ClipArray) else np.require(images, np.float32, "C")
 
+    def get_public_images(self) -> Images:
+        """Return those of a split that no sensor holds."""
+        return self.validation.images if self.validation else self.test_images
+
     def count_private_bytes(self) -> int:
         """Return the memory of the images, without that of mapped files."""
         splits = [self.train_images, self.test_images, *(self.validation or ())[:1]]
@@ -98,12 +110,19 @@ class Dataset:
         return channel_count, height, width
 
 
+def has_private_moments(scenario: Scenario) -> bool:
+    """Those of the synthetic calls follow from the scenario, whichever of them a relay holds."""
+    privacy, data = scenario.privacy, scenario.data
+    return bool(privacy.clip_norm and not privacy.public_moments and (data.path or data.factory))
+
+
 def load_dataset(scenario: Scenario, converted_path: Path | None = None) -> Dataset:
     """Return the data set of `data.path`, or the synthetic calls. Repeated calls are cached.
 
     A scenario with `data.factory` needs the `converted_path` of that factory's data.
     """
-    scaling = scenario.model.get_initial_moments() if scenario.data.standardize else (0.0, 1.0)
+    moments = scenario.model.get_initial_moments() if scenario.data.standardize else (0.0, 1.0)
+    scaling = Scaling(moments, has_private_moments(scenario))
     is_strict = scenario.runtime.strict_inputs
     if scenario.data.factory:
         assert converted_path
@@ -145,13 +164,13 @@ def count_class_clips(labels: Labels, class_count: int) -> NDArray[np.int64]:
 
 
 @lru_cache(maxsize=2)
-def _load_synthetic(settings: SyntheticCalls, scaling: _Scaling) -> Dataset:
+def _load_synthetic(settings: SyntheticCalls, scaling: Scaling) -> Dataset:
     return _build_dataset(generate_calls(settings), scaling, is_strict=True)
 
 
 @lru_cache(maxsize=2)
 def _load_arrays(
-    path: Path, file_identity: object, scaling: _Scaling, is_strict: bool, subject: str
+    path: Path, file_identity: object, scaling: Scaling, is_strict: bool, subject: str
 ) -> Dataset:
     """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
     try:
@@ -163,7 +182,7 @@ def _load_arrays(
         raise InputError(f"{subject}: {error}") from error
 
 
-def _build_dataset(arrays: Arrays, scaling: _Scaling, is_strict: bool) -> Dataset:
+def _build_dataset(arrays: Arrays, scaling: Scaling, is_strict: bool) -> Dataset:
     """`is_strict` is the value of `runtime.strict_inputs`."""
     names = [name for name in SPLITS if f"{name}_images" in arrays]
     splits = {name: _check_split(arrays, name) for name in names}
@@ -190,8 +209,10 @@ def _build_dataset(arrays: Arrays, scaling: _Scaling, is_strict: bool) -> Datase
         raise InputError(f"every value of train_images is {mean:g}; nothing can be learned")
     for name in names[1:] if is_strict else ():
         check_scale(name, splits[name].statistics, mean, deviation)
-    moments, origin = (mean, deviation), _parse_origin(arrays, train)
-    mean, deviation = scaling or moments
+    if scaling.is_private:
+        mean, deviation = splits.get("validation", test).statistics[:2]
+    moments, origin = (mean, deviation or 1.0), _parse_origin(arrays, train)
+    mean, deviation = scaling.moments or moments
     value_count = sum(math.prod(split.images.shape) for split in splits.values())
     inputs = {}
     for name, split in splits.items():

@@ -12,6 +12,7 @@ import msgspec
 
 from orbitsplit.backends.termination import TerminationRequest
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
+from orbitsplit.data.datasets import has_private_moments
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import (
     MIN_STANDING_HOST_COUNT,
@@ -330,6 +331,7 @@ class Scheduler:
                 not data.factory,
             ),
             scenario.model.get_initial_moments(),
+            has_private_moments(scenario),
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.data.clip_array import Images, list_batches
-from orbitsplit.data.datasets import Dataset
+from orbitsplit.data.datasets import Dataset, has_private_moments
 from orbitsplit.data.holdings import Holdings
 from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
@@ -41,7 +41,11 @@ from orbitsplit.learning.training.plugin_sessions import (
     PluginFrontSession,
     PluginSetup,
 )
-from orbitsplit.learning.training.privacy import GaussianMechanism
+from orbitsplit.learning.training.privacy import (
+    GaussianMechanism,
+    describe_privacy_limits,
+    list_constant_buffers,
+)
 from orbitsplit.learning.training.schedules import compute_learning_rate
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
 from orbitsplit.learning.version_format import VersionFormat
@@ -91,7 +95,8 @@ class Learner:
         self._relay_count = relay_count
         model = build_split_model(
             scenario.model,
-            dataset.train_images,
+            # What the check finds is common to all relays, so it must not depend on a private clip.
+            dataset.get_public_images() if has_private_moments(scenario) else dataset.train_images,
             dataset.class_count,
             scenario.seed,
             training,
@@ -122,6 +127,11 @@ class Learner:
         self._unbound_model = model
         self._pickled_model: Array | None = None  # of a user's model, in a copy
         self.buffer_names = model.buffer_names
+        self.privacy_note = (
+            describe_privacy_limits(scenario, model, tensors, self.local_names)
+            if scenario.privacy.clip_norm
+            else None
+        )
         self.parameter_roles = model.parameter_roles
         self.wide_buffer_names, self.fine_buffer_names = select_buffer_words(
             scenario, model, tensors
@@ -313,7 +323,7 @@ class Learner:
         )
 
     def _create_mechanism(self) -> GaussianMechanism:
-        names = {*self._model.constant_buffer_names, *self._model.untrained_parameter_names}
+        names = list_constant_buffers(self._scenario, self._model)
         return GaussianMechanism(self._scenario.privacy, self.merger, names)
 
     @property
@@ -369,11 +379,18 @@ class Learner:
         return self.create_front(invitation, self.partition.get_clip_indices(sensor), seed, None)
 
     def create_front(
-        self, invitation: Buffer, clip_indices: Array, seed: int, plan: RoundPlan | None
+        self,
+        invitation: Buffer,
+        clip_indices: Array,
+        seed: int,
+        plan: RoundPlan | None,
+        step_count: int = 1,
     ) -> FrontSession:
         setup = self.setup.replace_learning_rate(self.get_learning_rate(plan))
         if plugins := self._plugins:
-            return PluginFrontSession(setup, plugins, invitation, clip_indices, seed, plan)
+            return PluginFrontSession(
+                setup, plugins, invitation, clip_indices, seed, plan, step_count
+            )
         return FrontSession(setup, invitation, clip_indices, seed)
 
     def start_back(

@@ -1,4 +1,4 @@
-"""Reads the `scenario.toml` of formats 1 to 4 as settings of the current format."""
+"""Reads the `scenario.toml` of earlier formats as settings of the current format."""
 
 import copy
 from typing import Any
@@ -6,6 +6,7 @@ from typing import Any
 Table = dict[str, Any]
 Settings = dict[tuple[str, str], Any]  # by table and key
 
+PUBLIC_MOMENTS_KEY = ("privacy", "public_moments")
 # By format: the values that it was the last to use for a key that is not assigned.
 EARLIER_DEFAULTS: dict[int, Settings] = {
     1: {
@@ -32,6 +33,7 @@ EARLIER_DEFAULTS: dict[int, Settings] = {
         ("model", "match_initial_weights"): False,
         ("runtime", "strict_inputs"): False,
     },
+    5: {PUBLIC_MOMENTS_KEY: True},
 }
 _REMOVED_KEYS = ("former_format_version", "former_buffer_encoding", "former_defaults")
 # Every format's resolved scenario has these keys.
@@ -68,6 +70,9 @@ def infer_earlier_format(table: Table) -> int | None:
 
 def upgrade_table(table: Table) -> Table:
     """Return an earlier format's `table` without removed keys, and with the values that it implies."""
+    match table:
+        case {"privacy": {"clip_norm": _} as privacy} if is_resolved_table(table):
+            table = table | {"privacy": {"public_moments": True} | privacy}
     if (format_version := infer_earlier_format(table)) is None:
         return table
     table = {
@@ -79,7 +84,7 @@ def upgrade_table(table: Table) -> Table:
             case {"strategy": dict(strategy)}:
                 strategy.pop("revision", None)
     for (name, key), value in list_earlier_defaults(format_version).items():
-        if isinstance(table.get(name), dict):
+        if isinstance(table.get(name), dict) and (name, key) != PUBLIC_MOMENTS_KEY:
             table[name].setdefault(key, value)
     if isinstance(model := table.get("model"), dict) and "initial_weights_path" not in model:
         del model["match_initial_weights"]  # Weights that an override adds are matched.

@@ -238,7 +238,7 @@ def _list_learning_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     if scenario.privacy.clip_norm:
         yield Exclusion("strategy", "weighting", "privacy.clip_norm", True)
     else:
-        yield Exclusion("privacy", "delta", "clip_norm", True)
+        yield Exclusion("privacy", "delta public_moments", "clip_norm", True)
     if not strategy.staleness_exponent:
         yield Exclusion("strategy", "staleness_scales_step", "staleness_exponent", True)
     if scenario.round.max_staleness_versions == 0:

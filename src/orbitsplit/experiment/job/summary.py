@@ -296,6 +296,7 @@ def summarize_job(
         "round_duration_s": to_seconds(world.timing.round_us),
         "round_duration_note": describe_round_limit(world.scenario, world.timing),
         "slow_sensor_note": describe_stragglers(world),
+        **({"privacy_note": note} if (note := world.learner.privacy_note) else {}),
         **(
             {"short_version_count": sum(row["contribution_count"] < count for row in trained[1:])}
             if (count := world.scenario.round.get_contribution_count(world.relays.count))

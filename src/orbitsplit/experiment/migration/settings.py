@@ -12,6 +12,7 @@ from orbitsplit.experiment.inputs import describe_settings, flatten_table
 from orbitsplit.experiment.output_directory import list_sweep_directories, read_json, write_json
 from orbitsplit.records import layout
 from orbitsplit.records.earlier_settings import (
+    PUBLIC_MOMENTS_KEY,
     Settings,
     infer_earlier_format,
     list_earlier_defaults,
@@ -58,6 +59,16 @@ def write_kept_defaults(directory: Path, defaults: Settings) -> None:
 
 def read_kept_defaults(directory: Path) -> Settings:
     """Return the earlier defaults with which the job in `directory`, or its sweep, began."""
+    defaults = _read_listed_defaults(directory)
+    with contextlib.suppress(
+        InputError
+    ):  # The list of a job that format 5 migrated lacks this one.
+        if Run(directory).settings.get("privacy", {}).get("public_moments"):
+            defaults[PUBLIC_MOMENTS_KEY] = True
+    return defaults
+
+
+def _read_listed_defaults(directory: Path) -> Settings:
     if (path := directory / layout.KEPT_DEFAULTS_FILE).exists():
         tables = read_json(path, dict[str, dict[str, Any]])
         known_keys = list_earlier_defaults(1)
@@ -87,6 +98,8 @@ def apply_kept_defaults(
     scenario: Scenario, defaults: Settings, assigned_keys: Collection[Key]
 ) -> Scenario:
     """Return `scenario` with `defaults` for the keys that its user has not assigned."""
+    if not scenario.privacy.clip_norm:
+        defaults = {key: value for key, value in defaults.items() if key != PUBLIC_MOMENTS_KEY}
     if not defaults:
         return scenario
     table, current_defaults = convert_to_toml(scenario), Scenario()

@@ -239,6 +239,8 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
         warnings.append('training.scheme = "central" uses no link, so contacts do not affect it')
     if message := describe_round_limit(world.scenario, world.timing):
         warnings.append(message)
+    if message := world.learner.privacy_note:
+        warnings.append(message)
     if message := describe_stragglers(world):
         warnings.append(message)
     if not world.scenario.round.commit_deadline:

@@ -23,3 +23,10 @@ class Privacy(Section):
     delta: Annotated[
         float, Meta(ge=1e-30, lt=1, description="The delta for which epsilon is reported.")
     ] = 1e-5
+    public_moments: Annotated[
+        bool,
+        Meta(
+            description="`true` declares the training values' mean and standard deviation public, so "
+            "that they [standardise](privacy.md#the-standardisation) the clips. Epsilon does not cover them."
+        ),
+    ] = False
