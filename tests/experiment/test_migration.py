@@ -145,7 +145,8 @@ def test_run_that_passed_through_two_releases_verifies_and_is_extended(
     assert run.summary["formulas"] == (
         f"format 4, then format 5 from version 3, then format 6 from version {open_version}"
     )
-    assert get_merge_check(run.verdict).omissions == omissions
+    [omission] = get_merge_check(run.verdict).omissions
+    assert omission.startswith(omissions[0])  # The second migration follows in its list.
     process = run_checker(repository_directory, run.path)
     assert process.returncode == 0, process.stdout + process.stderr
 
