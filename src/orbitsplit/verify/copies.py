@@ -1,7 +1,7 @@
 """P3: every version has intact copies on three satellites' disks, so any two can be lost."""
 
+import contextlib
 from collections.abc import Collection, Mapping
-from operator import attrgetter
 from pathlib import Path
 
 from orbitsplit.records.disk_reader import open_disk
@@ -84,6 +84,11 @@ def check_copies(records: RunRecords, check: Check) -> None:
         check.notes.append(f"{len(crashed)} crashed satellites count as lost")
     if damaged_satellites:
         check.notes.append(f"{len(damaged_satellites)} disks are damaged")
+    check.notes += [
+        f"{records.node_table.format_name(satellite)} cannot be read: {error}"
+        for satellite, error in damaged_satellites.items()
+        if error
+    ]
     if repairing_versions:
         check.notes.append(f"repair after a recent crash is open for versions {repairing_versions}")
     if records.is_finished:
@@ -111,11 +116,10 @@ def _find_holders(
     crashed: Collection[int],
     entries: Mapping[int, VersionEntry],
     holders: dict[int, set[int]],
-) -> list[int]:
-    """Add the live satellites that hold each version to `holders`. Return those with damaged disks.
+) -> dict[int, str]:
+    """Add the live satellites that hold each version to `holders`.
 
-    `recover` reads the archives and the highest record, so a record's copy counts only while the
-    highest record names that version.
+    Return those with damaged disks, each with its read error, if it has one.
     """
     nodes = records.node_table.core_nodes
     directories = dict(zip(nodes, _list_directories(records), strict=True))
@@ -125,18 +129,14 @@ def _find_holders(
             nodes,
         )
     )
-    highest = max(contents, key=attrgetter("position"))
-    recorded_numbers = {
-        entry.number for entry in highest.recorded_entries if entry == entries.get(entry.number)
-    }
     for satellite, content in zip(nodes, contents, strict=True):
-        for number in content.archived_numbers | (content.recorded_numbers & recorded_numbers):
+        for number in content.numbers:
             holders[number].add(satellite)
-    return [
-        satellite
+    return {
+        satellite: content.error
         for satellite, content in zip(nodes, contents, strict=True)
         if content.is_damaged and satellite not in crashed
-    ]
+    }
 
 
 def _check_frozen_part(records: RunRecords, crashed: Collection[int], check: Check) -> None:
@@ -155,11 +155,11 @@ def _check_frozen_part(records: RunRecords, crashed: Collection[int], check: Che
         for satellite, directory in zip(records.node_table.core_nodes, directories, strict=True)
         if satellite not in crashed
     ]
-    copy_count = sum(
-        compute_hex_digest(complete_version(file, path.read_bytes())) == manifest.digest
-        for path in paths
-        if path.exists()
-    )
+    copy_count = 0
+    for path in paths:
+        with contextlib.suppress(OSError):
+            whole_file = complete_version(file, path.read_bytes())
+            copy_count += compute_hex_digest(whole_file) == manifest.digest
     if copy_count < REQUIRED_COPY_COUNT:
         check.add_violation(
             f"{FROZEN_PART_FILE} is intact on {copy_count} live satellites' disks, "

@@ -2,9 +2,8 @@
 
 import hashlib
 from collections.abc import Mapping
-from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -20,7 +19,7 @@ class _Round(msgspec.Struct, array_like=True):
 
 
 class _Record(msgspec.Struct, array_like=True):
-    term: tuple[int, ...]
+    term: Any
     sequence: int
     members: Any
     old_members: Any
@@ -28,18 +27,14 @@ class _Record(msgspec.Struct, array_like=True):
     round: _Round
 
 
-@dataclass
-class DiskContent:
-    archived_numbers: set[int] = field(default_factory=set)  # with intact blobs
-    position: tuple[int, ...] = ()  # of the record, if there is one
-    recorded_entries: set[VersionEntry] = field(default_factory=set)
-    recorded_numbers: set[int] = field(default_factory=set)  # with intact blobs
-    is_damaged: bool = False
+class DiskContent(NamedTuple):
+    numbers: set[int]
+    is_damaged: bool
+    error: str  # the operating system's, if a read has failed
 
 
 def read_disk_content(directory: Path, entries: Mapping[int, VersionEntry]) -> DiskContent:
-    """Return which of `entries` the disk has in its archive, and which in its record."""
-    content = DiskContent()
+    """Return which of `entries` the disk has in its archive or its record, with intact blobs."""
     with open_disk(directory) as disk:
         is_intact: dict[bytes, bool] = {}
 
@@ -47,25 +42,21 @@ def read_disk_content(directory: Path, entries: Mapping[int, VersionEntry]) -> D
             for digest in {entry.digest, entry.manifest_digest} - is_intact.keys():
                 blob = disk.read(f"blob/{digest.hex()}")
                 is_intact[digest] = blob is not None and compute_hex_digest(blob) == digest.hex()
-                content.is_damaged |= blob is not None and not is_intact[digest]
+                disk.is_damaged |= blob is not None and not is_intact[digest]
             return is_intact[entry.digest] and is_intact[entry.manifest_digest]
 
-        if record := _read_value(disk, "record", _Record):
-            content.position = (*record.term, record.sequence)
-            content.recorded_entries = set(record.round.versions)
-            content.recorded_numbers = {
-                entry.number
-                for entry in record.round.versions
-                if entry == entries.get(entry.number) and has_blobs(entry)
-            }
-        content.archived_numbers = {
+        record = _read_value(disk, "record", _Record)
+        recorded = set(record.round.versions if record else ())
+        numbers = {
             number
             for number, entry in entries.items()
-            if _read_value(disk, f"version/{number:06d}", VersionEntry) == entry
+            if (
+                _read_value(disk, f"version/{number:06d}", VersionEntry) == entry
+                or entry in recorded
+            )
             and has_blobs(entry)
         }
-        content.is_damaged |= disk.is_damaged
-    return content
+        return DiskContent(numbers, disk.is_damaged, disk.error)
 
 
 def _read_value(disk: DiskReader, key: str, value_type: type[Decoded]) -> Decoded | None:
