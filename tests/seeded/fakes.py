@@ -29,6 +29,9 @@ class MemoryFiles:
     def has_value(self, node, key):
         return self.read(node, key) is not None
 
+    def scrub_index(self, node, drops_cache):
+        pass
+
     def list_keys(self, node):
         return list(self.disks[node])
 

@@ -102,6 +102,9 @@ class SavedJob:
     def show_progress(self):
         pass
 
+    def prepare_disks(self, satellites, latest_version):
+        pass
+
     def list_disks(self):
         return list_satellite_disks(self.directory)
 

@@ -137,6 +137,9 @@ class Trial:
     def show_progress(self):
         pass
 
+    def prepare_disks(self, satellites, latest_version):
+        pass
+
     def list_disks(self):
         return [self._files.disks[node].get for node in self._core_nodes]
 

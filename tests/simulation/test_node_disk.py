@@ -4,11 +4,14 @@ import random
 import shutil
 import sqlite3
 from contextlib import closing
+from functools import partial
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from tests.disk_damage import add_bad_sector, find_offsets, flip_bit
 
-from orbitsplit.backends.node_disk import NodeDisk, compact_disks, read_snapshot
+from orbitsplit.backends.node_disk import DAMAGED_DISK_FILE, NodeDisk, compact_disks, read_snapshot
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import BLOCK_BYTES, CHUNK_BYTES
 from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk
@@ -307,3 +310,66 @@ def test_sqlite_schema_that_is_not_utf8_boots_as_an_empty_disk(tmp_path):
     write_sqlite_disk(tmp_path, b"CREATE TABLE", b"CREATE T\xffBLE")
     assert read_disk(tmp_path) == {}
     assert NodeDisk(tmp_path).list_keys() == []
+
+
+def create_indexed_disk(directory):
+    node_disk = NodeDisk(directory)
+    node_disk.commit(values := {f"version/{index}": b"x" for index in range(500)}, needs_sync=True)
+    return node_disk, values
+
+
+@pytest.mark.parametrize("has_read_error", [False, True])
+@pytest.mark.parametrize("region", ["root-0", "root-1", "index"])
+def test_scrub_rewrites_a_damaged_root_or_index(tmp_path, monkeypatch, region, has_read_error):
+    (node_disk, expected), path = create_indexed_disk(tmp_path), tmp_path / DISK_FILE
+    content = path.read_bytes()
+    node_disk.scrub_index()
+    assert path.read_bytes() == content
+    damage = partial(add_bad_sector, monkeypatch) if has_read_error else flip_bit
+    damage(path, find_offsets(path)[region])
+    node_disk.scrub_index()
+    with open_disk(tmp_path) as disk:
+        assert (disk.read_all(), disk.is_damaged) == (expected, False)
+
+
+def test_value_in_a_bad_sector_is_missing_and_hides_no_other(tmp_path, monkeypatch):
+    (node_disk, expected), path = create_indexed_disk(tmp_path), tmp_path / DISK_FILE
+    add_bad_sector(monkeypatch, path, find_offsets(path)["version/7"])
+    del expected["version/7"]
+    assert (node_disk.read("version/7"), node_disk.has_value("version/7")) == (None, False)
+    assert read_disk(tmp_path) == expected
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_unreadable_file_is_lost_but_not_destroyed(tmp_path, monkeypatch, is_running):
+    node_disk, expected = create_indexed_disk(tmp_path)
+    add_bad_sector(monkeypatch, tmp_path / DISK_FILE, None, is_remapped=False)
+    if is_running:
+        with pytest.raises(DiskLostError):
+            node_disk.scrub_index()
+    NodeDisk(tmp_path).commit({"record": b"1"}, needs_sync=True)
+    assert read_disk(tmp_path) == {"record": b"1"}
+    monkeypatch.undo()
+    assert read_snapshot(tmp_path / DAMAGED_DISK_FILE) == expected
+
+
+def test_scrub_drops_the_page_cache_on_request_and_when_it_is_old(tmp_path, monkeypatch):
+    clock, advices = Mock(return_value=0), []
+    monkeypatch.setattr("orbitsplit.backends.node_disk.time", Mock(monotonic=clock))
+    monkeypatch.setattr(os, "posix_fadvise", lambda *arguments: advices.append(arguments[1:]))
+    (node_disk, _), counts = create_indexed_disk(tmp_path), []
+    for clock.return_value, drops_cache in ((1, False), (2, True), (61, False), (63, False)):
+        node_disk.scrub_index(drops_cache)
+        counts.append(advices.count((0, 0, os.POSIX_FADV_DONTNEED)))
+    assert counts == [0, 1, 1, 2]
+
+
+def test_commit_that_an_old_copy_overwrites_during_its_sync_is_not_acknowledged(
+    tmp_path, monkeypatch
+):
+    node_disk, path = NodeDisk(tmp_path), tmp_path / DISK_FILE
+    node_disk.commit({"record": b"1"}, needs_sync=True)
+    content = path.read_bytes()
+    monkeypatch.setattr(os, "fdatasync", lambda descriptor: path.write_bytes(content))
+    with pytest.raises(DiskLostError):
+        node_disk.commit({"record": b"2"}, needs_sync=True)

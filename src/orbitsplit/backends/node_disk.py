@@ -9,8 +9,10 @@ import contextlib
 import os
 import shutil
 import sys
+import time
 import zlib
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,8 +30,10 @@ from orbitsplit.records.disk_format import (
     count_blocks,
     encode_disk,
     encode_root,
+    has_intact_index,
     is_intact,
     load_state,
+    read_range,
     read_value,
 )
 from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk_file
@@ -42,6 +46,8 @@ from orbitsplit.threads import map_in_threads
 
 MIN_RECLAIMED_BYTES = 64 * 1024  # A smaller gain is not worth the syncs of a compaction.
 MIN_RECLAIMED_FRACTION = 1 / 16  # Nor is a long job's archive rewritten for a few deleted values.
+MAX_CACHE_AGE_S = 60.0  # of wall time, for which the page cache can hide the device's errors
+DAMAGED_DISK_FILE = "node.damaged"
 _ZERO_BLOCK = memoryview(bytes(BLOCK_BYTES))
 
 
@@ -74,6 +80,7 @@ class FreeBlocks:
 
 class PendingCommit(NamedTuple):
     syncs: list[Sync]
+    root: bytes
     marked_root: bytes  # It marks the commit as synced.
     replaced_extents: list[Extent]  # of the previous synced commit, so not free yet
 
@@ -95,7 +102,8 @@ class ErrorTranslator(NamedTuple):
 class NodeDisk:
     """An open disk. Every access fails once another process has modified its file.
 
-    A value that fails its checksum reads as None. A file without a valid root opens as empty.
+    A value that fails its checksum or is unreadable reads as None. A file without a valid root and
+    index opens as empty.
     With `defers_syncs`, a commit only starts its sync, and `finish_commit` waits for it.
     """
 
@@ -109,6 +117,7 @@ class NodeDisk:
         self._error_translator = ErrorTranslator(self._path)
         self._descriptor: int | None = None
         self._fingerprint: tuple[int, int, int] | None = None  # inode, size, modification time
+        self._cached_since_s = time.monotonic()
         with self._error_translator:
             migrate_sqlite_file(directory)
         self._load_file()
@@ -130,6 +139,28 @@ class NodeDisk:
     def list_keys(self) -> list[str]:
         self._check_fingerprint()
         return sorted(self._extents)
+
+    def scrub_index(self, drops_cache: bool = False) -> None:
+        """Write the roots and the index again if one is corrupt. All other reads use them from memory.
+
+        With `drops_cache`, or after `MAX_CACHE_AGE_S`, this and the next reads reach the device.
+        """
+        self.finish_commit()
+        self._check_fingerprint()
+        if not self._extents:
+            return
+        with self._error_translator:
+            if drops_cache or time.monotonic() > self._cached_since_s + MAX_CACHE_AGE_S:
+                os.posix_fadvise(self._get_descriptor(), 0, 0, os.POSIX_FADV_DONTNEED)
+                self._cached_since_s = time.monotonic()
+            if has_intact_index(self._get_descriptor(), self._root):
+                return
+        self._guard_write(partial(self._write_commit, {}, needs_sync=True, writes_index=True))
+        self.finish_commit()
+        with self._error_translator:
+            if not has_intact_index(self._get_descriptor(), self._root):
+                self._set_file_aside()
+                raise DiskLostError(f"{self._path} cannot be read after it was written")
 
     def commit(self, stores: Mapping[str, bytes | None], needs_sync: bool) -> None:
         """Apply `stores` atomically. With `needs_sync`, a finished commit survives a power loss."""
@@ -182,14 +213,20 @@ class NodeDisk:
             if is_unchanged:
                 self._fingerprint = self._read_fingerprint()
 
+    def _set_file_aside(self) -> None:
+        """An invalid root must not become valid through a later write, and an error can be temporary."""
+        self.release_descriptors()
+        os.replace(self._path, self._directory / DAMAGED_DISK_FILE)
+
     def _load_file(self) -> None:
         self._fingerprint, state = self._read_fingerprint(), None
-        if self._fingerprint:
-            with self._error_translator:
-                if (state := load_state(self._get_descriptor())) is None:
-                    # An invalid root must not become valid through a later write.
-                    os.ftruncate(self._get_descriptor(), 0)
-                    self._fingerprint = None
+        with self._error_translator:
+            is_empty = not os.access(self._path, os.F_OK) or (
+                read_range(self._get_descriptor(), 1, 0) == b""
+            )
+            if not is_empty and (state := load_state(self._get_descriptor())) is None:
+                self._set_file_aside()
+                self._fingerprint = None
         self._synced_root_block, self._root, self._extents, _ = state or DiskState(
             1, EMPTY_ROOT, {}
         )
@@ -203,7 +240,9 @@ class NodeDisk:
     def _read_all(self) -> dict[str, bytes]:
         return {key: value for key in self.list_keys() if (value := self.read(key)) is not None}
 
-    def _write_commit(self, stores: Mapping[str, bytes | None], needs_sync: bool) -> None:
+    def _write_commit(
+        self, stores: Mapping[str, bytes | None], needs_sync: bool, writes_index: bool = False
+    ) -> None:
         if self._needs_initial_sync:
             os.fdatasync(self._get_descriptor())
             self._needs_initial_sync = False
@@ -222,7 +261,7 @@ class NodeDisk:
         }
         unindexed.intersection_update(changes)
         root = Root(sequence, sequence if needs_sync else self._synced_sequence, index, changes)
-        if len(block := encode_root(root)) > BLOCK_BYTES:
+        if len(block := encode_root(root)) > BLOCK_BYTES or (writes_index and index):
             unindexed.clear()
             extents = dict(self._extents)
             apply_changes(extents, added)
@@ -231,9 +270,10 @@ class NodeDisk:
             index = self._write_extent(PackedValue(data, zlib.crc32(data), len(data)))
             block = encode_root(root := Root(sequence, root.synced_sequence, index, {}))
         if needs_sync:
-            pending_root = Root(sequence, self._synced_sequence, index, root.changes)
-            self._write_blocks(1 - self._synced_root_block, encode_root(pending_root))
-            self._pending = PendingCommit(self._sync_file(), block, replaced + self._pinned_extents)
+            unmarked = encode_root(Root(sequence, self._synced_sequence, index, root.changes))
+            self._write_blocks(1 - self._synced_root_block, unmarked)
+            replaced += self._pinned_extents
+            self._pending = PendingCommit(self._sync_file(), unmarked, block, replaced)
             self._synced_root_block, self._synced_sequence = 1 - self._synced_root_block, sequence
             replaced, self._pinned_extents = [], []
         else:
@@ -270,6 +310,10 @@ class NodeDisk:
     def _mark_commit_synced(self) -> None:
         """The mark needs no sync of its own, and the next commit overwrites the same block."""
         if pending := self._pending:
+            offset = self._synced_root_block * BLOCK_BYTES
+            # The fingerprint cannot tell this process's writes from another's during the sync.
+            if read_range(self._get_descriptor(), BLOCK_BYTES, offset) not in (pending.root, None):
+                raise DiskLostError(f"{self._directory} was overwritten during a write")
             self._pending = None
             if pending.replaced_extents:
                 self._free_blocks.release_extents(pending.replaced_extents)
@@ -338,7 +382,7 @@ def _compact_file(path: Path) -> None:
         if path.stat().st_size < MIN_RECLAIMED_BYTES:
             return
         with open_disk_file(path) as reader:
-            if reader.is_damaged:  # `NodeDisk` would empty a file without a valid root.
+            if reader.is_damaged:  # `NodeDisk` would replace a file without a valid root.
                 return
         disk = NodeDisk(path.parent)
         try:

@@ -3,22 +3,17 @@
 import contextlib
 import functools
 import tempfile
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Mapping
 from pathlib import Path
 
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Record
-from orbitsplit.protocol.stored import (
-    Reader,
-    StoredVersion,
-    parse_version_keys,
-    read_archived_info,
-    read_record,
-    read_version,
-)
+from orbitsplit.protocol.archive.chain import Candidate, Chain, find_chain
+from orbitsplit.protocol.consensus.record import RECORD_KEY, REPLICA_COUNT
+from orbitsplit.protocol.stored import Reader, StoredVersion, parse_version_keys, read_version
 from orbitsplit.records.disk_format import encode_disk
-from orbitsplit.records.disk_reader import DISK_FILE, find_disk_file, open_disk
+from orbitsplit.records.disk_reader import DISK_FILE, ClosedDisk, find_disk_file
+from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import (
@@ -26,10 +21,12 @@ from orbitsplit.records.layout import (
     CLUSTER_AGENTS_FILE,
     FROZEN_PART_FILE,
     NODE_DIRECTORY,
+    READER_LOG,
     UNPACKED_COPY_FILE,
     find_record_root,
     list_core_directories,
 )
+from orbitsplit.records.log import read_rows
 from orbitsplit.records.partial_versions import (
     Buffer,
     complete_version,
@@ -41,35 +38,40 @@ from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import StateReader
 from orbitsplit.simulation.version_files import format_manifest
 
+UNCONFIRMED_DIRECTORY = "unconfirmed"
+MISSING_MESSAGE = "no satellite's disk holds an intact copy of versions {}"
+MAX_ERROR_COUNT = 5  # of the disks that a message names
+
 
 def list_satellite_disks(run_directory: Path) -> list[Reader]:
-    """Return a reader of each satellite's disk. It holds no file open between reads."""
-    return [
-        functools.partial(_read_value, directory) for directory in _list_directories(run_directory)
-    ]
+    """Return a reader of each satellite's disk as it is now. It holds no file open between reads."""
+    return [disk.read for disk in _open_disks(run_directory)]
 
 
 def read_versions(disks: list[Reader], version_count: int = 1) -> Iterator[StoredVersion]:
-    """Yield every version in order. Raise JobError after the last if one has no copy left.
+    """Yield every committed version in order. Raise JobError after the last if one has no copy.
 
-    The search continues past a missing version up to the record's latest, or for `version_count`.
+    The first `version_count` are known to exist.
     """
-    records = filter(None, map(read_record, disks))
-    highest = max(records, key=Record.get_position, default=None)
-    recorded = {info.number: info for info in (highest.round.versions if highest else ())}
-    disks, number, missing = list(disks), 0, []
-    while True:
-        copies = (read_version(disk, recorded.get(number)) for disk in disks)
-        version = _find_archived(disks, number) or next(filter(None, copies), None)
-        if version:
-            yield version
-        elif number <= max((*recorded, version_count - 1)):
-            missing.append(number)
+    chain, missing = find_chain(disks, {}, version_count), []
+    for number, candidate in _enumerate_versions(chain, version_count):
+        if candidate and (version := _read_copy(candidate)):
+            if candidate.is_committed or number < version_count:
+                yield version
         else:
-            break
-        number += 1
+            missing.append(number)
     if missing:
-        raise JobError(f"no satellite's disk holds an intact copy of versions {missing}")
+        raise JobError(MISSING_MESSAGE.format(missing))
+
+
+def read_seen_digests(run_directory: Path) -> dict[int, bytes]:
+    """Return, by number, the digests in as much of the reader's log as is there and intact."""
+    digests = {}
+    with contextlib.suppress(InputError, OSError):
+        for row in read_rows(find_record_root(run_directory, READER_LOG) / READER_LOG, 0):
+            if isinstance(row, ReaderAdopted):
+                digests[row.version] = row.digest
+    return digests
 
 
 def write_version(directory: Path, version: StoredVersion, frozen_part: Buffer = b"") -> None:
@@ -101,37 +103,53 @@ def install_frozen_part(
     )
     for path in paths[:REPLICA_COUNT]:
         with contextlib.suppress(FileNotFoundError):  # A crash is erasing that directory.
-            if not path.exists() or path.read_bytes() != frozen_part:
+            if not _has_content(path, frozen_part):
                 write_atomically(path, bytes(frozen_part), sync=True)
     for path in paths[REPLICA_COUNT:]:
         path.unlink(missing_ok=True)
 
 
 def recover_versions(run_directory: Path, output_directory: Path) -> int:
-    """Write every version that the satellites' disks hold, and return their count."""
+    """Write every version that the satellites' disks hold, and return the count of the committed.
+
+    One whose commit nothing proves goes to `UNCONFIRMED_DIRECTORY`.
+    """
     check_directory_format(run_directory)
+    seen_digests = read_seen_digests(run_directory)
     run_directory = find_record_root(run_directory, NODE_DIRECTORY)
-    if not (run_directory / NODE_DIRECTORY).is_dir():
-        if (run_directory / UNPACKED_COPY_FILE).exists():
-            with tempfile.TemporaryDirectory(prefix="orbitsplit-") as directory:
-                extract_checkpoint_disks(run_directory, Path(directory))
-                return recover_versions(Path(directory), output_directory)
+    has_disks = (run_directory / NODE_DIRECTORY).is_dir()
+    if not has_disks and not (run_directory / UNPACKED_COPY_FILE).exists():
         raise InputError(f"{run_directory} is not a run directory: it has no nodes/")
     if output_directory.exists() and (
         output_directory.is_file() or any(output_directory.iterdir())
     ):
         raise InputError(f"the output directory {output_directory} exists and is not empty")
     output_directory.mkdir(parents=True, exist_ok=True)
+    if not has_disks:
+        with tempfile.TemporaryDirectory(prefix="orbitsplit-") as directory:
+            extract_checkpoint_disks(run_directory, Path(directory))
+            return _write_versions(Path(directory), output_directory, seen_digests)
     # A replay's backup has no such file, because its disks were collected before the replay.
     if not (run_directory / CLUSTER_AGENTS_FILE).exists():
-        return _write_versions(run_directory, output_directory)
+        return _write_versions(run_directory, output_directory, seen_digests)
     with contextlib.suppress(JobError):
-        _write_versions(run_directory, output_directory)
+        _write_versions(run_directory, output_directory, seen_digests)
     raise JobError(
         f"the current disks of {run_directory} are on a cluster's machines, so {output_directory} "
         f"has only the versions of the outdated disks in {NODE_DIRECTORY}/; "
         "`run --resume --cluster` collects the current ones"
     )
+
+
+def describe_unconfirmed(output_directory: Path) -> list[str]:
+    """Return a sentence if `recover_versions` has written such versions there."""
+    directory = output_directory / UNCONFIRMED_DIRECTORY
+    numbers = sorted(int(path.stem) for path in directory.glob("*.json"))
+    text = (
+        f"Versions {numbers} are in {directory}: the disks do not prove that they were committed, "
+        "so a resumed job can have others under those numbers"
+    )
+    return [text] if numbers else []
 
 
 def extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
@@ -155,15 +173,49 @@ def extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
         install_frozen_part(directory, file[: len(file) - len(split_file(first.file)[1])])
 
 
-def _write_versions(run_directory: Path, output_directory: Path) -> int:
-    version_count, frozen_part = 0, b""
-    last_archived = max(map(_find_last_archived, _list_directories(run_directory)), default=0)
-    for version in read_versions(list_satellite_disks(run_directory), last_archived + 1):
+def _write_versions(
+    run_directory: Path, output_directory: Path, seen_digests: Mapping[int, bytes]
+) -> int:
+    disks = _open_disks(run_directory)
+    end = max((number + 1 for disk in disks for number in parse_version_keys(disk.keys)), default=0)
+    chain = find_chain([disk.read for disk in disks], seen_digests, end)
+    # A live job moves a version from the records to the archives meanwhile.
+    list_later_disks = functools.cache(functools.partial(list_satellite_disks, run_directory))
+    version_count, frozen_part, missing = 0, b"", []
+    for number, candidate in _enumerate_versions(chain, 1):
+        version = candidate and (_read_copy(candidate) or _read_copy(candidate, list_later_disks()))
+        if not (candidate and version):
+            missing.append(number)
+            continue
         if is_partial_version(version.file) and not frozen_part:
             frozen_part = _find_frozen_part(run_directory, version)
-        write_version(output_directory, version, frozen_part)
-        version_count += 1
+        directory = output_directory
+        if candidate.is_committed:
+            version_count += 1
+        else:
+            (directory := output_directory / UNCONFIRMED_DIRECTORY).mkdir(exist_ok=True)
+        write_version(directory, version, frozen_part)
+    if missing:
+        notes = [f"{disk.path}: {disk.error}" for disk in disks if disk.error][:MAX_ERROR_COUNT]
+        notes += describe_unconfirmed(output_directory)
+        raise JobError("; ".join([MISSING_MESSAGE.format(missing), *notes]))
     return version_count
+
+
+def _enumerate_versions(chain: Chain, version_count: int) -> Iterator[tuple[int, Candidate | None]]:
+    return enumerate(chain.versions + [None] * (version_count - len(chain.versions)))
+
+
+def _read_copy(candidate: Candidate, disks: list[Reader] | None = None) -> StoredVersion | None:
+    copies = (read_version(disk, candidate.info) for disk in disks or candidate.disks)
+    return next(filter(None, copies), None)
+
+
+def _has_content(path: Path, content: Buffer) -> bool:
+    try:
+        return path.read_bytes() == content
+    except OSError:
+        return False
 
 
 def _find_frozen_part(run_directory: Path, version: StoredVersion) -> bytes:
@@ -175,28 +227,6 @@ def _find_frozen_part(run_directory: Path, version: StoredVersion) -> bytes:
     raise JobError(f"no satellite's disk holds an intact copy of {FROZEN_PART_FILE}")
 
 
-def _find_archived(disks: list[Reader], number: int) -> StoredVersion | None:
-    """Search `disks`, and move the one that has the version to the front for the next search."""
-    for index, disk in enumerate(disks):
-        if version := read_version(disk, read_archived_info(disk, number)):
-            disks.insert(0, disks.pop(index))
-            return version
-    return None
-
-
-def _list_directories(run_directory: Path) -> list[Path]:
-    return list(filter(find_disk_file, list_core_directories(run_directory)))
-
-
-def _read_value(directory: Path, key: str) -> bytes | None:
-    with open_disk(directory) as disk:
-        return disk.read(key)
-
-
-def _find_last_archived(directory: Path) -> int:
-    """Return the highest version whose entry on the disk is intact, or 0."""
-    with open_disk(directory) as disk:
-        for number in sorted(parse_version_keys(disk.keys), reverse=True):
-            if info := read_archived_info(disk.read, number):
-                return info.number
-    return 0
+def _open_disks(run_directory: Path) -> list[ClosedDisk]:
+    paths = filter(None, map(find_disk_file, list_core_directories(run_directory)))
+    return [ClosedDisk(path, [RECORD_KEY]) for path in paths]

@@ -288,12 +288,13 @@ def print_verdict(
 @app.command("recover")
 def write_recovered_versions(run: RunPath, output_directory: OutputDirectory) -> None:
     """Rebuild every version from the satellites' disks alone."""
-    from orbitsplit.backends.recovery import recover_versions
+    from orbitsplit.backends.recovery import describe_unconfirmed, recover_versions
     from orbitsplit.experiment.copied_records import open_records
 
     with open_records(run) as directory:
         version_count = recover_versions(directory, output_directory)
-    print(f"Recovered {version_count} versions in {output_directory}")
+    summary = f"Recovered {version_count} versions in {output_directory}"
+    print(summary, *describe_unconfirmed(output_directory), sep="\n")
 
 
 @app.command("report")

@@ -6,8 +6,10 @@ an index. A commit writes its extents and its root without a barrier between the
 is valid only if the extents that it added are intact. The other root was synced before.
 After its sync, a commit replaces that other root with a copy of its own whose `synced_sequence`
 equals `sequence`. A checksum failure in such a commit is corruption, and does not roll it back.
+A sector that the device cannot read fails its checksum too.
 """
 
+import errno
 import os
 import struct
 import zlib
@@ -21,6 +23,7 @@ from orbitsplit.records.packing import pack_words, unpack_words
 BLOCK_BYTES = 4096
 CHUNK_BYTES = 128 * 1024
 ROOT_COUNT = 2
+MEDIA_ERRNOS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # the last two from a file system's checks
 _HEADER = struct.Struct("<II")
 
 
@@ -84,8 +87,18 @@ def encode_disk(values: Mapping[str, bytes]) -> bytes:
     return bytes(content)
 
 
+def read_range(descriptor: int, byte_count: int, offset: int) -> bytes | None:
+    """Return None if the device cannot read one of those bytes."""
+    try:
+        return os.pread(descriptor, byte_count, offset)
+    except OSError as error:
+        if error.errno in MEDIA_ERRNOS:
+            return None
+        raise
+
+
 def read_extent(descriptor: int, extent: Extent) -> bytes | None:
-    data = os.pread(descriptor, extent.byte_count, extent.block * BLOCK_BYTES)
+    data = read_range(descriptor, extent.byte_count, extent.block * BLOCK_BYTES) or b""
     return data if len(data) == extent.byte_count and zlib.crc32(data) == extent.checksum else None
 
 
@@ -93,7 +106,8 @@ def is_intact(descriptor: int, extent: Extent) -> bool:
     """Return whether `read_extent` would succeed. Each chunk is checked while it is in the cache."""
     start, checksum, read_count = extent.block * BLOCK_BYTES, 0, 0
     for offset in range(0, extent.byte_count, CHUNK_BYTES):
-        chunk = os.pread(descriptor, min(CHUNK_BYTES, extent.byte_count - offset), start + offset)
+        byte_count = min(CHUNK_BYTES, extent.byte_count - offset)
+        chunk = read_range(descriptor, byte_count, start + offset) or b""
         checksum, read_count = zlib.crc32(chunk, checksum), read_count + len(chunk)
     return (read_count, checksum) == (extent.byte_count, extent.checksum)
 
@@ -106,15 +120,21 @@ def read_value(descriptor: int, extent: Extent | None) -> bytes | None:
 
 def load_state(descriptor: int) -> DiskState | None:
     """Return the last complete commit, or None if there is none."""
-    blocks = [os.pread(descriptor, BLOCK_BYTES, block * BLOCK_BYTES) for block in range(ROOT_COUNT)]
+    blocks = _read_root_blocks(descriptor)
     roots = [(root, block) for block, data in enumerate(blocks) if (root := _parse_root(data))]
-    has_corrupt_root = len(roots) < sum(map(any, blocks))
+    has_corrupt_root = len(roots) < sum(data is None or any(data) for data in blocks)
     roots.sort(key=lambda entry: (entry[0].sequence, entry[0].synced_sequence), reverse=True)
     for rank, (root, block) in enumerate(roots):
         extents = _read_index(descriptor, root)
         if extents is not None and (rank or _is_complete(descriptor, root, extents.values())):
             return DiskState(block, root, extents, has_corrupt_root or rank > 0)
     return None
+
+
+def has_intact_index(descriptor: int, root: Root) -> bool:
+    """Return whether a reader finds the keys of `root`, and has another root to fall back on."""
+    roots = list(map(_parse_root, _read_root_blocks(descriptor)))
+    return all(roots) and root in roots and (not root.index or is_intact(descriptor, root.index))
 
 
 def apply_changes(extents: dict[str, Extent], changes: Mapping[str, Extent | None]) -> None:
@@ -125,7 +145,13 @@ def apply_changes(extents: dict[str, Extent], changes: Mapping[str, Extent | Non
             extents[key] = extent
 
 
-def _parse_root(data: bytes) -> Root | None:
+def _read_root_blocks(descriptor: int) -> list[bytes | None]:
+    return [read_range(descriptor, BLOCK_BYTES, block * BLOCK_BYTES) for block in range(ROOT_COUNT)]
+
+
+def _parse_root(data: bytes | None) -> Root | None:
+    if data is None:
+        return None
     length, checksum = _HEADER.unpack_from(data.ljust(_HEADER.size, b"\0"))
     payload = data[_HEADER.size : _HEADER.size + length]
     is_valid = 0 < length == len(payload) and zlib.crc32(payload) == checksum

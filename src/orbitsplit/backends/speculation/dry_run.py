@@ -107,6 +107,8 @@ class DryObserver:
     def read_history(self) -> Iterable[Row]:
         return ()
 
+    def prepare_disks(self, satellites: list[int], latest_version: int | None) -> None: ...
+
     def record_event(self, row: Row) -> None: ...
 
     def record_availability(self, row: Row) -> None: ...
@@ -148,6 +150,8 @@ class MemoryStorage:
 
     def has_value(self, node: int, key: str) -> bool:
         return key in self._disks[node]
+
+    def scrub_index(self, node: int, drops_cache: bool) -> None: ...
 
     def list_keys(self, node: int) -> list[str]:
         return list(self._disks[node])

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable
 
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.archive.chain import read_committed_info
 from orbitsplit.protocol.archive.inventory import DigestSet, Inventory
 from orbitsplit.protocol.archive.layout import compute_scrub_period_us, get_shard_index
 from orbitsplit.protocol.archive.repair import Repair
@@ -150,9 +151,10 @@ class ArchiveHolder:
 
     def _send_versions(self, destination: int, numbers: tuple[int, ...]) -> None:
         """Send each version as its own message, so that the hops of the route work in parallel."""
-        missing = []
+        read, missing = self._context.read, []
         for number in numbers:
-            if version := self._read_version(number) or self._get_recorded_version(number):
+            version = self._read_version(number) or self._get_recorded_version(number)
+            if version := version or read_version(read, read_committed_info(read, number)):
                 self._network.send(destination, m.ArchiveCopy(version), "archive")
             else:
                 missing.append(number)
@@ -162,7 +164,7 @@ class ArchiveHolder:
     def _search_manifests(self, query: m.ManifestQuery) -> m.ManifestReply:
         read, searched, outcome = self._context.read, [], None
         for number in query.numbers:
-            info = read_archived_info(read, number)
+            info = read_committed_info(read, number)
             if info and (manifest := read_blob(read, info.manifest_digest)) is not None:
                 searched.append(number)
                 outcome = outcome or find_merged_outcome(
