@@ -113,6 +113,7 @@ class AdoptedVersion(NamedTuple):
     file: bytes
     confirmed_us: int  # no later version existed before this time
     relay_state: bytes = b""  # of the user's algorithm
+    attempt: int = 0  # the number of earlier results on it that were refused for a defect
 
 
 class Effects(msgspec.Struct):

@@ -13,6 +13,7 @@ from orbitsplit.protocol.consensus.record import (
     NO_POSITION,
     Archive,
     Outcome,
+    PayloadKey,
     Position,
     Record,
     Term,
@@ -67,6 +68,9 @@ class ContributionHeader(Value, frozen=True):
     defect: str | None  # the relay found non-finite or out-of-range values
     # Of a partial sum, each contribution's relay and digest. The other fields then describe the sum.
     entries: tuple[tuple[int, bytes], ...] = ()
+
+    def get_key(self) -> PayloadKey:
+        return self.relay, self.base_version, self.payload_digest
 
     def list_entries(self) -> "list[ContributionHeader]":
         """Return the contributions that the payload or sum holds."""
@@ -182,7 +186,7 @@ class BootReply(Message, frozen=True):
     relay: int
     nonce: int
     latest_version: int
-    recorded_base_version: int
+    closed_base_version: int  # No further payload from this base, or a lower one, is merged.
 
 
 # Between gateways and the aggregator.
@@ -462,6 +466,18 @@ class StatusReply(Message, frozen=True):
     version: int  # as in `StatusOffer`
     silent_stations: tuple[int, ...]
 
+    @property
+    def closed_base_version(self) -> int:
+        return self.recorded_base_version
+
+
+class OpenBaseReply(StatusReply, frozen=True):
+    """The outcome of the recorded base is a refusal for a defect, so a further attempt can be merged."""
+
+    @property
+    def closed_base_version(self) -> int:
+        return self.recorded_base_version - 1
+
 
 class CustodyRequest(UploadRequest, frozen=True):
     deadline_us: int  # for the arrival at a station; another carrier can meet it too
@@ -568,8 +584,8 @@ RelayMessage = (
 )  # fmt: skip
 GatewayMessage = VersionPart | UploadGrant | SlowGateway | Reply
 CarrierMessage = (
-    StatusOffer | StatusQuery | StatusReply | CustodyRequest | UploadDeferred | PendingReceipt
-    | CustodyTransfer | CustodyReceipt
+    StatusOffer | StatusQuery | StatusReply | OpenBaseReply | CustodyRequest | UploadDeferred
+    | PendingReceipt | CustodyTransfer | CustodyReceipt
 )  # fmt: skip
 LinkMessage = RelayMessage | GatewayMessage | Packet | CarrierMessage
 

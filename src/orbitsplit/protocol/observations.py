@@ -68,8 +68,6 @@ class VersionPublished(Row, tag=103):
 class OutcomesReleased(Row, tag=104):
     satellite: int
     acknowledged_count: int
-    # The relay and base version of each refusal of non-finite or out-of-range values.
-    defects: tuple[tuple[int, int], ...]
 
 
 class RelayObserved(Row, tag=105):
@@ -79,6 +77,7 @@ class RelayObserved(Row, tag=105):
     activity: str
     # Of the contribution that it submits: the base version, the payload's digest and the loss.
     contribution_loss: tuple[int, bytes, float] | None = None
+    refused_base_version: int | None = None  # It has just learned of a refusal for a defect.
 
 
 class PayloadCreated(Row, tag=106):

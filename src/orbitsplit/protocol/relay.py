@@ -9,6 +9,9 @@ learns of a later one first. Without a usable sensor, it only subscribes to the 
 wakes, arrives or associates again. A relay that is busy when a later version is due asks to prefetch it.
 A nonce also carries its request for a reservation (`access/turns.py`).
 
+After a refusal for a defect, no other relay may be able to cause a later version. So it trains on the
+same one again after a backoff, from the relay state of its last acknowledged contribution.
+
 If a commit may be overdue, there is no time to find a gateway slow or lost. On uncontended links, the
 other gateways then get a copy of the upload, and a later one gets its last bytes during the query.
 """
@@ -37,6 +40,10 @@ from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.protocol.training.wakes import find_next_attempt_us
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
+
+MAX_BACKOFF_TICK_COUNT = (
+    4  # at most W/3, because a commit can be due 3W after a defect's cause ends
+)
 
 
 class Relay:
@@ -69,6 +76,9 @@ class Relay:
         self.shortfall_nj = 0.0  # `BatteryReports.shortfall_nj` at the end of the last training
         self._lacks_sensors = False  # That attempt has left no usable one.
         self._held: AdoptedVersion | None = None  # it has no contribution yet
+        self._next_attempt = (-1, 0)  # the base of the last refusal for a defect, and its number
+        self._result_us = 0  # of its last training
+        self._backoff_end_us = 0  # of that attempt
         contribution, payload = read_contribution(context.read)
         self.upload = Upload(context, contribution, payload) if contribution else None
         self._turns = Turns(context, is_provisioned, has_contribution=self.upload is not None)
@@ -107,10 +117,8 @@ class Relay:
                 context.count_branch("late_acknowledgement_after_restart")
             case m.BootReply() if message.nonce == self._nonce_us:
                 self._nonce_us, self._confirmed_us = None, message.nonce
-                self._turns.confirm_disk(message.recorded_base_version)
-                self._minimum_version = max(
-                    message.latest_version, message.recorded_base_version + 1
-                )
+                self._turns.confirm_disk(message.closed_base_version)
+                self._minimum_version = max(message.latest_version, message.closed_base_version + 1)
                 self._adoptable_version = max(self._adoptable_version, self._minimum_version)
                 self._adopt_version()
                 if not self._training_base:
@@ -135,7 +143,7 @@ class Relay:
         """Train again at once if the last attempt failed, and other sensors may answer now."""
         held = self._held
         is_waiting = self._nonce_us is not None or self._lacks_sensors
-        if not is_waiting or self._is_busy() or held is None:
+        if not is_waiting or self._is_busy() or held is None or self._is_backing_off():
             return
         mobility, now_us = self._context.environment.mobility, self._context.now_us
         if any(mobility.has_moved(item, held.confirmed_us, now_us) for item in restarted_sensors):
@@ -181,6 +189,9 @@ class Relay:
                 store_contribution(context, contribution, result.update.payload)
             self.upload = Upload(context, contribution, result.update.payload)
             self.upload.add_unsent_bytes(0, contribution.header.byte_count)
+            self._result_us = context.now_us
+            if result.update.defect:
+                self._held = self._held or base
             self._report_payload()
             self._detect_staleness()
             self._schedule_request(0)
@@ -240,9 +251,10 @@ class Relay:
             state = relay_state[-byte_count:]
             context.emit_observation(LocalStateObserved(context.now_us, self._relay, key, state))
 
-    def _report_activity(self) -> None:
+    def _report_activity(self, refused_base_version: int | None = None) -> None:
         activity = "training" if self._training_base else "submitting" if self.upload else "idle"
         observation = RelayObserved(self._context.now_us, self._relay, activity)
+        observation.refused_base_version = refused_base_version
         if (upload := self.upload) and (loss := upload.contribution.loss) is not None:
             header = upload.header
             observation.contribution_loss = header.base_version, header.payload_digest, loss
@@ -269,7 +281,7 @@ class Relay:
                 retry_us = round_up(retry_us, context.timing.tick_us)
         if not contacts:
             is_waiting = self._lacks_sensors and self._nonce_us is None
-            held = None if self._is_busy() or is_waiting else self._held
+            held = None if self._is_busy() or is_waiting or self._is_backing_off() else self._held
             if held and retry_us > context.now_us + context.timing.training_us:
                 self._start_training(held)
             else:
@@ -369,6 +381,36 @@ class Relay:
 
     def _is_busy(self) -> bool:
         return bool(self._training_base or self.upload or self.is_stopped)
+
+    def _get_attempt(self, version: int) -> int:
+        refused_version, attempt = self._next_attempt
+        return attempt if version == refused_version else 0
+
+    def _is_backing_off(self) -> bool:
+        held = self._held
+        return bool(
+            held
+            and self._get_attempt(held.info.number)
+            and self._context.now_us < self._backoff_end_us
+        )
+
+    def _schedule_next_attempt(self, upload: Upload) -> None:
+        """Train on the base of `upload` again, unless a later version arrives during the backoff."""
+        context, base, attempt = (
+            self._context,
+            upload.header.base_version,
+            upload.contribution.attempt,
+        )
+        context.count_branch("attempt_scheduled")
+        self._next_attempt, self._minimum_version = (base, attempt + 1), base
+        delay_us = min(2**attempt, MAX_BACKOFF_TICK_COUNT) * context.timing.tick_us
+        self._backoff_end_us = self._result_us + delay_us
+        if context.now_us < self._backoff_end_us:
+            context.set_timer(self._end_backoff, self._backoff_end_us)
+
+    def _end_backoff(self) -> None:
+        if self._held and not self._is_busy():
+            self._continue_work(0)
 
     def _create_download_request(self) -> m.DownloadRequest:
         download, is_subscriber = self._download, self._lacks_sensors and not self._is_busy()
@@ -474,7 +516,7 @@ class Relay:
             held = self._held = None
         # A reservation holds only for the version in its reply, and for later ones.
         is_awaiting_reply = self._reservation and self._nonce_us is not None
-        if held and not self._is_busy() and not is_awaiting_reply:
+        if held and not (self._is_busy() or is_awaiting_reply or self._is_backing_off()):
             confirmed_us = max(held.confirmed_us, self._confirmed_us or 0)
             self._start_training(held._replace(confirmed_us=confirmed_us))
             return
@@ -490,6 +532,7 @@ class Relay:
             self._training_base is None and self.upload is None,
             "a relay starts a round before its previous work has an outcome",
         )
+        base = base._replace(attempt=self._get_attempt(base.info.number))
         self._minimum_version = base.info.number + 1
         self._gateways, self._held, self._nonce_us = [], None, None
         self._context.cancel_timers(self._send_request)
@@ -520,7 +563,7 @@ class Relay:
     def _receive_outcome(self, upload: Upload, reply: m.OutcomeReply) -> None:
         context, header, outcome = self._context, upload.header, reply.outcome
         key = upload.get_row_key()
-        if (outcome.base_version, outcome.payload_digest) != key[2:]:
+        if outcome.get_key() != header.get_key():
             return
         if outcome.reason == PENDING:
             is_scheduled = context.environment.is_close_scheduled(reply.minimum_version)
@@ -549,5 +592,11 @@ class Relay:
         self._minimum_version = max(
             self._minimum_version, header.base_version + 1, reply.minimum_version
         )
-        self._report_activity()
+        has_defect = outcome.reason in events.DEFECTS
+        known_version = max(
+            reply.minimum_version, self._adoptable_version - 1, self._download.version
+        )
+        if has_defect and known_version <= header.base_version:
+            self._schedule_next_attempt(upload)
+        self._report_activity(header.base_version if has_defect else None)
         self._continue_work(next_request_us)

@@ -42,6 +42,7 @@ class ContributionSent(ContributionRow, tag=2):
     satellite: int
     checksums: tuple[int, ...]
     byte_count: int = 0  # of the payload; 0 before format 3
+    attempt: int = 0  # the relay's earlier results on this base that were refused for a defect
 
 
 class NormMeasured(ContributionRow, tag=73):

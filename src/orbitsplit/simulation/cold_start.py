@@ -10,7 +10,12 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from orbitsplit.errors import JobError
-from orbitsplit.protocol.aggregation.ledger import DUPLICATE, STALE, create_first_round
+from orbitsplit.protocol.aggregation.ledger import (
+    DUPLICATE,
+    STALE,
+    create_first_round,
+    get_closed_base,
+)
 from orbitsplit.protocol.consensus.record import (
     NO_ARCHIVE,
     NO_TERM,
@@ -26,6 +31,7 @@ from orbitsplit.protocol.consensus.succession import NO_REGION, rank_passes
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.stored import Reader, StoredVersion, read_blob, read_record
 from orbitsplit.records.events import (
+    DEFECTS,
     ContributionAcknowledged,
     ContributionRefused,
     ReaderAdopted,
@@ -123,7 +129,7 @@ def check_against_history(
 ) -> None:
     """Raise JobError if `record` lacks a version or an outcome that a client has seen.
 
-    With carriers, it implies the refusals beyond the staleness limit `carried_staleness`.
+    A header's defect needs no record. With carriers, one implies the refusals beyond the staleness limit `carried_staleness`.
     """
     latest = record.round.versions[-1]
     outcomes = {outcome.relay: outcome for outcome in decode_outcomes(record.round.outcomes)}
@@ -136,11 +142,11 @@ def check_against_history(
                 continue
             subject = f"version {row.version}"
         elif isinstance(row, ContributionAcknowledged) or (
-            isinstance(row, ContributionRefused) and row.reason != DUPLICATE
+            isinstance(row, ContributionRefused) and row.reason not in (DUPLICATE, *DEFECTS)
         ):
             outcome = outcomes.get(row.relay)
             is_stale = latest.number - row.base_version > carried_staleness
-            is_unrecorded = outcome is None or outcome.base_version < row.base_version
+            is_unrecorded = get_closed_base(outcome) < row.base_version
             if is_stale and is_unrecorded and isinstance(row, ContributionRefused):
                 continue
             seen = (row.base_version, row.payload_digest, getattr(row, "version", None))

@@ -78,12 +78,28 @@ class DepletionMonitor:
         elif row.end_us == NEVER_US and not (row.rate_factor or row.kind in TRAINING_FAULT_KINDS):
             self._lost_nodes.update(row.nodes)
 
-    def is_exhausted(self, now_us: int, faults: FaultSchedule) -> bool:
-        """Return whether a sensor is depleted, every other one with a clip is too or is lost, and none recharges."""
+    def is_exhausted(
+        self, now_us: int, faults: FaultSchedule, refused_relays: Iterable[int] = ()
+    ) -> bool:
+        """Return whether a sensor is depleted, every other one with a clip is too or is lost, and none recharges.
+
+        Training also awaits a recharge if only `refused_relays` have charged sensors.
+        """
         if now_us < self.recharge_us or not self._is_depleted.any():
             return False
         moving_nodes = faults.list_movable_nodes() if self._lost_nodes else ()
         has_clips = self._world.partition.clip_counts > 0
+        is_refused = np.zeros_like(has_clips)
+        for relay in refused_relays:
+            is_refused[self._world.mobility.list_attached(relay, now_us)] = True
+        if self._charges and is_refused.any():
+            self._is_exhausted(now_us, has_clips & ~is_refused, moving_nodes)
+        return now_us >= self.recharge_us and self._is_exhausted(now_us, has_clips, moving_nodes)
+
+    def _is_exhausted(
+        self, now_us: int, has_clips: NDArray[np.bool_], moving_nodes: Container[int]
+    ) -> bool:
+        """Judge the sensors in the mask `has_clips`. If only sunlight is lacking, set `recharge_us`."""
         others = map(int, np.flatnonzero(has_clips & ~self._is_depleted))
         if not all(self._is_lost(sensor, now_us, moving_nodes) for sensor in others):
             return False

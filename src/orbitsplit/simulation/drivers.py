@@ -7,7 +7,11 @@ from msgspec.structs import replace
 
 from orbitsplit.learning.learner import Update
 from orbitsplit.learning.training.plan import RoundPlan
-from orbitsplit.protocol.access.contribution import create_contribution, encode_contribution
+from orbitsplit.protocol.access.contribution import (
+    compute_attempt_digest,
+    create_contribution,
+    encode_contribution,
+)
 from orbitsplit.protocol.context import AdoptedVersion, Effects, NodeContext
 from orbitsplit.protocol.custody.buffer import BUNDLE_KEY_PREFIX, count_bundle_bytes
 from orbitsplit.protocol.custody.carrier import (
@@ -393,6 +397,7 @@ class RelayDriver(Driver):
         ):
             return  # An earlier incarnation asked for it.
         trainer.plan = None
+        digest = compute_attempt_digest(digest, update.defect, self._training_base.attempt)
         self._result = TrainingResult(
             update, trainer.clip_count, digest, not self._records_payloads
         )

@@ -2,9 +2,9 @@
 
 from orbitsplit.contacts.carrier_routes import MIN_HORIZON_US
 from orbitsplit.errors import JobError
-from orbitsplit.records.events import SensorAvailability
+from orbitsplit.records.events import FaultFired, SensorAvailability
 from orbitsplit.scenario.sections.control import Stop
-from orbitsplit.simulation.progress import Progress
+from orbitsplit.simulation.progress import DIVERGED_ATTEMPT_COUNT, Progress
 from orbitsplit.simulation.supervisor import Supervisor
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
@@ -39,15 +39,30 @@ class LivenessMonitor:
         # By the start of the current gap, the time in which no relay had a usable sensor: while a
         # first clip or sunlight was awaited, and otherwise.
         self._idle_us: dict[int, tuple[int, int]] = {}
+        self._corruption_ends_us: dict[int, int] = {}  # by relay, of the faults that end
+
+    def record_corruption(self, row: FaultFired) -> None:
+        """A refusal before the end of the `corrupt_update` in `row` shows no divergence."""
+        for relay in map(self._world.node_table.get_relay_index, row.nodes):
+            self._corruption_ends_us[relay] = max(
+                row.end_us, self._corruption_ends_us.get(relay, 0)
+            )
 
     def record_availability(self, row: SensorAvailability, since_us: int, recharge_us: int) -> None:
-        """Exclude from the commit gap the time in `row` in which no relay could start a training."""
+        """Exclude from the commit gap the time in `row` in which no relay could start a training.
+
+        The trainings of a relay that has been refused for a defect do not count.
+        """
         is_awaited = row.time_us < max(self._last_first_clip_us, recharge_us)
         if not (self._max_sleep_us or is_awaited):
             return
         gap_start_us = self._get_gap_start_us(since_us)
         time_us = max(row.time_us, gap_start_us)
-        periods = sorted((start_us, end_us) for _, start_us, end_us, _ in row.iterate_periods())
+        periods = sorted(
+            (start_us, end_us)
+            for relay, start_us, end_us, _ in row.iterate_periods()
+            if relay not in self._progress.refused_relays
+        )
         # A row's periods precede its range by the duration of a first step.
         usable_us, covered_us = 0, gap_start_us
         for start_us, end_us in periods:
@@ -62,8 +77,20 @@ class LivenessMonitor:
         self._idle_us = {gap_start_us: (awaited_us, sleep_us)}
 
     def _get_gap_start_us(self, since_us: int) -> int:
-        """Version 0 is not a commit."""
-        return max(self._progress.commit_us if self._progress.version > 0 else 0, since_us)
+        """Version 0 is not a commit. A corruption counts as a fault once it causes a refusal."""
+        progress = self._progress
+        if self._corruption_ends_us:
+            ends_us = (self._corruption_ends_us.get(item, 0) for item in progress.diverged_relays)
+            since_us = max(since_us, max(ends_us, default=0))
+        return max(progress.commit_us if progress.version > 0 else 0, since_us)
+
+    def _has_every_relay_diverged(self) -> bool:
+        refusals_us = self._progress.diverged_relays
+        return len(refusals_us) == self._world.node_table.relay_count and all(
+            len(times_us) == DIVERGED_ATTEMPT_COUNT
+            and times_us[0] >= self._corruption_ends_us.get(relay, 0)
+            for relay, times_us in refusals_us.items()
+        )
 
     def compute_timeout_us(self, since_us: int, is_stopped: bool) -> int:
         """Return the first slot at which the time without a commit exceeds its limit.
@@ -80,11 +107,10 @@ class LivenessMonitor:
         progress = self._progress
         limit_s = self._world.scenario.stop.max_commit_gap_s
         has_timed_out = now_us >= self.compute_timeout_us(since_us, is_stopped)
-        # A relay trains once per version, so nothing can commit once every relay has diverged.
         diverged_count = len(progress.diverged_relays)
         if (
             diverged_count
-            and (has_timed_out or diverged_count == self._world.node_table.relay_count)
+            and (has_timed_out or self._has_every_relay_diverged())
             and self._progress.is_round_empty()
             and not is_stopped
         ):

@@ -279,7 +279,11 @@ class Simulation:
                 )
 
     def _await_fault_end(self, row: FaultFired) -> None:
-        if row.end_us != NEVER_US and not isinstance(row, events.TrainingFaultFired):
+        if row.end_us == NEVER_US:
+            return
+        if row.kind == "corrupt_update":
+            self._liveness.record_corruption(row)
+        elif not isinstance(row, events.TrainingFaultFired):
             self._fault_end_us = max(self._fault_end_us, row.end_us)
 
     def _apply_fault(self, row: FaultFired) -> None:
@@ -350,7 +354,7 @@ class Simulation:
             self._stop_if_exhausted()
 
     def _stop_if_exhausted(self) -> None:
-        if self._depletion.is_exhausted(self.now_us, self.faults):
+        if self._depletion.is_exhausted(self.now_us, self.faults, self.progress.refused_relays):
             self.request_stop(events.BATTERIES_DEPLETED)
 
     def replace_dead_hosts(self) -> list[str]:

@@ -1,7 +1,17 @@
 """What the observer knows of a job from the nodes' observations."""
 
 from orbitsplit.protocol import observations as o
-from orbitsplit.protocol.consensus.record import NO_POSITION, Member, Position, Record
+from orbitsplit.protocol.consensus.record import (
+    NO_POSITION,
+    Member,
+    Position,
+    Record,
+    decode_manifest,
+)
+
+# Of one relay on one version. The first may have begun before the end of a fault, and near
+# `strategy.max_update_norm` another draw of sensors and clips can succeed.
+DIVERGED_ATTEMPT_COUNT = 3
 
 
 class Progress:
@@ -19,13 +29,20 @@ class Progress:
         self._successors: dict[int, int] = {}
         self.version = -1
         self.commit_us = 0
-        self.diverged_relays: set[int] = set()  # refused for a defect, with `version` as the base
+        # By relay, the times of its last refusals for a defect, with `version` as the base.
+        self.diverged_relays: dict[int, list[int]] = {}
+        self.refused_relays: set[int] = set()  # for a defect, since their last inclusion
 
     def handle_observation(self, observation: o.Observation) -> None:
         match observation:
             case o.RelayObserved():
                 self.relay_activities[observation.relay] = observation.activity
                 self.relay_progress_us[observation.relay] = observation.time_us
+                if observation.refused_base_version is not None:
+                    self.refused_relays.add(observation.relay)
+                if observation.refused_base_version == self.version:
+                    times_us = self.diverged_relays.setdefault(observation.relay, [])
+                    times_us[:] = [*times_us, observation.time_us][-DIVERGED_ATTEMPT_COUNT:]
             case o.UploadAdvanced():
                 size = (observation.base_version, observation.byte_count)
                 if size > self._upload_sizes.get(observation.relay, (-1, 0)):
@@ -54,13 +71,12 @@ class Progress:
                     self.witnessed_holders[observation.position] = observation.holders
             case o.SuccessorChosen():
                 self._successors[observation.satellite] = observation.successor
-            case o.OutcomesReleased():
-                self.diverged_relays.update(
-                    relay for relay, version in observation.defects if version == self.version
-                )
             case o.VersionPublished() if observation.version.info.number > self.version:
                 self.version, self.commit_us = observation.version.info.number, observation.time_us
                 self.diverged_relays.clear()
+                if self.refused_relays:
+                    entries = decode_manifest(observation.version.manifest)
+                    self.refused_relays.difference_update(entry.relay for entry in entries)
 
     def start_epoch(self, now_us: int, record: Record) -> None:
         """Replace the observed writes by `record`, which a start or a cold start installs."""

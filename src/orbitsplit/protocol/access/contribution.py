@@ -29,6 +29,16 @@ class Contribution(Value, frozen=True):
     base_closed_us: int
     relay_state: bytes = b""
     loss: float | None = None  # for the observer alone
+    attempt: int = 0
+
+
+def compute_attempt_digest(payload_digest: bytes, defect: str | None, attempt: int) -> bytes:
+    """Return the digest that identifies a result in its header and in the history.
+
+    A payload with a defect is never uploaded, and most hold only zeros. Its digest also covers the
+    defect and the attempt, so that no other result on that base has the same one.
+    """
+    return compute_digest(encode((payload_digest, defect, attempt))) if defect else payload_digest
 
 
 def create_contribution(relay: int, base: AdoptedVersion, result: TrainingResult) -> Contribution:
@@ -42,7 +52,7 @@ def create_contribution(relay: int, base: AdoptedVersion, result: TrainingResult
         update.defect,
     )
     return Contribution(
-        header, update.checksums, base.info.closed_us, update.relay_state, update.loss
+        header, update.checksums, base.info.closed_us, update.relay_state, update.loss, base.attempt
     )
 
 
@@ -63,7 +73,9 @@ def read_contribution(read: Reader) -> tuple[Contribution | None, bytes]:
         return None, b""
     contribution = msgspec.msgpack.decode(data, type=Contribution)
     payload = read(PAYLOAD_KEY) or b""
-    is_intact = compute_digest(payload) == contribution.header.payload_digest
+    header, digest = contribution.header, compute_digest(payload)
+    attempt_digest = compute_attempt_digest(digest, header.defect, contribution.attempt)
+    is_intact = header.payload_digest in (attempt_digest, digest)  # the latter before format 6
     return (contribution, payload) if is_intact else (None, b"")
 
 

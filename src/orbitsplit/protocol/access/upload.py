@@ -72,6 +72,7 @@ class Upload:
                     satellite,
                     self.contribution.checksums,
                     header.byte_count,
+                    self.contribution.attempt,
                 )
             )
             phase = context.environment.get_phase(header.base_version)

@@ -108,7 +108,7 @@ class Aggregator:
         if (was_empty and self.round.is_dirty) or self.round.commit_rule.get_close_us() < NEVER_US:
             self._advance_round()
         if not self.round.is_dirty and not self.leader.is_writing:
-            self.round.responder.reply_immediately()
+            self.round.reply_immediately()
 
     def handle_boot_query(self, gateway: int, query: BootQuery) -> None:
         self.round.add_boot_query(gateway, query)

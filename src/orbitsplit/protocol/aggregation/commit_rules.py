@@ -29,7 +29,7 @@ from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 
 
 def check_buffer_size(environment: Environment) -> None:
-    """A relay trains once on each version, so a larger buffer would never fill."""
+    """A relay contributes once from each version, so a larger buffer would never fill."""
     size, relay_count = environment.scenario.round.buffer_size, environment.relays.count
     if environment.scenario.round.commit_rule == "buffer" and size > relay_count:
         raise InfeasibleError(

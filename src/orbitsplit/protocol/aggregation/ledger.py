@@ -1,8 +1,12 @@
 """The aggregator's working copy of the round: exactly-once merging and the commit.
 
-A relay has one contribution outstanding, and its base versions only rise. So one outcome per
-relay decides every request: an equal base repeats it, and a lower base is never merged. The
-outcome of a lower base follows from the manifests (`archive/outcome_lookup.py`).
+A relay has one contribution outstanding, and its base versions never fall. So one outcome per
+relay decides every request: an equal base repeats it, and a lower base is never merged. Only a
+refusal for a defect leaves its base open for a further attempt, so at most one is merged.
+
+No payload gets two different outcomes. A header's defect is its reason in every state. Any other
+outcome of a lower base follows from the manifests (`archive/outcome_lookup.py`), and stays true,
+except that superseded work becomes stale later. So the record also keeps each such outcome.
 """
 
 import numpy as np
@@ -25,6 +29,7 @@ from orbitsplit.protocol.consensus.record import (
 )
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import BootQuery, BootReply, ContributionHeader, Submission
+from orbitsplit.records.events import DEFECTS
 from orbitsplit.records.shared_blobs import create_blob
 
 SUPERSEDED = "superseded"
@@ -42,18 +47,26 @@ def create_first_round(version_file: bytes, state: bytes) -> tuple[RoundState, d
     return RoundState((info,), compute_digest(state), b"", b"", empty, empty), blobs
 
 
+def get_closed_base(recorded: Outcome | None) -> int:
+    """Return the highest base from which no further payload is merged, given a relay's last outcome."""
+    return recorded.base_version - (recorded.reason in DEFECTS) if recorded else -1
+
+
 def find_outcome(recorded: Outcome | None, header: ContributionHeader) -> Outcome | None:
     """Return what its relay's last outcome implies for `header`, or None if that has a later base."""
     if recorded is None or header.base_version > recorded.base_version:
         reason = UNKNOWN
+    elif recorded.get_key() == header.get_key():
+        return recorded
+    elif header.defect:
+        reason = header.defect
     elif header.base_version < recorded.base_version:
         return None
-    elif header.payload_digest != recorded.payload_digest:
-        # Staleness is the reason that is found again once a later base has replaced this one.
+    elif header.base_version > get_closed_base(recorded):
+        reason = UNKNOWN
+    else:  # Staleness is the reason that is found again once a later base has replaced this one.
         reason = STALE if recorded.reason == STALE else DUPLICATE
-    else:
-        return recorded
-    return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
+    return Outcome(*header.get_key(), None, reason)
 
 
 class Ledger:
@@ -84,7 +97,9 @@ class Ledger:
         self._open_payload_blobs = state.open_payload_blobs
         self._merged_payload_blobs = state.merged_payload_blobs
         self._new_payloads: dict[bytes, bytes] = {}  # by digest; in no blob yet
-        self._outcomes = {outcome.relay: outcome for outcome in decode_outcomes(state.outcomes)}
+        outcomes = decode_outcomes(state.outcomes)
+        self._outcomes = {item.relay: item for item in outcomes if item.reason != SUPERSEDED}
+        self.superseded = {item.get_key(): item for item in outcomes if item.reason == SUPERSEDED}
         self.reservations = Reservations(state.reservations)
 
     def get_latest(self) -> VersionInfo:
@@ -109,12 +124,17 @@ class Ledger:
 
     def needs_payload(self, header: ContributionHeader) -> bool:
         """Return whether only its payload can decide the contribution or the sum of `header`."""
-        relays = [entry.relay for entry in header.list_entries()]
-        if len(set(relays)) < len(relays):
-            return False
-        recorded_base = max(map(self.get_recorded_base, relays))
-        is_new = recorded_base < header.base_version <= self.get_latest().number
-        return is_new and self._find_header_refusal(header) is None
+        entries = header.list_entries()
+        return (
+            len({entry.relay for entry in entries}) == len(entries)
+            and header.base_version <= self.get_latest().number
+            and all(map(self._is_undecided, entries))
+            and self._find_header_refusal(header) is None
+        )
+
+    def _is_undecided(self, header: ContributionHeader) -> bool:
+        outcome = self.get_outcome(header)
+        return outcome is not None and outcome.reason == UNKNOWN
 
     def apply_submission(self, submission: Submission) -> bool:
         """Merge or refuse a new contribution. Return whether the round's state changed.
@@ -124,8 +144,7 @@ class Ledger:
         header, payload = submission.header, submission.payload
         if header.entries:
             return payload is not None and self._apply_partial_sum(header, payload)
-        recorded = self._outcomes.get(header.relay)
-        if recorded and header.base_version <= recorded.base_version:
+        if not self._is_undecided(header):
             return False
         check_invariant(
             header.base_version <= self.get_latest().number,
@@ -177,7 +196,8 @@ class Ledger:
 
     def get_outcome(self, header: ContributionHeader) -> Outcome | None:
         """Return None if the outcome of a later base has replaced that of `header`."""
-        return find_outcome(self._outcomes.get(header.relay), header)
+        recorded = self._outcomes.get(header.relay)
+        return find_outcome(recorded, header) or self.superseded.get(header.get_key())
 
     def find_recorded_merge(self, header: ContributionHeader) -> Outcome | None:
         """Search the open round and the record's versions for the id of `header`."""
@@ -199,7 +219,8 @@ class Ledger:
         """Return the outcome of a replaced base, given what the manifests hold under its id.
 
         The reason for a refusal stays true, so it is found again. What remains is superseded:
-        work that no aggregator decided, or that a version without any copy may have merged.
+        work that no aggregator decided, or that a version without any copy may have merged. That
+        outcome is added to `superseded`, and must be written before a relay learns it.
         """
         if merged and merged.payload_digest == header.payload_digest:
             return merged
@@ -208,12 +229,15 @@ class Ledger:
         else:
             refusal = header.defect if has_lost_version else self._find_header_refusal(header)
             reason = refusal or SUPERSEDED
-        return Outcome(header.relay, header.base_version, header.payload_digest, None, reason)
+        outcome = Outcome(*header.get_key(), None, reason)
+        if reason == SUPERSEDED:
+            self.superseded[header.get_key()] = outcome
+        return outcome
 
     def answer_boot_query(self, query: BootQuery) -> BootReply:
         """Also record the query's reservation, which counts from the version in the reply."""
         self.reservations.apply_query(query, self.get_latest().number + self._max_staleness)
-        base_version = self.get_recorded_base(query.relay)
+        base_version = get_closed_base(self._outcomes.get(query.relay))
         return BootReply(query.relay, query.nonce, self.get_latest().number, base_version)
 
     def close_round(self, now_us: int) -> None:
@@ -273,7 +297,7 @@ class Ledger:
             self._merged_sum_digest,
             self._save_sum(),
             encode(self.manifest),
-            encode(list(self._outcomes.values())),
+            encode([*self.superseded.values(), *self._outcomes.values()]),
             self.reservations.export_state(),
             self._save_payloads(),
             self._merged_payload_blobs,

@@ -30,7 +30,6 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.observations import OutcomesReleased, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
-from orbitsplit.records.events import DEFECTS
 from orbitsplit.units import NEVER_US
 
 RepliesByGateway = dict[int, list[OutcomeReply | BootReply]]
@@ -67,16 +66,26 @@ class Responder:
 
     def prepare_replies(self) -> None:
         """Answer the queued requests from the ledger state that the next write will hold."""
-        for gateway, batch in self._answer_requests().items():  # It may supersede another write.
+        self._hold_replies(self._answer_requests())
+
+    def _hold_replies(self, replies: RepliesByGateway) -> None:
+        for gateway, batch in replies.items():  # The next write may supersede another.
             self._unconfirmed_replies.setdefault(gateway, []).extend(batch)
 
     def release_prepared_replies(self) -> None:
         replies, self._unconfirmed_replies = self._unconfirmed_replies, {}
         self._release_replies(replies)
 
-    def reply_immediately(self) -> None:
-        """Answer the queued requests. The ledger must equal the confirmed record."""
-        self._release_replies(self._answer_requests())
+    def reply_immediately(self) -> bool:
+        """Answer the queued requests. The ledger must equal the confirmed record.
+
+        Return False if an answer has changed the ledger, so that the replies await the next write.
+        """
+        superseded_count = len(self._ledger.superseded)
+        replies = self._answer_requests()
+        is_confirmed = len(self._ledger.superseded) == superseded_count
+        (self._release_replies if is_confirmed else self._hold_replies)(replies)
+        return is_confirmed
 
     def handle_version_query(self, gateway: int, query: VersionQuery) -> None:
         if self.confirmed is None:
@@ -178,8 +187,7 @@ class Responder:
     ) -> OutcomeReply | None:
         """Return None without an outcome, as while the archive is searched for it."""
         if header.entries:  # Its carrier can delete the sum.
-            key = (header.relay, header.base_version, header.payload_digest)
-            return OutcomeReply(Outcome(*key, None, SUMMED), 0, 0)
+            return OutcomeReply(Outcome(*header.get_key(), None, SUMMED), 0, 0)
         outcome = self._ledger.get_outcome(header) or self.lookup.find_outcome(gateway, header)
         if outcome is None or outcome.reason == UNKNOWN:
             return None
@@ -208,13 +216,6 @@ class Responder:
                 self._status.add_earlier_outcome(outcome)
         if outcomes:
             acknowledged_count = sum(outcome.version is not None for outcome in outcomes)
-            defects = tuple(
-                (outcome.relay, outcome.base_version)
-                for outcome in outcomes
-                if outcome.reason in DEFECTS
-            )
             self._context.emit_observation(
-                OutcomesReleased(
-                    self._context.now_us, self._context.node, acknowledged_count, defects
-                )
+                OutcomesReleased(self._context.now_us, self._context.node, acknowledged_count)
             )

@@ -132,6 +132,12 @@ class RoundCoordinator:
             self.schedule.record_first_merge(self.ledger.get_latest(), self._context.now_us)
             self.activity.clear_expiries()
 
+    def reply_immediately(self) -> None:
+        """Answer the queued requests. No change may await a write or its quorum."""
+        self.is_dirty = not self.responder.reply_immediately()
+        if self.is_dirty and self.status:
+            self.status.has_news = True
+
     def add_boot_query(self, gateway: int, query: BootQuery) -> None:
         # Only a write that begins now proves that this aggregator's latest version is the latest.
         self.is_dirty = True
@@ -205,7 +211,7 @@ class RoundCoordinator:
             self.archive.poll_holders(record, version if previous else None)
         responder.release_prepared_replies()
         if not self.is_dirty:
-            responder.reply_immediately()
+            self.reply_immediately()
         if self.status:
             latest = record.round.versions[-1]
             is_scheduled = self._context.environment.is_close_scheduled(latest.number)

@@ -34,6 +34,7 @@ class Member(NamedTuple):
     incarnation: int
 
 
+PayloadKey = tuple[int, int, bytes]  # relay, base version and digest
 Position = tuple[Term, int]
 NO_TERM = Term(-1, 0, -1, 0)
 NO_POSITION: Position = (NO_TERM, 0)
@@ -67,6 +68,9 @@ class Outcome(Value, frozen=True):
     payload_digest: bytes
     version: int | None
     reason: str | None
+
+    def get_key(self) -> PayloadKey:
+        return self.relay, self.base_version, self.payload_digest
 
 
 class Reservation(Value, frozen=True):
@@ -110,7 +114,7 @@ class RoundState(Value, frozen=True, omit_defaults=True):
     open_sum_digest: bytes  # empty while the open round holds nothing
     # Encoded lists of ManifestEntry and Outcome, which only an aggregator needs to decode.
     open_manifest: bytes
-    outcomes: bytes
+    outcomes: bytes  # Each relay's last one follows its superseded ones.
     reservations: tuple[Reservation, ...] = ()  # none before format 4
     # With a robust aggregation, each write adds a blob with its new payloads, by their digests.
     open_payload_blobs: tuple[bytes, ...] = ()

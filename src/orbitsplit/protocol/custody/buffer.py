@@ -127,7 +127,7 @@ class Buffer:
     def apply_status(self, reader: StatusReader) -> None:
         self._reader = reader
         self._summable_keys = {
-            key for key in self._summable_keys if reader.get_recorded_base(key[0]) < key[1]
+            key for key in self._summable_keys if reader.get_closed_base(key[0]) < key[1]
         }
         for key, bundle in list(self.bundles.items()):
             if not self._is_needed(bundle):

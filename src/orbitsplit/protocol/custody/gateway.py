@@ -120,9 +120,11 @@ class CarrierGateway:
         outcome = reader.find_outcome(query.header) if query.header else None
         if outcome or status.confirmed_us >= query.confirmed_us or version >= query.minimum_version:
             del self._queries[node]
-            base = reader.get_recorded_base(context.environment.node_table.get_relay_index(node))
+            relay = context.environment.node_table.get_relay_index(node)
+            base = reader.get_recorded_base(relay)
+            reply_type = m.OpenBaseReply if reader.get_closed_base(relay) < base else m.StatusReply
             answer = (status.confirmed_us, status.latest.number, base, outcome, version)
-            context.send(node, m.StatusReply(*answer, status.silent_stations))
+            context.send(node, reply_type(*answer, status.silent_stations))
 
     def _store_bundles(self, node: int, bundles: list[m.Bundle], start: int, end: int) -> None:
         """The receipt is sent after the sync. Without space, there is none."""

@@ -141,7 +141,7 @@ class CarriedRelay(Relay):
                 self._download_timeout_us = min(self._download_timeout_us, context.now_us)
         if reply.confirmed_us >= self._oldest_nonce_us:
             self._oldest_nonce_us, self._nonce_us = NEVER_US, reply.confirmed_us
-            answer = (reply.confirmed_us, reply.latest_version, reply.recorded_base_version)
+            answer = (reply.confirmed_us, reply.latest_version, reply.closed_base_version)
             held = None if self._is_busy() else self._held
             super().handle_message(satellite, m.BootReply(self._relay, *answer))
             if held and not (self._held or self._is_busy()):
@@ -152,11 +152,11 @@ class CarriedRelay(Relay):
             return
         upload = handover.upload
         oldest_base = reply.latest_version - environment.scenario.round.get_max_staleness()
-        outcome = derive_refusal(upload.header, reply.recorded_base_version, oldest_base)
+        outcome = derive_refusal(upload.header, reply.closed_base_version, oldest_base)
         if outcome:
             context.count_branch("refusal_derived")
         outcome = outcome or reply.outcome
-        if outcome and (outcome.base_version, outcome.payload_digest) == upload.get_row_key()[2:]:
+        if outcome and outcome.get_key() == upload.header.get_key():
             upload.announce_contribution(satellite)
             # A prefetched version serves, unless a later one arrives within W/2.
             # On board, the status has come over the link that is now carrying its version.
@@ -165,10 +165,11 @@ class CarriedRelay(Relay):
             self._offered_version = reply.latest_version if is_awaited else reply.version
             self._retraining_us = context.now_us + self._plan.pass_window_us // 2
             self._is_work_new = True
-            self._receive_outcome(upload, m.OutcomeReply(outcome, 0, 0))
+            minimum_version = min(reply.latest_version, outcome.base_version + 1)
+            self._receive_outcome(upload, m.OutcomeReply(outcome, minimum_version, 0))
             return
         handover.is_query |= reply.recorded_base_version > upload.header.base_version
-        if reply.recorded_base_version == upload.header.base_version:
+        if reply.closed_base_version == reply.recorded_base_version == upload.header.base_version:
             # The query lacked the header, so the next one is answered.
             handover.first_arrival_us = 0
         else:
@@ -186,7 +187,9 @@ class CarriedRelay(Relay):
         if (handover := self._get_handover()) and self._confirmed_us is not None:
             wake_us = min(wake_us, handover.advance_upload(self._turns.last_served_us))
         minimum_version = NEVER_US
-        if self._confirmed_us is not None and (self._prefetches or not self._is_busy()):
+        # Rule 5 bounds the wait for the version after a refusal, whatever attempt follows it.
+        prefetches = self._prefetches or self._get_attempt(self._adoptable_version - 1)
+        if self._confirmed_us is not None and (prefetches or not self._is_busy()):
             request = self._create_download_request()
             download_us = self._request_download(request)
             wake_us = min(wake_us, download_us)
@@ -261,7 +264,9 @@ class CarriedRelay(Relay):
         )
         # No earlier status is of use. The plan's hops are slower than the real ones.
         news_us = self._oldest_nonce_us
-        if handover:  # With an earlier outcome, the relay would still wait for a version.
+        if handover and handover.upload.header.defect:  # The next attempt needs only the refusal.
+            news_us = 0
+        elif handover:  # With an earlier outcome, the relay would still wait for a version.
             outcome_us = min(
                 handover.first_arrival_us - window_us // 4, self._find_stale_us(handover)
             )

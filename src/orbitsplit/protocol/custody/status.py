@@ -4,7 +4,7 @@ A status is a confirmed record's latest version and outcomes, so whoever holds o
 relay as the aggregator would have. Statuses are ordered by the start of their quorum writes.
 """
 
-from orbitsplit.protocol.aggregation.ledger import STALE, find_outcome
+from orbitsplit.protocol.aggregation.ledger import STALE, UNKNOWN, find_outcome, get_closed_base
 from orbitsplit.protocol.consensus.record import Outcome, Record, decode_outcomes
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import ContributionHeader, RoundStatus
@@ -73,15 +73,14 @@ class StatusPublisher:
 
 
 def derive_refusal(
-    header: ContributionHeader, recorded_base: int, oldest_base: int
+    header: ContributionHeader, closed_base: int, oldest_base: int
 ) -> Outcome | None:
     """Return the refusal that a confirmed record implies, whose rounds take no base below `oldest_base`.
 
-    No copy has been merged if the relay's `recorded_base` is lower, and no later term can merge one.
+    No copy has been merged if the relay's `closed_base` is lower, and no later term can merge one.
     """
-    if recorded_base < header.base_version < oldest_base:
-        key = (header.relay, header.base_version, header.payload_digest)
-        return Outcome(*key, None, header.defect or STALE)
+    if closed_base < header.base_version < oldest_base:
+        return Outcome(*header.get_key(), None, header.defect or STALE)
     return None
 
 
@@ -96,16 +95,18 @@ class StatusReader:
         recorded = self._get_recorded(relay)
         return recorded.base_version if recorded else -1
 
+    def get_closed_base(self, relay: int) -> int:
+        return get_closed_base(self._get_recorded(relay))
+
     def find_outcome(self, header: ContributionHeader) -> Outcome | None:
-        recorded = self._get_recorded(header.relay)
-        if recorded and recorded.base_version == header.base_version:
-            return find_outcome(recorded, header)
-        key = (header.relay, header.base_version, header.payload_digest)
-        for outcome in self.status.earlier_outcomes:
-            if (outcome.relay, outcome.base_version, outcome.payload_digest) == key:
-                return outcome
+        outcome = find_outcome(self._get_recorded(header.relay), header)
+        if outcome is None:
+            earlier = self.status.earlier_outcomes
+            return next((item for item in earlier if item.get_key() == header.get_key()), None)
+        if outcome.reason != UNKNOWN:
+            return outcome
         oldest_base = self.status.latest.number - self._max_staleness
-        return derive_refusal(header, self.get_recorded_base(header.relay), oldest_base)
+        return derive_refusal(header, self.get_closed_base(header.relay), oldest_base)
 
     def _get_recorded(self, relay: int) -> Outcome | None:
         if self._outcomes is None:

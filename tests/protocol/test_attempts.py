@@ -1,0 +1,177 @@
+"""A relay trains again after a refusal for a defect, and no payload gets two different outcomes."""
+
+import itertools
+from datetime import UTC, datetime
+
+import pytest
+from msgspec.structs import replace
+from tests.protocol.harness import (
+    WINDOW_S,
+    create_ground_scenario,
+    create_header,
+    create_ring_scenario,
+    create_trial,
+)
+from tests.seeded.promises import select_rows
+from tests.seeded.scenarios import COMMON_SETTINGS
+
+from orbitsplit.errors import JobError
+from orbitsplit.experiment.privacy_budget import count_releases
+from orbitsplit.protocol.aggregation.ledger import Ledger
+from orbitsplit.protocol.consensus.record import Outcome
+from orbitsplit.protocol.messages import Submission
+from orbitsplit.protocol.training.trainer import Trainer
+from orbitsplit.records import events
+from orbitsplit.records.run import load_run
+from orbitsplit.scenario import load_scenario
+from orbitsplit.simulation.cold_start import create_first_write
+from orbitsplit.simulation.world import build_world
+from orbitsplit.units import SECOND_US
+
+RELAYS = ["relay-0", "relay-1", "relay-2"]
+FAULT_START_S, FAULT_END_S = 500, 1500
+SCENARIO_FACTORIES = {"connected": create_ring_scenario, "carriers": create_ground_scenario}
+
+
+def create_corruption(scale, **fields):
+    times = {"at_s": FAULT_START_S, "duration_s": FAULT_END_S - FAULT_START_S}
+    return {"kind": "corrupt_update", "targets": RELAYS, "scale": scale} | times | fields
+
+
+def run_corrupt_job(directory, topology, faults, overrides=()):
+    """Both checkers judge it."""
+    settings = {"faults": faults, "strategy.max_update_norm": 20} | dict(overrides)
+    trial = create_trial(SCENARIO_FACTORIES[topology](directory, overrides=settings), 2500)
+    trial.run(directory / "run", compares_checkers=True)
+    return trial
+
+
+@pytest.mark.parametrize("topology", SCENARIO_FACTORIES)
+@pytest.mark.parametrize(("scale", "reason"), [(1e4, "norm_limit"), (1e12, "out_of_range")])
+def test_commits_resume_after_every_relay_was_corrupt(tmp_path, topology, scale, reason):
+    trial = run_corrupt_job(tmp_path, topology, [create_corruption(scale)])
+    history = trial.read_history()
+    assert reason in {row.reason for row in select_rows(history, events.ContributionRefused)}
+    times_s = [item.time_us / SECOND_US for item in trial.versions]
+    previous_s, resumed_s = max(itertools.pairwise(times_s), key=lambda pair: pair[1] - pair[0])
+    assert previous_s < FAULT_END_S - 3 * WINDOW_S and resumed_s > FAULT_END_S
+    assert resumed_s < FAULT_END_S + (3 if topology == "connected" else 6) * WINDOW_S
+    sent = [row for row in select_rows(history, events.ContributionSent) if row.relay == 0]
+    base_version = max(sent, key=lambda row: row.attempt).base_version
+    attempts = [row for row in sent if row.base_version == base_version]
+    assert [row.attempt for row in attempts] == list(range(len(attempts)))
+    assert len({row.payload_digest for row in attempts}) == len(attempts) > 2
+    assert count_releases(load_run(tmp_path / "run")) >= len(sent)
+
+
+def test_attempts_back_off(tmp_path):
+    trial = run_corrupt_job(tmp_path, "connected", [create_corruption(1e4)])
+    rows = select_rows(trial.read_history(), events.TrainingStarted | events.TrainingFinished)
+    delays_us = [
+        second.time_us - first.time_us
+        for first, second in itertools.pairwise(row for row in rows if row.relay == 0)
+        if isinstance(first, events.TrainingFinished) and first.base_version == second.base_version
+    ]
+    tick_us = trial.world.timing.tick_us
+    assert delays_us[0] < 4 * tick_us and min(delays_us[2:]) == 4 * tick_us
+
+
+@pytest.mark.parametrize("topology", SCENARIO_FACTORIES)
+@pytest.mark.parametrize("disk", ["intact", "empty", "old"])
+def test_restarted_relays_train_again_on_their_refused_base(tmp_path, topology, disk):
+    crashes = [
+        {"targets": RELAYS, "at_s": at_s, "duration_s": 5, "disk": disk} for at_s in (1100, 1400)
+    ]
+    trial = run_corrupt_job(tmp_path, topology, [create_corruption(1e12), *crashes])
+    assert any(FAULT_END_S < item.time_us / SECOND_US < 2500 for item in trial.versions)
+
+
+def test_attempt_starts_from_the_local_tensors_of_the_last_acknowledged_one(tmp_path, monkeypatch):
+    states, start_round = {}, Trainer.start_round
+
+    def record_state(trainer, now_us, base):
+        states.setdefault((trainer._relay, base.info.number), []).append(base.relay_state)
+        return start_round(trainer, now_us, base)
+
+    monkeypatch.setattr(Trainer, "start_round", record_state)
+    run_corrupt_job(tmp_path, "connected", [create_corruption(1e4)], {"model.local": ["0"]})
+    (relay, version), repeated = max(states.items(), key=lambda item: len(item[1]))
+    assert len(repeated) > 2 and len(set(repeated)) == 1
+    assert states[relay, version - 1][0] != repeated[0] != states[relay, version + 1][0]
+
+
+def test_corruption_that_outlasts_the_commit_timeout_does_not_fail_the_job(tmp_path):
+    overrides = {"stop.max_commit_gap_s": 5 * WINDOW_S}
+    run_corrupt_job(tmp_path, "connected", [create_corruption(1e4)], overrides)
+
+
+@pytest.mark.parametrize("topology", SCENARIO_FACTORIES)
+def test_refusals_without_a_fault_fail_the_job_after_three_attempts(tmp_path, topology):
+    scenario = SCENARIO_FACTORIES[topology](tmp_path, overrides={"strategy.max_update_norm": 1e-6})
+    trial = create_trial(scenario, 8000)
+    with pytest.raises(JobError, match="training diverged: all 3 "):
+        trial.simulate()
+    assert trial._simulation.now_us < 15 * WINDOW_S * SECOND_US
+
+
+def test_job_awaits_sunrise_while_only_a_refused_relay_has_daylight():
+    regions = [
+        {"name": "corrupt", "relay_count": 1, "latitude_deg": 0, "longitude_deg": 120},
+        {"name": "honest", "relay_count": 2, "latitude_deg": 0, "longitude_deg": -60},
+    ]
+    settings = COMMON_SETTINGS | {
+        "fleet.regions": regions,
+        "constellation": {"satellite_count": 24, "plane_count": 4, "altitude_km": 1500},
+        "constellation.start_utc": datetime(2027, 3, 20, 22, tzinfo=UTC),  # sunset at 60 W
+        "links.crosslink_range_km": 9000,
+        "mobility.mobile_fraction": 0,
+        "model.conv_channels": [4, 6],
+        "faults": [{"kind": "corrupt_update", "scale": 1e4, "targets": ["relay-0"]}],
+        "strategy.max_update_norm": 20,
+        "energy": {"deplete_batteries": True, "battery_wh": 0.0005, "idle_mw": 1, "solar_mw": 20},
+        "stop.max_commit_gap_s": 7200,
+    }
+    trial = create_trial(load_scenario(None, settings), 7200)
+    trial.simulate()
+    times_s = [item.time_us / SECOND_US for item in trial.versions]
+    assert times_s[1] < 7200 and max(b - a for a, b in itertools.pairwise(times_s)) > 5 * 7200
+
+
+@pytest.fixture
+def create_ledger(tmp_path):
+    world = build_world(create_ring_scenario(tmp_path))
+    first = create_first_write(world)
+
+    def create(latest_version, outcomes=first.record.round.outcomes):
+        versions = (replace(first.record.round.versions[0], number=latest_version),)
+        state = replace(first.record.round, versions=versions, outcomes=outcomes)
+        return Ledger(state, first.blobs, world.learner.merger, 2, world.relays)
+
+    create.payload_byte_count = world.learner.merger.payload_byte_count
+    return create
+
+
+def test_one_attempt_is_merged_and_every_refusal_stays(create_ledger):
+    ledger, payload = create_ledger(0), bytes(create_ledger.payload_byte_count)
+    other = b"\1" + payload[1:]
+    refused = replace(create_header(0, b"refused"), defect="non_finite")
+    merged, duplicate = create_header(0, payload), create_header(0, other)
+    submissions = [(refused, None), (merged, payload), (duplicate, other), (refused, None)]
+    assert [ledger.apply_submission(Submission(*item)) for item in submissions] == [
+        True, True, False, False
+    ]  # fmt: skip
+    outcomes = map(ledger.get_outcome, (refused, merged, duplicate))
+    assert [(item.version, item.reason) for item in outcomes] == [
+        (None, "non_finite"), (1, None), (None, "duplicate")
+    ]  # fmt: skip
+    assert len(ledger.manifest) == 1
+
+
+def test_superseded_work_stays_so_for_a_later_aggregator(create_ledger):
+    ledger, header = create_ledger(1), create_header(0, b"undecided")
+    ledger.apply_submission(Submission(replace(create_header(0, b"", 1), defect="non_finite")))
+    superseded = Outcome(*header.get_key(), None, "superseded")
+    assert ledger.derive_outcome(header, None, False) == superseded
+    later = create_ledger(9, ledger.export_state().outcomes)
+    assert later.get_outcome(header) == superseded
+    assert later.get_recorded_base(0) == 1

@@ -1,0 +1,67 @@
+"""An old disk twice returns the same undecided contribution, which must get the same outcome."""
+
+from collections import defaultdict
+
+import pytest
+from tests.protocol.harness import create_trial
+from tests.seeded.promises import select_rows
+
+from orbitsplit.records import events
+from orbitsplit.scenario import load_scenario
+
+SETTINGS = {
+    "strategy.optimizer": "fedavg",
+    "stop.target_macro_recall": 0,
+    "fleet.sensors_per_relay": 1,
+    "fleet.regions": [
+        {"name": "valley", "latitude_deg": 10, "longitude_deg": 10, "relay_count": 3}
+    ],
+    "constellation": {"satellite_count": 12, "plane_count": 1, "phasing": 0, "altitude_km": 1500},
+    "links": {"always_connected": True, "crosslink_range_km": 9000},
+    "mobility.mobile_fraction": 0,
+    "training": {
+        "sensors_per_round": 1,
+        "steps_per_round": 1,
+        "batch_size": 1,
+        "sensor_step_s": 60,
+    },
+    "training.learning_rate": 0.005,
+    "data.clips_per_sensor": 4,
+    "data.synthetic": {
+        "train_clips_per_class": 4,
+        "test_clips_per_class": 1,
+        "image_shape": [16, 16],
+    },
+    "model.conv_channels": [4, 4],
+}
+ROLLBACKS = [
+    {"kind": "link_outage", "targets": ["relay-0"], "at_s": 510, "duration_s": 600},
+    *(
+        {"targets": ["relay-0"], "at_s": at_s, "duration_s": 5, "disk": disk}
+        for at_s, disk in ((1000, "intact"), (1100, "empty"), (1440, "old"), (2000, "old"))
+    ),
+]
+REFUSAL_OF_OTHER_PAYLOAD = [
+    {"kind": "link_outage", "targets": ["relay-1", "relay-2"], "at_s": 510, "duration_s": 990},
+    {
+        "kind": "corrupt_update",
+        "targets": ["relay-0"],
+        "at_s": 1090,
+        "duration_s": 200,
+        "scale": 1e20,
+    },
+]
+
+
+@pytest.mark.parametrize(("max_staleness", "faults"), [(2, []), (8, REFUSAL_OF_OTHER_PAYLOAD)])
+def test_payload_that_two_rollbacks_return_has_one_outcome(max_staleness, faults):
+    settings = {"round.max_staleness_versions": max_staleness, "faults": ROLLBACKS + faults}
+    trial = create_trial(load_scenario(None, SETTINGS | settings), 2500)
+    trial.simulate()
+    outcomes = defaultdict(list)
+    row_types = events.ContributionAcknowledged | events.ContributionRefused
+    for row in select_rows(trial.read_history(), row_types | events.ContributionSuperseded):
+        outcome = getattr(row, "reason", None) or row.version
+        outcomes[row.relay, row.base_version, row.payload_digest].append(outcome)
+    assert max(map(len, outcomes.values())) > 1
+    assert all(len(set(items)) == 1 for items in outcomes.values())
