@@ -18,6 +18,7 @@ ROUND_TRIP_BYTE_COUNT = 256
 SAMPLES_PER_WINDOW = 40
 RESOLUTION_S = 0.001
 MAX_LOSS_IN_WINDOWS = 1 / 64
+DEFECTS = ("non_finite", "out_of_range", "norm_limit")
 RECORD_SIZE_IN_VERSIONS = 4  # the version, the strategy's state and a 64-bit sum
 
 
@@ -85,21 +86,41 @@ def compute_round_trip_s(run, tier):
 
 
 def list_refused_spans(run):
-    """Return by relay when its one result on the latest version was not valid, for a known cause."""
+    """Return by relay when a refused result shows that it had no cycle, until the cause's end."""
     spans, commit_times_s = defaultdict(list), run.get_commit_times() | {0: 0}
-    for row in run.events["contribution_refused"]:
+    refusals = [row for row in run.events["contribution_refused"] if row["reason"] in DEFECTS]
+    trainings = defaultdict(list)  # by relay and base version
+    for event in ("training_started", "training_finished") if refusals else ():
+        for row in run.events[event]:
+            trainings[row["client"], row["base_version"]].append(row)
+    for row in refusals:
         start_s, end_s = (commit_times_s.get(row["base_version"] + n, math.inf) for n in (0, 1))
-        has_diverged = (run.summary.get("status"), end_s) == ("failed", math.inf) or any(
-            fault["kind"] == "corrupt_update"
-            and row["client"] in fault["nodes"]
-            and fault["time_s"] <= row["time_s"]
-            and start_s < (fault["end_s"] or math.inf)
-            for fault in run.fleet_events["training_fault_fired"]
+        trained_s = find_result_start_s(
+            trainings[row["client"], row["base_version"]], row["time_s"]
         )
-        is_defect = row["reason"] in ("non_finite", "out_of_range")
-        if row["reason"] == "norm_limit" or (is_defect and has_diverged):
-            spans[row["client"]].append((start_s, end_s))
+        causes = [
+            (fault["time_s"], fault["end_s"] or math.inf)
+            for fault in run.fleet_events["training_fault_fired"]
+            if fault["kind"] == "corrupt_update"
+            and row["client"] in fault["nodes"]
+            and fault["time_s"] <= trained_s <= (fault["end_s"] or math.inf)
+        ]
+        if not causes and (run.summary.get("status"), end_s) == ("failed", math.inf):
+            causes = [(trained_s, math.inf)]
+        elif not causes and row["reason"] == "norm_limit":
+            causes = [(trained_s, row["time_s"])]
+        for first_s, last_s in causes:
+            span = max(start_s, first_s - 3 * run.window_s), min(end_s, last_s)
+            spans[row["client"]] += [span] if span[0] < span[1] else []
     return spans
+
+
+def find_result_start_s(rows, time_s):
+    """Return when the last training in `rows` began that had a result by `time_s`."""
+    ends_s = (row["time_s"] for row in rows if row.get("clip_count") and row["time_s"] <= time_s)
+    end_s = max(ends_s, default=time_s)
+    starts_s = (row["time_s"] for row in rows if "sensor_count" in row and row["time_s"] < end_s)
+    return max(starts_s, default=end_s)
 
 
 class Coverage:

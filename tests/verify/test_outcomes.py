@@ -220,7 +220,7 @@ def test_step_keys_do_not_overflow():
 
 
 @pytest.mark.parametrize("was_lost", [False, True])
-def test_superseded_work_may_be_refused_later_only_if_it_was_lost_undecided(builder, was_lost):
+def test_superseded_work_may_not_be_refused_later(builder, was_lost):
     key = (0, 0, OTHER_DIGEST)
     add_refusal(builder, 0, "duplicate")
     builder.history.append(events.ContributionSuperseded(612 * SECOND_US, *key, "superseded"))
@@ -229,7 +229,7 @@ def test_superseded_work_may_be_refused_later_only_if_it_was_lost_undecided(buil
     builder.add_fault("crash", [6], 600, 601)
     builder.add_fault("crash", [6], 614, 615)
     violations = builder.verify_files().get_check("P5").violations
-    assert any("two different outcomes" in text for text in violations) != was_lost
+    assert any("two different outcomes" in text for text in violations)
 
 
 @pytest.mark.parametrize("is_sent_again", [False, True])

@@ -80,15 +80,14 @@ def list_relay_outages(records: RunRecords) -> list[Interval]:
     return invert_intervals(intersect_majority(relays, starts_us, ends_us, node_table.relay_count))
 
 
-def list_refused_periods(
-    records: RunRecords, horizon: Interval
-) -> defaultdict[int, list[Interval]]:
-    """Return by relay when its result on the latest version was one that is refused as not valid.
+def list_refused_periods(records: RunRecords, horizon: Interval) -> dict[int, list[Interval]]:
+    """Return by relay the starts of the intervals in which a refusal shows that it had no cycle.
 
-    A relay trains once on each version. P5 checks a norm, but only the relay sees its other
-    defects. So those count only under a `corrupt_update`, or on a failed job's last version.
+    A training under a `corrupt_update` shows that until the fault's end, and any other until its
+    refusal, or the end of a job that fails on that version. P5 checks a norm, but only the relay
+    sees its other defects. So those count only under such a fault, or in such a job.
     """
-    periods = defaultdict(list)
+    periods: defaultdict[int, list[Interval]] = defaultdict(list)
     faults = [row for row in records.get_rows(TrainingFaultFired) if row.scale != 1]
     for row in records.work.outcomes.invalid_results:
         start_us = records.commit_times_us.get(row.base_version, NEVER_US)
@@ -96,16 +95,24 @@ def list_refused_periods(
         if row.reason not in DEFECTS or end_us < horizon[0] or horizon[1] < start_us:
             continue
         node = records.node_table.get_relay_node(row.relay)
-        if (
-            row.reason == NORM_LIMIT
-            or (records.state == "failed" and end_us == NEVER_US)
-            or any(
-                node in item.nodes and item.time_us <= row.time_us and start_us < item.end_us
-                for item in faults
-            )
-        ):
-            periods[row.relay].append((start_us, end_us))
-    return periods
+        trained_us = records.work.outcomes.refused_starts_us.get(
+            (row.relay, row.time_us), row.time_us
+        )
+        causes = [
+            (item.time_us, item.end_us)
+            for item in faults
+            if node in item.nodes and item.time_us <= trained_us <= item.end_us
+        ]
+        if not causes and records.state == "failed" and end_us == NEVER_US:
+            causes = [(trained_us, NEVER_US)]
+        elif not causes and row.reason == NORM_LIMIT:
+            causes = [(trained_us, row.time_us)]
+        periods[row.relay] += [
+            (max(start_us, first_us - 3 * records.pass_window_us), min(end_us, last_us))
+            for first_us, last_us in causes
+            if start_us < last_us and first_us - 3 * records.pass_window_us < end_us
+        ]
+    return {relay: merge_intervals(items) for relay, items in periods.items()}
 
 
 class Deadlines:
@@ -235,6 +242,9 @@ class Deadlines:
         for relay in range(self._records.node_table.relay_count):
             contact_us = find_time_inside(self._links.list_contact_starts(relay), time_us)
             relay_bound_us = min(contact_us, continuous_us)
+            if relay in self._refused_periods:
+                able_periods = invert_intervals(self._refused_periods[relay])
+                relay_bound_us = find_time_inside(able_periods, relay_bound_us)
             if relay_bound_us == time_us:
                 measure = partial(self._measure_cycle_excess, relay, 1)
                 if measure(time_us)[0] > 0:
@@ -306,8 +316,6 @@ class Deadlines:
                 relay, self._assumes_sensors, self._horizon
             )
         trained_us = self._sensors[relay].find_result_us(fetched_us, min_training_us)
-        if any(first_us <= time_us < end_us for first_us, end_us in self._refused_periods[relay]):
-            trained_us = NEVER_US
         uploaded_us = transfers.find_upload_end_us(relay, trained_us, fetched_us)
         committed_us = self._add_time(uploaded_us, self._costs.quorum_write_us + delay_us)
         return Cycle(fetched_us, trained_us, uploaded_us, committed_us)
@@ -374,5 +382,5 @@ class Deadlines:
         return list_relay_outages(self._records)
 
     @cached_property
-    def _refused_periods(self) -> defaultdict[int, list[Interval]]:
+    def _refused_periods(self) -> dict[int, list[Interval]]:
         return list_refused_periods(self._records, self._horizon)

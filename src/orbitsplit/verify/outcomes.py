@@ -67,6 +67,7 @@ class OutcomeTotals:
         self._unsent = _list_unsent_work(window)
         refusals = window.get_rows(events.ContributionRefused)
         self.invalid_results = [row for row in refusals if row.reason != "stale"]
+        self.refused_starts_us = _find_refused_starts_us(window, self.invalid_results)
 
     def add_totals(self, later: "OutcomeTotals") -> None:
         self._counts.update(later._counts)
@@ -78,6 +79,7 @@ class OutcomeTotals:
         ] + later._superseded
         self._unsent += later._unsent
         self.invalid_results += later.invalid_results
+        self.refused_starts_us |= later.refused_starts_us
 
     def report_totals(self, records: RunIndex, contacts: ContactTable | None, check: Check) -> None:
         """A trained round must be sent or lost, unless its relay stays out of contact."""
@@ -104,6 +106,25 @@ class OutcomeTotals:
             contribution_counts=dict(counts), refusal_counts=dict(self._refusal_counts)
         )
         check.applies = bool(counts)
+
+
+def _find_refused_starts_us(
+    window: Window, refusals: list[events.ContributionRefused]
+) -> dict[tuple[int, int], int]:
+    """Return, by the relay and the time of a refusal, when the training of its result began."""
+    starts_us = defaultdict(list)
+    for start_us, row in window.iterate_trainings() if refusals else ():
+        if row.clip_count:
+            starts_us[row.relay, row.base_version].append(start_us)
+    return {
+        (row.relay, row.time_us): times_us[index - 1]
+        for row in refusals
+        if (
+            index := bisect.bisect_left(
+                times_us := starts_us[row.relay, row.base_version], row.time_us
+            )
+        )
+    }
 
 
 def _list_unsent_work(window: Window) -> list[events.TrainingFinished]:
@@ -153,15 +174,6 @@ def _check_sequence(
         is_sent = sent is not None and sent.time_us <= row.time_us
         if not is_sent and not isinstance(row, events.ContributionLost):
             check.add_violation(f"{key[0]} was {_describe_outcome(row)}, but had not been sent")
-    # Work that was lost before any aggregator decided on it can return with a rolled-back disk.
-    # If it had not been sent yet, the row of its loss has no digest.
-    is_lost = any(
-        get_payload_key(row) in (key, (key[0], ""))
-        for row in (window.get_rows(events.ContributionLost) if len(rows) > 1 else ())
-    )
-    undecided_types: tuple[type, ...] = (
-        (events.ContributionLost, events.ContributionSuperseded) if is_lost else ()
-    )
     for first, second in itertools.pairwise(rows):
         if isinstance(first, events.ContributionLost) and any(
             get_payload_key(row) == key and first.time_us < row.time_us <= second.time_us
@@ -173,9 +185,10 @@ def _check_sequence(
                 f"{key[0]} has two outcomes without a crash of its relay between them: "
                 f"{_describe_outcome(first)} and {_describe_outcome(second)}"
             )
-        elif not isinstance(first, undecided_types) and (
-            astuple(first)[1:] != astuple(second)[1:] or type(first) is not type(second)
-        ):
+    # Work that was lost can return with a rolled-back disk, but no decision on it changes.
+    decided = itertools.dropwhile(lambda row: isinstance(row, events.ContributionLost), rows)
+    for first, second in itertools.pairwise(decided):
+        if astuple(first)[1:] != astuple(second)[1:] or type(first) is not type(second):
             check.add_violation(
                 f"{key[0]} has two different outcomes: "
                 f"{_describe_outcome(first)} and {_describe_outcome(second)}"

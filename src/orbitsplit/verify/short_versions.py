@@ -44,7 +44,8 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
     if duration_s is None or scenario.before_fork:
         duration_s = max(phase.round.duration_s for phase in phases)
     can_be_long = to_microseconds(duration_s) > 3 * window_us
-    refused_counts = Counter(row.base_version for row in records.work.outcomes.invalid_results)
+    refused_ids = {(row.relay, row.base_version) for row in records.work.outcomes.invalid_results}
+    refused_counts = Counter(base_version for _, base_version in refused_ids)
     for number, manifest in records.manifests.items():
         parent, count = records.manifests.get(number - 1), len(manifest.relays)
         close_us = to_microseconds(manifest.time_s)

@@ -182,7 +182,7 @@ class CarriedProgress:
         for relay in range(relay_count):
             contact_us = bounds.list_covered_starts(relay, starts_us)
             fits = is_continuous | (contact_us <= starts_us + self._window_us)
-            for period in refused_periods[relay]:
+            for period in refused_periods.get(relay, ()):
                 fits[slice(*np.searchsorted(starts_us, period))] = False
             # Each W/2 is spent at the start or at the end, whichever delays the cycle more.
             fits &= self._finish_cycles_us(relay, starts_us) + recoveries_us <= ends_us
