@@ -78,6 +78,21 @@ class Restarts:
             )
         return bounds
 
+    def find_version_deadline_s(self, relay, commit_s, end_s):
+        """Return D(`commit_s`), after each restart that precedes `end_s`."""
+        deadline_s, used = self.routes.compute_download_s(relay, commit_s), set()
+        while deadline_s < end_s:
+            found = [
+                *self.iterate_fetch_disturbances(relay, commit_s, deadline_s),
+                *self.iterate_core_disturbances(commit_s, deadline_s),
+            ]
+            if not (times_s := select_first_times(found, used)):
+                break
+            used |= times_s.keys()
+            issued_s = max(times_s.values()) + self.run.window_s / 2
+            deadline_s = max(deadline_s, self.routes.compute_download_s(relay, issued_s))
+        return deadline_s
+
     def iterate_fetch_statuses(self, relay, start_s, end_s):
         """Yield when a status that shows each disturbance of a fetch is issued."""
         found = self.iterate_fetch_disturbances(relay, start_s, end_s)

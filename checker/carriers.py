@@ -35,6 +35,7 @@ class Wait(NamedTuple):
     refused_s: float  # -1 without a refusal
     free_s: float  # when it has both
     adopted_s: float
+    late_commit_s: float  # of a version that its refused work could not cause, or infinity
 
 
 def get_fleet(run):
@@ -94,6 +95,7 @@ class Fleet:
             restarts += self.run.fleet_events["cold_started"]
             is_header = any(row["time_s"] <= outcome["time_s"] for row in restarts)
         times_s = outcome["time_s"] if is_refused else -1, free_s, adopted_s
+        times_s += (math.inf if is_due else commit_s,)
         return Wait(result["base_version"], result["time_s"], end_s, is_header, *times_s)
 
     def compute_write_s(self):
@@ -163,16 +165,22 @@ class Fleet:
         return True
 
     def iterate_idle_periods(self, relay):
-        """Yield from when the relay needed its memory, when it could train, and its next result."""
+        """Yield from when the relay needed its memory, when it could train, and its next result.
+
+        After a refusal, that can be a further attempt's, which precedes the later version.
+        """
         results_s = [row["time_s"] for row in self.sensors.trainings[relay] if row["clip_count"]]
         periods = [  # A crash can have erased an earlier adoption's row.
-            (row["time_s"],) * 2
+            (row["time_s"],) * 3
             for row in self.adoptions[relay][:1]
             if row["time_s"] < min(results_s, default=math.inf)
         ]
-        periods += [(min(wait.adopted_s, wait.ready_s), wait.free_s) for wait in self.waits[relay]]
-        for since_s, free_s in periods:
-            yield since_s, free_s, min([self.stop_s, *(s for s in results_s if s > free_s)])
+        periods += [
+            (min(wait.adopted_s, wait.ready_s), wait.free_s, wait.ready_s)
+            for wait in self.waits[relay]
+        ]
+        for since_s, free_s, previous_s in periods:
+            yield since_s, free_s, min([self.stop_s, *(s for s in results_s if s > previous_s)])
 
     def list_setbacks_s(self, relay, start_s, resumed_s, end_s):
         """Return when work was refused, a training was slow, or the wait's first fetch disturbed."""
@@ -259,6 +267,15 @@ def check_outcomes(run):
     """P4, rule 5: a relay has its outcome and a later version by D(U(t) + the round's duration + W)."""
     fleet = get_fleet(run)
     for relay, waits in fleet.waits.items():
+        # If no version commits by then after a refusal, the next one is due by D(its commit).
+        for commit_s, adopted_s in sorted({(wait.late_commit_s, wait.adopted_s) for wait in waits}):
+            if commit_s < (end_s := min(adopted_s, fleet.stop_s)):
+                deadline_s = fleet.restarts.find_version_deadline_s(relay, commit_s, end_s)
+                if deadline_s < end_s:
+                    yield (
+                        f"{relay} was refused, and the next version was committed at {commit_s} s and "
+                        f"due at {deadline_s:.1f} s, but its wait ended at {end_s} s"
+                    )
         for wait in waits:
             run.counts["waits"] += 1
             if wait.end_s - wait.ready_s > run.info["round_duration_s"] + run.window_s:

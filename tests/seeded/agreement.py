@@ -26,6 +26,9 @@ SUBJECTS = {
     "the open round of version {}": (r"rule 3: version (\d+)", r"version (\d+) was due"),
     "the delivery of version {}": (r"no relay had version (\d+)",),
     "the outcome of relay-{} on version {}": (r"relay-(\d+)\.v(\d+) was ready",),
+    "the version that relay-{} awaited from {} s": (
+        r"relay-(\d+)\S* was refused, and [\w ]+ was committed at ([\d.]+) s",
+    ),
     "the training of relay-{} from {} s": (r"relay-(\d+) [\w ]*could train from ([\d.]+) s",),
     "the wait of relay-{} from {} s": (
         r"relay-(\d+) had contact, but was in no version from ([\d.]+) s",

@@ -1,13 +1,23 @@
-"""P4 expects no commit from a relay whose result on the latest version was refused as not valid."""
+"""P4 expects no commit from a relay whose result is refused for a defect, until the cause ends."""
 
+import contextlib
 import math
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
-from tests.protocol.harness import WINDOW_S
+from tests.protocol.harness import (
+    WINDOW_S,
+    create_ground_scenario,
+    create_ring_scenario,
+    create_trial,
+)
 from tests.seeded.agreement import check_promises, list_checker_violations
+from tests.seeded.promises import ViolationError
 from tests.verify.test_usable_sensors import run_trial
 
+from orbitsplit.protocol.custody.relay import CarriedRelay
+from orbitsplit.protocol.relay import Relay
 from orbitsplit.protocol.training import trainer
 from orbitsplit.units import NEVER_US, SECOND_US
 from orbitsplit.verify import verify_run
@@ -51,6 +61,51 @@ def test_refusal_excuses_no_other_relay_or_version(tmp_path, monkeypatch, idle_r
     monkeypatch.setattr(trainer, "select_sensors", select_none_in_gap)
     settings = {"faults": faults, "strategy.max_update_norm": 20}
     assert count_commit_gaps(run_trial(tmp_path, settings)) == (1, 1)
+
+
+def run_planted_job(directory, create_scenario, settings, duration_s):
+    with contextlib.suppress(ViolationError):
+        create_trial(create_scenario(directory, overrides=settings), duration_s).run(
+            directory / "run"
+        )
+    return directory / "run"
+
+
+@pytest.mark.parametrize("scale", [1e4, 1e12], ids=["norm_limit", "out_of_range"])
+@pytest.mark.parametrize("has_stations", [False, True])
+def test_excuse_of_a_refused_relay_ends_with_its_fault(tmp_path, monkeypatch, scale, has_stations):
+    """Relay 0 is planted never to train again, and no other relay can."""
+    monkeypatch.setattr(Relay, "_schedule_next_attempt", lambda *_: None)
+    faults = [
+        OUTAGE | {"duration_s": 20 * WINDOW_S},
+        CORRUPTION | {"scale": scale, "at_s": 200, "duration_s": 6 * WINDOW_S},
+    ]
+    create_scenario = create_ring_scenario
+    if has_stations:
+        create_scenario = partial(create_ground_scenario, crosslinks="ring")
+    settings = {"faults": faults, "strategy.max_update_norm": 20}
+    assert count_commit_gaps(run_planted_job(tmp_path, create_scenario, settings, 3000)) == (1, 1)
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_version_after_a_refusal_is_due_by_the_delivery_of_its_commit(
+    tmp_path, monkeypatch, is_planted
+):
+    """Relay 0 is refused until the others return at 1400 s, and is planted to fetch late."""
+    request_download = CarriedRelay._request_download
+
+    def delay_download(relay, request):
+        is_delayed = relay._relay == 0 and 1400 < relay._context.now_us / SECOND_US < 2600
+        return 2600 * SECOND_US if is_delayed else request_download(relay, request)
+
+    if is_planted:
+        monkeypatch.setattr(CarriedRelay, "_request_download", delay_download)
+    faults = [OUTAGE | {"duration_s": 1200}, CORRUPTION]
+    settings = {"faults": faults, "strategy.max_update_norm": 20}
+    run_directory = run_planted_job(tmp_path, create_ground_scenario, settings, 3000)
+    verified = verify_run(run_directory).get_check("P4").violations
+    for texts in (verified, list_checker_violations(run_directory)):
+        assert any("was refused, and" in text for text in texts) == is_planted
 
 
 @pytest.mark.parametrize("checker", ["verify", "checker/"])

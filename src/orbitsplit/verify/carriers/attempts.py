@@ -50,6 +50,21 @@ class Attempts:
             attempts.append(self._restart_attempt(attempt, issued_us))
         return attempts
 
+    def find_version_deadline_us(self, relay: int, commit_us: float, end_us: float) -> float:
+        """Return D(`commit_us`) after its restarts, or the first restart that reaches `end_us`."""
+        deadline_us, causes = 0.0, set[object]()
+        issued_us: float | None = commit_us
+        while issued_us is not None and deadline_us < end_us:
+            (fetched_us,) = self.bounds.compute_download_us(
+                relay, np.array([issued_us], np.float64)
+            )
+            deadline_us = max(deadline_us, float(fetched_us))
+            attempt = Attempt(relay, commit_us, commit_us, commit_us, issued_us, deadline_us)
+            found = self.disturbances.list_download_disturbances(relay, commit_us, deadline_us)
+            found += self.disturbances.list_core_disturbances(attempt)
+            issued_us = self._find_status_us(found, causes, 0)
+        return deadline_us
+
     def find_upload_restart_us(
         self, relay: int, ready_us: float, end_us: float, is_header: bool
     ) -> float:

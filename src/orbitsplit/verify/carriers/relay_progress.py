@@ -17,17 +17,47 @@ from orbitsplit.verify.run_records import RunRecords
 def find_wait_end_us(records: RunRecords, attempts: Attempts, relay: int, wait: Wait) -> int:
     """A relay needs no version after the stop, nor one that no contribution has caused.
 
-    Refused work causes none, so rule 5 then requires only one that is issued within a round and W
-    of U, or before the refusal.
+    `_check_late_versions` judges the wait for a version that follows a refusal.
     """
-    commit_us = records.commit_times_us.get(wait.next_version, NEVER_US)
-    has_version = commit_us < NEVER_US and (
-        not wait.is_refused
-        or commit_us < wait.outcome_us
-        or commit_us < attempts.create_attempt(relay, wait.ready_us).issued_us
-    )
-    adopted_us = min(wait.adopted_us, records.stop_us) if has_version else 0
+    has_version = wait.next_version in records.commit_times_us
+    is_due = has_version and not _has_late_version(records, attempts, relay, wait)
+    adopted_us = min(wait.adopted_us, records.stop_us) if is_due else 0
     return min(max(wait.outcome_us, adopted_us), records.end_us)
+
+
+def _has_late_version(records: RunRecords, attempts: Attempts, relay: int, wait: Wait) -> bool:
+    """Refused work causes no version, so the next can follow the refusal and U + a round + W."""
+    commit_us = records.commit_times_us.get(wait.next_version, NEVER_US)
+    return (
+        wait.is_refused
+        and wait.outcome_us <= commit_us < NEVER_US
+        and attempts.create_attempt(relay, wait.ready_us).issued_us <= commit_us
+    )
+
+
+def _check_late_versions(
+    records: RunRecords, attempts: Attempts, relay: int, waits: list[Wait], results: RuleResults
+) -> None:
+    """Such a version is due by D(its commit), once for all attempts on its parent."""
+    late = {
+        wait.next_version: wait
+        for wait in waits
+        if _has_late_version(records, attempts, relay, wait)
+    }
+    for version, wait in late.items():
+        commit_us = records.commit_times_us[version]
+        end_us = min(wait.adopted_us, records.stop_us, records.end_us)
+        deadline_us = attempts.find_version_deadline_us(relay, commit_us, end_us)
+        if deadline_us < end_us:
+            results.report_miss(
+                5,
+                commit_us,
+                end_us,
+                f"{format_contribution_id(relay, wait.base_version)} was refused, and version "
+                f"{version} was committed at {format_time(commit_us)}, but its relay had no later "
+                f"version by the deadline of {format_time(deadline_us)}; it waited until "
+                f"{format_time(end_us)}",
+            )
 
 
 def check_outcomes(
@@ -35,6 +65,7 @@ def check_outcomes(
 ) -> None:
     fractions, restart_count, check = [], 0, results.check
     for relay, own in sorted(waits.items()):
+        _check_late_versions(records, attempts, relay, own, results)
         ready_us = np.array([wait.ready_us for wait in own], np.float64)
         ends_us = np.array(
             [find_wait_end_us(records, attempts, relay, wait) for wait in own], np.float64
