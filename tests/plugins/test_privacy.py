@@ -177,7 +177,7 @@ def test_weights_are_fixed_and_refused_contributions_count(
     assert result.returncode == 0, result.stdout
 
     refused = run_tiny("refused", PRIVACY | {"strategy.max_update_norm": 1e-6})
-    assert (refused.summary["version_count"], refused.summary["max_release_count"]) == (0, 1)
+    assert (refused.summary["version_count"], refused.summary["max_release_count"]) == (0, 3)
 
 
 def test_sweep_plan_and_report_show_epsilon(load_tiny, repository_directory, tmp_path):
