@@ -10,6 +10,7 @@ from orbitsplit.data.partition import Partition
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.learning.learner import Learner
+from orbitsplit.learning.training.work import estimate_round_steps
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.network import DEFAULT_SLOT_MS
 from orbitsplit.units import SECOND_US, compute_transmission_us, round_up, to_microseconds
@@ -68,6 +69,7 @@ class Timing:
     suspicion_us: int  # for which a silent node is avoided
     link_timeout_us: int  # before a missing link-layer acknowledgement is noticed
     training_us: int  # a relay's round with median sensors and no loss
+    training_step_count: int  # of that round
     expected_training_us: int  # with the slowest sensor of a typical selection
     max_training_us: int  # with the slowest sensors, when every step times out without an extension
 
@@ -260,9 +262,8 @@ def derive_timing(
     handoff_margin_us = min(HANDOFF_ROUND_TRIP_COUNT * (2 * retries_us + late_us), window_us // 2)
 
     quantile = 1 / (scenario.training.sensors_per_round + 1)
-    # A round lasts as long as its sensor with the most steps.
     step_counts = scenario.training.count_steps(partition.clip_counts[partition.clip_counts > 0])
-    step_count = int(np.quantile(step_counts, 1 - quantile, method="higher"))
+    step_count = estimate_round_steps(scenario.training, step_counts)
     has_arrivals = scenario.data.has_arrivals()  # A sensor then starts with one clip.
     min_step_count = scenario.training.count_steps(1) if has_arrivals else step_counts.min()
     median_durations_us = compute_step_durations(
@@ -304,6 +305,7 @@ def derive_timing(
         suspicion_us=max(6 * tick_us, 4 * control_round_trip_us),
         link_timeout_us=link_timeout_us,
         training_us=sum(median_durations_us),
+        training_step_count=step_count,
         expected_training_us=sum(expected_durations_us),
         max_training_us=sum(
             compute_step_timeout_us(scenario, step_us) for step_us in slowest_durations_us

@@ -127,6 +127,7 @@ def _add_phases(world: World) -> World:
             timing = replace(
                 phases[-1].timing,
                 training_us=timing.training_us,
+                training_step_count=timing.training_step_count,
                 expected_training_us=timing.expected_training_us,
                 max_training_us=max(timing.max_training_us, phases[-1].timing.max_training_us),
             )

@@ -22,6 +22,7 @@ from orbitsplit.contacts.rows import (
     select_rows,
 )
 from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.learning.training.work import estimate_round_steps
 from orbitsplit.protocol.timing import compute_step_durations
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US, to_seconds
@@ -114,11 +115,15 @@ def _compute_relay_loss_factor(world: World, relay: int) -> float:
     return compute_loss_factor(world.scenario, region_name)
 
 
-def _estimate_relay_training_s(world: World, relay: int) -> float:
-    """Return a training's duration with the relay's median sensor, or else with the fleet's."""
-    sensors = world.sensors
+def _estimate_relay_training_s(world: World, relay: int, is_shortest: bool = False) -> float:
+    """Return a training's duration with the relay's median sensor, or else with the fleet's.
+
+    It has the steps of a typical draw or, if `is_shortest`, those of the smallest sensor.
+    """
+    sensors, training = world.sensors, world.scenario.training
     own = slice(*np.searchsorted(sensors.home_relay, [relay, relay + 1]))
-    if own.start == own.stop:
+    clip_counts = world.partition.clip_counts[own]
+    if not clip_counts.any():
         return to_seconds(world.timing.training_us)
     durations = compute_step_durations(
         world.scenario,
@@ -126,7 +131,9 @@ def _estimate_relay_training_s(world: World, relay: int) -> float:
         float(np.median(sensors.kbit_s[own])),
         int(np.median(sensors.step_us[own])),
     )
-    return to_seconds(sum(durations.list_durations(world.scenario.training.steps_per_round)))
+    step_counts = training.count_steps(clip_counts[clip_counts > 0])
+    count = int(step_counts.min()) if is_shortest else estimate_round_steps(training, step_counts)
+    return to_seconds(sum(durations.list_durations(count)))
 
 
 def forecast_wait_bounds_s(
@@ -169,7 +176,6 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
     )
     version_bytes, update_bytes = learner.version_byte_count, learner.max_update_byte_count
     horizon_s, window_s = to_seconds(horizon_us), to_seconds(world.timing.pass_window_us)
-    training_s = to_seconds(world.timing.training_us)
     costs = _compute_costs(world)
     round_trip_s = to_seconds(costs.round_trip_us)
     start_s = np.linspace(0, max(horizon_s - 3 * window_s, 0), START_SAMPLE_COUNT)
@@ -183,6 +189,7 @@ def estimate_cycles(contacts: Rows, world: World, horizon_us: int) -> RelayCycle
         fetched_s = downlink.compute_end_s(
             start_s + round_trip_s, loss_factor * costs.fetch_byte_count
         )
+        training_s = _estimate_relay_training_s(world, relay, is_shortest=True)
         submitted_s = uplink.compute_end_s(
             fetched_s + training_s + round_trip_s, loss_factor * costs.upload_byte_count
         )

@@ -8,8 +8,6 @@ import math
 import time
 from typing import Any, NamedTuple
 
-import numpy as np
-
 from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.isolation import runs_user_code
 from orbitsplit.backends.workers.sizing import choose_pool_size
@@ -29,6 +27,8 @@ from orbitsplit.experiment.preview.duty_cycles import Timeline, forecast_timelin
 from orbitsplit.experiment.preview.workload import (
     Workload,
     count_contributions,
+    count_fleet_work,
+    estimate_sensor_steps,
     estimate_shortest_round_us,
     forecast_workload,
 )
@@ -67,7 +67,7 @@ class Forecast(NamedTuple):
 
 def estimate_traffic(world: World) -> dict[str, int]:
     """Return bytes per step, and per version if it is complete and nothing is lost."""
-    learner, training = world.learner, world.scenario.training
+    learner, step_count = world.learner, estimate_sensor_steps(world)
     gradient_bytes = learner.activation_byte_count + STEP_HEADER_BYTES
     activation_bytes = gradient_bytes + learner.link_label_byte_count
     sensor_count = _count_selected_sensors(world)
@@ -77,8 +77,9 @@ def estimate_traffic(world: World) -> dict[str, int]:
         "step_downlink": gradient_bytes,
         "contribution": learner.max_update_byte_count,
         "version": learner.version_byte_count,
-        "sensor_tier_per_version": sensor_count
-        * (training.steps_per_round * (activation_bytes + gradient_bytes) + front_bytes),
+        "sensor_tier_per_version": round(
+            sensor_count * (step_count * (activation_bytes + gradient_bytes) + front_bytes)
+        ),
         "relay_uplink_per_version": count_contributions(world) * learner.max_update_byte_count,
         "relay_downlink_per_version": count_contributions(world) * learner.version_byte_count,
     }
@@ -227,6 +228,5 @@ def _measure_clip_cpu_s(world: World) -> float:
 
 def _count_selected_sensors(world: World) -> int:
     """Return how many sensors train for one complete version."""
-    homes = world.sensors.home_relay[world.partition.clip_counts > 0]
-    count = int(np.bincount(homes).clip(max=world.scenario.training.sensors_per_round).sum())
+    count = int(count_fleet_work(world).sensor_counts.sum())
     return count * count_contributions(world) // world.relays.count

@@ -4,6 +4,7 @@ import math
 from typing import Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.preview.workload import estimate_sensor_steps
 from orbitsplit.learning.codecs import create_activation_codec
 from orbitsplit.learning.models.building import list_cut_costs
 from orbitsplit.learning.models.cut_costs import CutCost
@@ -48,5 +49,6 @@ def _describe_cut(world: World, cost: CutCost) -> dict[str, Any]:
         "sensor_memory_bytes": 4 * memory_count + cost.saved_byte_count,
         "step_uplink_bytes": uplink_count,
         "step_downlink_bytes": downlink_count,
-        "round_bytes": training.steps_per_round * (uplink_count + downlink_count) + 2 * front_count,
+        "round_bytes": round(estimate_sensor_steps(world) * (uplink_count + downlink_count))
+        + 2 * front_count,
     }

@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from orbitsplit.experiment.preview.workload import estimate_sensor_steps
 from orbitsplit.fleet.power import WATT_HOUR_NJ
 from orbitsplit.protocol.training.round_costs import compute_round_costs
 from orbitsplit.simulation.world import World
@@ -25,7 +26,7 @@ def summarize_seasons(world: World) -> dict[str, Any]:
             "last_clip_s": to_seconds(int(partition.times_us.max())),
         }
     if energy.deplete_batteries:
-        step_count = world.get_phase(0).scenario.training.steps_per_round
+        step_count = estimate_sensor_steps(world)
         capacities_wh = world.power.capacities_nj / WATT_HOUR_NJ
         idle_wh = (energy.idle_mw or 0) * 24 / 1000
         solar_wh = np.maximum(world.power.sum_daily_gains_nj(0) / WATT_HOUR_NJ + idle_wh, 0).round(

@@ -6,6 +6,7 @@ import numpy as np
 
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.experiment.preview.duty_cycles import forecast_timeline
+from orbitsplit.learning.training.work import RelayWork, count_relay_work
 from orbitsplit.simulation.world import World
 from orbitsplit.units import to_microseconds
 
@@ -37,12 +38,23 @@ def forecast_workload(world: World, version_count: int) -> Workload:
         version_count,
         duration_us,
         max(share * relay_count, 1),
-        max(share * sensor_count, 1) * world.scenario.training.steps_per_round,
+        max(share * sensor_count, 1) * estimate_sensor_steps(world),
         len(node_table.routers) * tick_count,
         node_table.relay_count * tick_count,
         (node_table.relay_count - relay_count) * tick_count,
         len(world.plan.blocks.get_block(0).contacts) * duration_us / BLOCK_US,
     )
+
+
+def count_fleet_work(world: World) -> RelayWork:
+    training, clip_counts = world.scenario.training, world.partition.clip_counts
+    return count_relay_work(training, clip_counts, world.sensors.home_relay, world.relays.count)
+
+
+def estimate_sensor_steps(world: World) -> float:
+    """Return the mean over the sensors of a round."""
+    work = count_fleet_work(world)
+    return float(work.batch_counts.sum() / work.sensor_counts.sum())
 
 
 def count_contributions(world: World) -> int:

@@ -86,11 +86,13 @@ def _compute_mobile_weights(
 ) -> dict[int, float]:
     """Return the weights above 1 that `sensors` have in the default draw."""
     mobility, training_us = environment.mobility, environment.timing.training_us
-    step_count = environment.scenario.training.steps_per_round
-    step_s, end_us = to_seconds(training_us) / step_count, now_us + RATE_ROUND_COUNT * training_us
+    step_s = to_seconds(training_us) / environment.timing.training_step_count
+    end_us = now_us + RATE_ROUND_COUNT * training_us
     weights = {
         sensor: _compute_weight(
-            step_count, step_s, mobility.estimate_move_rate_hz(sensor, now_us, end_us)
+            environment.get_step_count(sensor, now_us),
+            step_s,
+            mobility.estimate_move_rate_hz(sensor, now_us, end_us),
         )
         for sensor in filter(mobility.is_mobile.item, sensors)
     }

@@ -8,6 +8,7 @@ One that fits no step is not invited while a faster sensor is eligible, and the 
 The time that a relay has waited for a usable sensor counts too, so it leaves a training less.
 """
 
+import itertools
 from collections.abc import Iterable
 
 import numpy as np
@@ -20,15 +21,17 @@ from orbitsplit.units import NEVER_US
 MAX_NAMED_SENSOR_COUNT = 5
 MAX_TRAINING_ROUND_COUNT = 11  # F2's bound allows an attempt at most 12.
 
-Durations = dict[int, list[int]]  # by sensor: of each step, and then of its front layers' return
+Durations = dict[
+    int, list[int]
+]  # by sensor: of each of its own steps, and then of its front layers' return
 
 
-def list_planned_durations(phase: Environment, sensors: Iterable[int]) -> Durations:
+def list_planned_durations(phase: Environment, sensors: Iterable[int], now_us: int) -> Durations:
     traits, scenario = phase.sensors, phase.scenario
     return {
         sensor: compute_step_durations(
             scenario, phase.learner, traits.kbit_s.item(sensor), traits.step_us.item(sensor)
-        ).list_durations(scenario.training.steps_per_round)
+        ).list_durations(phase.get_step_count(sensor, now_us))
         for sensor in sensors
     }
 
@@ -51,7 +54,7 @@ def find_due_us(phase: Environment, relay: int, closed_us: int, since_us: int, n
 
 
 def may_exceed_limit(
-    phase: Environment, sensors: Iterable[int], remaining_us: int = NEVER_US
+    phase: Environment, sensors: Iterable[int], now_us: int, remaining_us: int = NEVER_US
 ) -> bool:
     """Return whether a training with `sensors` is over the lowest possible limit."""
     limit_us = min(_get_min_limit_us(phase), remaining_us)
@@ -59,8 +62,8 @@ def may_exceed_limit(
     is_synchronous = settings.commit_rule == "all" and not settings.commit_deadline
     if phase.timing.max_training_us <= limit_us or is_synchronous:
         return False
-    durations = list_planned_durations(phase, sensors).values()
-    return sum(map(max, zip(*durations, strict=True))) > limit_us
+    durations = list_planned_durations(phase, sensors, now_us).values()
+    return sum(map(max, itertools.zip_longest(*durations, fillvalue=0))) > limit_us
 
 
 def compute_limit_us(phase: Environment, eligible: Durations) -> int | None:
@@ -100,10 +103,12 @@ def plan_step_limits(invited: Durations, limit_us: int) -> dict[int, int]:
     fastest_us = min(invited.values(), key=sum)
     elapsed_us, step_limits = max(steps_us[0] for steps_us in invited.values()), dict[int, int]()
     can_finish = elapsed_us + sum(fastest_us[1:]) <= limit_us
-    for step in range(1, len(fastest_us)):
+    for step in range(1, max(map(len, invited.values()))):
         available_us = limit_us - elapsed_us - can_finish * sum(fastest_us[step + 1 :])
         duration_us = 0
         for sensor, steps_us in invited.items():
+            if step >= len(steps_us):
+                continue
             if steps_us[step] > available_us:
                 step_limits.setdefault(sensor, step)
             elif sensor not in step_limits:
@@ -115,11 +120,13 @@ def plan_step_limits(invited: Durations, limit_us: int) -> dict[int, int]:
 def describe_stragglers(phase: Environment) -> str | None:
     """Return a message that names the sensors that the limit affects at their home relays."""
     sensors = np.flatnonzero(phase.partition.clip_counts)
-    if phase.scenario.training.scheme == "central" or not may_exceed_limit(phase, sensors):
+    if phase.scenario.training.scheme == "central" or not may_exceed_limit(
+        phase, sensors, NEVER_US
+    ):
         return None
     excluded, limited = list[int](), list[int]()
     for group in np.split(sensors, np.flatnonzero(np.diff(phase.sensors.home_relay[sensors])) + 1):
-        eligible = list_planned_durations(phase, group.tolist())
+        eligible = list_planned_durations(phase, group.tolist(), NEVER_US)
         if limit_us := compute_limit_us(phase, eligible):
             stepless = list_excluded_sensors(eligible, limit_us)
             excluded += sorted(stepless)

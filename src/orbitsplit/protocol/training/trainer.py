@@ -173,10 +173,10 @@ class Trainer:
         if sensors and not self._was_shortened:
             since_us = self._first_attempt[1]
             due_us = stragglers.find_due_us(phase, self._relay, closed_us, since_us, now_us)
-        if not stragglers.may_exceed_limit(phase, sensors, due_us - now_us):
+        if not stragglers.may_exceed_limit(phase, sensors, now_us, due_us - now_us):
             return sensors, {}
         candidates = sorted(set(self.list_eligible_sensors(now_us)) - avoided) or sensors
-        eligible = stragglers.list_planned_durations(phase, candidates)
+        eligible = stragglers.list_planned_durations(phase, candidates, now_us)
         if (limit_us := stragglers.compute_limit_us(phase, eligible)) is None:
             return sensors, {}
         if (
@@ -187,7 +187,7 @@ class Trainer:
         if not excluded.isdisjoint(sensors):
             avoided |= excluded
             sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
-        invited = stragglers.list_planned_durations(phase, sensors)
+        invited = stragglers.list_planned_durations(phase, sensors, now_us)
         return sensors, stragglers.plan_step_limits(invited, limit_us)
 
     def _prefer_usable_wakes(
@@ -441,10 +441,15 @@ class Trainer:
         self._previous, self._round, self.timeout_us = current, None, NEVER_US
 
     def _create_plan(self, current: TrainingRound) -> int:
-        """Return the clip count. Every completed step counts, because it changed the back layers."""
-        batch_size, counts = self._get_phase().scenario.training.batch_size, current.step_counts
+        """Return the count of the clips that have changed the contribution's back layers."""
+        training, counts = self._get_phase().scenario.training, current.step_counts
         seed, invited_us = self._environment.scenario.seed, current.tag.invited_us
-        self.plan, self.clip_count = None, sum(counts.values()) * batch_size
+        weights = {
+            sensor: counts[sensor] * training.batch_size for sensor in current.fronts or counts
+        }
+        self.plan, self.clip_count = None, sum(counts.values()) * training.batch_size
+        if training.scheme == "splitfed_v1":  # Only the copies of `weights` are averaged.
+            self.clip_count = sum(weights.values())
         if counts:
             self.plan = RoundPlan(
                 self._relay,
@@ -453,7 +458,7 @@ class Trainer:
                 current.back_seed,
                 {sensor: derive_seed(seed, sensor, invited_us) for sensor in current.steps[0]},
                 current.steps,
-                {sensor: counts[sensor] * batch_size for sensor in current.fronts or counts},
+                weights,
                 bool(current.fronts),
                 current.relay_state,
             )

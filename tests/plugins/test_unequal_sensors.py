@@ -1,0 +1,91 @@
+"""With local epochs, no sensor's step count stands for another's."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.protocol.training.selection import select_sensors
+from orbitsplit.protocol.training.stragglers import plan_step_limits
+from orbitsplit.records import events
+from orbitsplit.simulation.world import build_world
+from orbitsplit.verify import verify_run
+
+
+@pytest.fixture
+def assign_steps(tmp_path):
+    """Return a function from some sensors' step counts to overrides. The other sensors take 2."""
+
+    def assign_steps(step_counts, slow_step_s=4):
+        rows = [
+            f"{sensor},{(7 * sensor + index) % 160}\n"
+            for sensor in range(48)
+            for index in range(4 * step_counts.get(sensor, 2))
+        ]
+        (tmp_path / "partition.csv").write_text("sensor,clip_index\n" + "".join(rows))
+        (tmp_path / "sensors.csv").write_text(f"sensor,sensor_step_s\n0,{slow_step_s}\n")
+        return {
+            "data.partition_path": str(tmp_path / "partition.csv"),
+            "sensors.path": str(tmp_path / "sensors.csv"),
+            "mobility.mobile_fraction": 0,
+            "training.local_epochs": 1,
+            "training.steps_per_round": 4,  # The default, in place of the scenario's.
+            "training.sensors_per_round": 8,
+            "stop.max_versions": 2,
+        }
+
+    return assign_steps
+
+
+def count_first_steps(run):
+    """Return by sensor the steps of relay 0 on version 0."""
+    rows = [row for row in run.read_relay_history() if isinstance(row, events.GradientsSent)]
+    return Counter(
+        item for row in rows if (row.relay, row.base_version) == (0, 0) for item in row.sensors
+    )
+
+
+def test_large_sensor_elsewhere_makes_no_straggler(run_tiny, assign_steps):
+    run = run_tiny("run", assign_steps({0: 12, 47: 150}, slow_step_s=40))
+    assert count_first_steps(run)[0] == 12
+    assert "sensor-0" not in (run.summary["slow_sensor_note"] or "")
+
+
+@pytest.mark.parametrize("scheme", ["merged", "splitfed_v1"])
+def test_sensor_with_too_many_steps_delays_no_commit(run_tiny, assign_steps, scheme):
+    run = run_tiny("run", assign_steps({0: 600}) | {"training.scheme": scheme})
+    counts = count_first_steps(run)
+    assert 50 < counts[0] < 600 and counts[1] == 2
+    assert "first steps: sensor-0 " in run.summary["slow_sensor_note"]
+    assert verify_run(run.path).passed
+    rows = [row for row in run.read_relay_history() if isinstance(row, events.TrainingFinished)]
+    # Under SplitFed V1, the copy of a sensor that returns no front is discarded.
+    expected_count = 4 * (counts.total() - counts[0] * (scheme == "splitfed_v1"))
+    assert next(row.clip_count for row in rows if row.relay == 0) == expected_count
+
+
+def test_step_limits_follow_each_sensors_own_steps():
+    assert plan_step_limits({0: [1] * 3, 1: [2] * 4, 2: [1] * 20}, 12) == {2: 8}
+
+
+def test_moving_sensors_weights_ignore_another_relays_steps(load_tiny, assign_steps):
+    def count_draws(step_counts):
+        overrides = assign_steps(step_counts) | {"training.sensors_per_round": 2}
+        overrides |= {"mobility.mobile_fraction": 0.5, "mobility.mean_dwell_s": 10}
+        world = build_world(load_tiny(overrides))
+        return [select_sensors(world, 0, 0, random.Random(seed), {}, set()) for seed in range(200)]
+
+    assert count_draws({47: 150}) == count_draws({})
+
+
+def test_plan_uses_each_sensors_steps(load_tiny, assign_steps):
+    equal = preview_scenario(load_tiny(assign_steps({})))
+    unequal = preview_scenario(load_tiny(assign_steps(dict.fromkeys(range(40, 48), 2000))))
+    sizes = equal["bytes"]
+    added_count = 8 * 1998 * (sizes["step_uplink"] + sizes["step_downlink"])
+    assert (
+        unequal["bytes"]["sensor_tier_per_version"]
+        == sizes["sensor_tier_per_version"] + added_count
+    )
+    assert unequal["three_window_promise"]["feasible"]
