@@ -37,7 +37,7 @@ def read_results(directory, gap_length):
     run = load_run(directory)
     nodes = [*range(40), *range(40 + gap_length, 46 + gap_length)]  # of tiny.toml
     verdict = json.loads((directory / "verdict.json").read_text())
-    del verdict["path"], verdict["evidence_sha256"]
+    del verdict["path"], verdict["evidence_sha256"], verdict["content_sha256"]
     return {
         "verdict": verdict,
         "files": {

@@ -30,6 +30,7 @@ from orbitsplit.experiment.continuation.checkpoint_copy import (
 )
 from orbitsplit.experiment.continuation.rewind import request_extension
 from orbitsplit.experiment.remote_result import unpack_result
+from orbitsplit.records.checksums import write_record
 
 PAYLOADS = ["record.payloads=true"]
 SHORT_JOB = [*PAYLOADS, "stop.max_versions=2"]
@@ -115,6 +116,11 @@ def test_result_keeps_the_users_files_and_the_committed_versions(sources, extend
         ("versions/000004.safetensors", b"damaged"),
         ("history/reader.log", None),
         ("run.json", None),
+        ("metrics.csv", b"version"),
+        ("contacts.csv", None),
+        ("nodes/*/node.store", None),
+        ("audit/000004.safetensors", b"damaged"),
+        ("summary.json", None),
     ],
 )
 def test_result_that_lost_files_changes_nothing(
@@ -192,9 +198,12 @@ def test_restored_copy_has_disks(sources, extended_directory, tmp_path, is_repla
 
 def test_copy_that_lacks_a_version_leaves_the_runs_own(sources, extended_directory, tmp_path):
     source = shutil.copytree(sources / "killed", tmp_path / "worker")
-    (source / "versions/000001.safetensors").unlink()
+    update = pack_checkpoint(source, {})
+    files = msgspec.msgpack.decode(update.increment)
+    del files["versions/000001.safetensors"]
+    update.increment = msgspec.msgpack.encode(files)
     versions = read_versions(extended_directory)
-    send_checkpoint(source, extended_directory)
+    CheckpointCopy(extended_directory).save_update("attempt", {}, update)
     restore_checkpoint_copy(extended_directory)
     assert read_versions(extended_directory) == versions
 
@@ -203,7 +212,7 @@ def test_copy_that_lacks_a_version_leaves_the_runs_own(sources, extended_directo
 def test_copy_has_the_payload_that_was_merged(sources, new_directory, tmp_path, stale_content):
     source = shutil.copytree(sources / "killed", tmp_path / "worker")
     name = f"payloads/{load_run(source).manifests[2]['contributions'][0]['id']}.safetensors"
-    (source / name).write_bytes(stale_content)
+    write_record(source, name, stale_content)
     send_checkpoint(source, new_directory)
     restore_checkpoint_copy(new_directory)
     assert (new_directory / name).read_bytes() == (sources / "long" / name).read_bytes()

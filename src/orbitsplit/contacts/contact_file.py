@@ -5,6 +5,7 @@ and otherwise computes the rows again.
 """
 
 import contextlib
+import hashlib
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,7 +17,8 @@ from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.rows import CONTACT_DTYPE, Rows
 from orbitsplit.contacts.writers import CSV_HEADER, format_csv_rows
-from orbitsplit.records.files import add_path_to_errors
+from orbitsplit.records.checksums import append_checksums
+from orbitsplit.records.files import add_path_to_errors, hash_file
 from orbitsplit.records.layout import CONTACTS_FILE, PARTIAL_CONTACTS_FILE
 
 CHUNK_BYTE_COUNT = 1 << 20
@@ -53,11 +55,18 @@ class ContactFile:
         while self.position.block_count * BLOCK_US <= until_us:
             self._write_block(until_us)
         self._append_bytes(format_csv_rows(self._get_unfinished(), self._plan.node_table).encode())
-        if self._path.stat().st_size == self.position.byte_count:
+        digest, checksum = hashlib.sha256(), 0
+        with self._path.open("rb") as stream:
+            while chunk := stream.read(CHUNK_BYTE_COUNT):
+                digest.update(chunk)
+                checksum = zlib.crc32(chunk, checksum)
+        if checksum == self.position.checksum:
+            append_checksums(self._path.parent, {CONTACTS_FILE: digest.hexdigest()})
             self._path.replace(self._final_path)
         else:  # Another program has deleted or changed it.
             self._path.unlink()
             self._plan.write_contacts_csv(self._final_path, until_us)
+            append_checksums(self._path.parent, {CONTACTS_FILE: hash_file(self._final_path)})
 
     def _get_unfinished(self) -> Rows:
         return np.frombuffer(self.position.unfinished, CONTACT_DTYPE)

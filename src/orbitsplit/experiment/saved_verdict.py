@@ -1,6 +1,8 @@
 """A run's `verdict.json`, which is valid only while the records and the checker are unchanged."""
 
+import contextlib
 import hashlib
+import json
 import os
 import re
 from collections.abc import Callable
@@ -12,6 +14,7 @@ from orbitsplit.experiment.output_directory import read_json, write_json
 from orbitsplit.records.layout import (
     BACKUP_DIRECTORY,
     CHECKPOINT_DIRECTORY,
+    CHECKSUM_FILE,
     FIGURE_DIRECTORY,
     MEASURES_FILE,
     REPORT_FILE,
@@ -27,6 +30,7 @@ if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
 
 DIGEST_KEY = "evidence_sha256"
+CHECKSUM_KEY = "content_sha256"  # of the file's other keys
 
 _FILES_PER_THREAD = 1024  # A small run is hashed in one.
 _CHECKER_DIRECTORY = Path(__file__).parent.parent / "verify"
@@ -35,6 +39,7 @@ _IGNORED_NAMES = frozenset(
     (
         FIGURE_DIRECTORY,
         CHECKPOINT_DIRECTORY,
+        CHECKSUM_FILE,
         REWOUND_DIRECTORY,
         TRASH_DIRECTORY,
         MEASURES_FILE,
@@ -61,20 +66,27 @@ def save_verdict(
     verdict = create_verdict() if create_verdict else verify_run(run_directory)
     omissions = [omission for check in verdict.checks for omission in check.omissions]
     is_final = not any(omission.startswith(UNLOADED_CODE_OMISSION) for omission in omissions)
-    write_json(
-        run_directory / VERDICT_FILE, verdict.to_dict() | {DIGEST_KEY: digest if is_final else None}
-    )
+    content = verdict.to_dict() | {DIGEST_KEY: digest if is_final else None}
+    write_json(run_directory / VERDICT_FILE, content | {CHECKSUM_KEY: _hash_content(content)})
     return is_final
 
 
 def load_saved_verdict(run_directory: Path) -> dict[str, Any] | None:
     """Return the saved `Verdict.to_dict()`, or None if it is absent, unreadable or stale."""
-    try:
+    if verdict := read_intact_verdict(run_directory):
+        with contextlib.suppress(OSError):
+            if verdict.get(DIGEST_KEY) == compute_evidence_digest(run_directory):
+                return verdict
+    return None
+
+
+def read_intact_verdict(run_directory: Path) -> dict[str, Any] | None:
+    """Return the saved verdict, which may be stale, or None if it is absent or damaged."""
+    with contextlib.suppress(InputError):
         verdict = read_json(run_directory / VERDICT_FILE, dict[str, Any])
-        is_current = verdict.get(DIGEST_KEY) == compute_evidence_digest(run_directory)
-    except (InputError, OSError):
-        return None
-    return verdict if is_current else None
+        if verdict.pop(CHECKSUM_KEY, None) == _hash_content(verdict):
+            return verdict
+    return None
 
 
 def load_or_compute_verdict(run: os.PathLike[str]) -> dict[str, Any]:
@@ -99,6 +111,10 @@ def compute_evidence_digest(run_directory: Path) -> str:
     for index, name in enumerate(names):
         digest.update(b"%b\0%b" % (os.fsencode(name), file_digests[index % count][index // count]))
     return digest.hexdigest()
+
+
+def _hash_content(content: dict[str, Any]) -> str:
+    return hashlib.sha256(json.dumps(content, default=str).encode()).hexdigest()
 
 
 def _hash_record(run_directory: Path, name: str) -> bytes:

@@ -7,7 +7,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from orbitsplit.records.files import write_atomically
+from orbitsplit.records.checksums import write_record
 from orbitsplit.records.layout import ARRIVALS_FILE
 from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.units import SECOND_US
@@ -27,7 +27,7 @@ def write_arrivals(run_directory: Path, table: ArrivalTable, clip_indices: NDArr
         "time_s": table.times_us / SECOND_US if remainders_us.any() else narrow_integers(times_s),
         "clip_index": narrow_integers(clip_indices),
     }
-    write_atomically(run_directory / ARRIVALS_FILE, safetensors.numpy.save(tensors), sync=True)
+    write_record(run_directory, ARRIVALS_FILE, safetensors.numpy.save(tensors))
 
 
 def read_arrivals(run_directory: Path, sensor_count: int) -> ArrivalTable | None:

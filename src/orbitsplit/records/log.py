@@ -141,6 +141,17 @@ def _measure_valid_prefix(
     return offset
 
 
+def measure_valid_frames(data: bytes) -> int:
+    """Return the length of the valid frames with which `data` begins."""
+    return _skip_valid_frames(memoryview(data))
+
+
+def has_intact_frames(data: bytes, whole_byte_count: int) -> bool:
+    """Return whether valid frames cover `whole_byte_count`, and at most an incomplete one follows."""
+    offset = _skip_valid_frames(view := memoryview(data))
+    return offset >= whole_byte_count and _is_incomplete_frame(view[offset:])
+
+
 def measure_whole_frames(path: Path, start: int) -> int:
     """Return the log's length without an incomplete last frame. A frame begins at `start`."""
     with path.open("rb") as stream:

@@ -7,7 +7,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import asdict, replace
 
-from orbitsplit.records.files import write_atomically
+from orbitsplit.records.checksums import write_record
 from orbitsplit.records.layout import MACHINE_FILE, RUN_FILE
 
 INSTRUCTION_SETS = ("portable", "avx2", "avx512")  # A CPU that has one has those before it.
@@ -71,15 +71,14 @@ def read_machine_record(directory: Path) -> MachineRecord | None:
 
 
 def write_machine_record(directory: Path, record: MachineRecord) -> None:
-    write_atomically(directory / MACHINE_FILE, msgspec.json.encode(record), sync=True)
+    write_record(directory, MACHINE_FILE, msgspec.json.encode(record))
 
 
 def record_machine(
     directory: Path, identity: MachineIdentity, expected_platform: Platform | None = None
 ) -> None:
     """Add a machine that begins or continues the job. No earlier one is ever removed."""
-    stored = read_machine_record(directory)
-    record = stored or MachineRecord(identity)
+    record = read_machine_record(directory) or MachineRecord(identity)
     if record.identity.matches_identity(identity):
         record = replace(record, identity=identity)
     if identity not in (record.identity, *record.other_identities):
@@ -87,8 +86,7 @@ def record_machine(
             record, is_mixed=True, other_identities=(*record.other_identities, identity)
         )
     record = replace(record, expected_platform=expected_platform or record.expected_platform)
-    if record != stored:
-        write_machine_record(directory, record)
+    write_machine_record(directory, record)
 
 
 def summarize_machine_record(directory: Path) -> dict[str, Any]:

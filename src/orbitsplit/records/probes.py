@@ -10,7 +10,8 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.files import hash_file, write_atomically
+from orbitsplit.records.checksums import write_record
+from orbitsplit.records.files import hash_file
 from orbitsplit.records.layout import PROBE_CLIPS_FILE, PROBE_LOGITS_FILE
 from orbitsplit.records.run import Run
 
@@ -22,8 +23,7 @@ class Probe(NamedTuple):
 
 
 def write_probe_clips(run_directory: Path, clips: NDArray[np.float32]) -> None:
-    content = safetensors.numpy.save({"clips": clips})
-    write_atomically(run_directory / PROBE_CLIPS_FILE, content, sync=True)
+    write_record(run_directory, PROBE_CLIPS_FILE, safetensors.numpy.save({"clips": clips}))
 
 
 def format_probe_row(version: int, digest: str, logits: bytes) -> dict[str, object]:

@@ -26,10 +26,10 @@ from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
 from orbitsplit.experiment.cluster.workers import STRAGGLER_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.executor import Executor, Task
-from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.platform_choice import find_machine_record
 from orbitsplit.experiment.task_runner import run_tasks
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import amend_summary
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
 from orbitsplit.scenario import load_scenario
@@ -139,7 +139,7 @@ class SpanningJob:
     def add_lost_machines(self, machine_count: int) -> None:
         """Add the machines that a spread job's earlier attempts lost to its summary."""
         summary = tasks.add_machine_counts(Run(self._directory).summary or {}, 0, machine_count)
-        write_json(self._directory / layout.SUMMARY_FILE, summary)
+        amend_summary(self._directory, summary)
 
     def exclude_machine(self, machine: int) -> None:
         """Later attempts use its worker only if no other is left."""

@@ -44,8 +44,8 @@ from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessi
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.job.checkpoint_request import request_checkpoints
 from orbitsplit.experiment.local_executor import build_server_environment
-from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
+from orbitsplit.records.checksums import amend_summary
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import (
     DIVERGENCE_FILE,
@@ -53,7 +53,6 @@ from orbitsplit.records.layout import (
     METRICS_FILE,
     SCENARIO_FILE,
     STATUS_FILE,
-    SUMMARY_FILE,
     WORKSPACE_PLAN_FILE,
     find_last_checkpoint,
 )
@@ -507,7 +506,7 @@ def _summarize_machine(directory: Path, lost_machine_count: int) -> None:
     run = Run(directory)
     summary = add_machine_counts(run.summary or {}, 1, lost_machine_count)
     cpu_names = sorted({read_cpu_name(), run.info["provenance"]["cpu"]})
-    write_json(directory / SUMMARY_FILE, summary | {"cpu_types": cpu_names})
+    amend_summary(directory, summary | {"cpu_types": cpu_names})
 
 
 def _is_cancelled(task_key: Any = None) -> bool:

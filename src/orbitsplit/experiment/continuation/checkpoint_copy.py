@@ -21,14 +21,19 @@ from orbitsplit.backends.recovery import extract_checkpoint_disks
 from orbitsplit.errors import InputError, JobError, RestartError
 from orbitsplit.experiment.continuation.backup import copy_log_prefixes
 from orbitsplit.experiment.continuation.installation import create_staging_directory
-from orbitsplit.experiment.continuation.received_records import (
-    accept_staged_records,
-    list_version_names,
-)
+from orbitsplit.experiment.continuation.received_records import accept_staged_records
 from orbitsplit.experiment.continuation.replay import has_resumed_cold
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.output_directory import copy_settings, write_json
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import (
+    RecordChecker,
+    append_checksums,
+    format_checksums,
+    hash_bytes,
+    list_version_names,
+    read_checksums,
+)
 from orbitsplit.records.files import (
     FORMAT_VERSION,
     link_or_copy_file,
@@ -37,10 +42,15 @@ from orbitsplit.records.files import (
     write_atomically,
 )
 from orbitsplit.records.layout import find_last_checkpoint
-from orbitsplit.records.log import decode_rows
+from orbitsplit.records.log import decode_rows, has_intact_frames
 from orbitsplit.records.ownership import list_entries, remove_entries
 from orbitsplit.records.run import Run
-from orbitsplit.simulation.state_files import decode_checked, read_checked
+from orbitsplit.simulation.state_files import (
+    decode_checked,
+    has_valid_checksum,
+    read_blob_file,
+    read_checked,
+)
 
 _DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError)
 _OPTIONAL_NAMES = (layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
@@ -101,40 +111,52 @@ def _list_usable_checkpoints(directory: Path, saved_name: str) -> Iterator[tuple
 def _pack_checkpoint(
     directory: Path, byte_counts: Mapping[str, int], name: str, checkpoint: Checkpoint
 ) -> CheckpointUpdate | None:
-    """Return None if it was deleted meanwhile."""
+    """Return None if a file that the update needs is damaged, or was deleted meanwhile."""
+    increment: Archive = {}
+    checksums: dict[str, str] = {}
+
+    def add_record(path: str) -> int:
+        content = (directory / path).read_bytes()
+        if not checker.matches_checksum(path, digest := hash_bytes(content)):
+            raise JobError(f"{path} differs from its checksum")
+        increment[path], checksums[path] = compress_content(content), digest
+        return len(content)
+
     try:
-        increment = {
-            path: compress_content(_read_range(directory / path, byte_counts.get(path, 0), size))
-            for path, size in checkpoint.log_byte_counts.items()
-            if size != byte_counts.get(path)
-        }
+        whole_paths = _list_whole_files(directory)
+        checker = RecordChecker(directory)  # After the listing, so that it has each file's line.
+        for path, size in checkpoint.log_byte_counts.items():
+            if size != byte_counts.get(path):
+                content = _read_frames(directory / path, byte_counts.get(path, 0), size)
+                increment[path] = compress_content(content)
         sizes = {
             key: size for key, size in byte_counts.items() if not key.startswith(_BLOB_AGE_PREFIX)
         }
         sizes |= _count_covered_bytes(checkpoint)
-        whole_paths = _list_whole_files(directory)
+        for path in whole_paths:
+            if path not in sizes:
+                sizes[path] = add_record(path)
         for path in set(checkpoint.list_blob_names()) - sizes.keys():
             first_count = byte_counts.get(_BLOB_AGE_PREFIX + path, checkpoint.version_count)
             if checkpoint.version_count - first_count >= _LASTING_VERSION_COUNT:
-                whole_paths.append(path)
+                content = _read_state_file(directory, path)
+                increment[path], sizes[path] = compress_content(content), len(content)
             else:
                 sizes[_BLOB_AGE_PREFIX + path] = first_count
-        for path in whole_paths:
-            if path not in sizes:
-                content = (directory / path).read_bytes()
-                increment[path], sizes[path] = compress_content(content), len(content)
         numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0), checkpoint.version_count)
-        for path in itertools.chain.from_iterable(map(list_version_names, numbers)):
-            with contextlib.suppress(FileNotFoundError):  # A version need not have a sum.
-                increment[path] = compress_content((directory / path).read_bytes())
-        state_paths = [*checkpoint.list_paths(), layout.CLOCK_FILE]  # A cold start needs it.
-        state_paths += [layout.MACHINE_FILE] if (directory / layout.MACHINE_FILE).exists() else []
-        state = {
-            path: compress_content((directory / path).read_bytes())
-            for path in state_paths
+        for path in itertools.chain.from_iterable(map(checker.list_version_files, numbers)):
+            add_record(path)
+        increment[layout.CHECKSUM_FILE] = compress_content(format_checksums(checksums))
+        state: Archive = {
+            path: compress_content(_read_state_file(directory, path))
+            for path in checkpoint.list_paths()
             if path not in sizes
         }
-    except (InputError, JobError, OSError):
+        for path in (layout.CLOCK_FILE, layout.MACHINE_FILE):  # A cold start needs the first.
+            if path == layout.CLOCK_FILE or (directory / path).exists():
+                msgspec.json.decode(content := (directory / path).read_bytes())
+                state[path] = compress_content(content)
+    except (InputError, JobError, OSError, ValueError, msgspec.DecodeError):
         return None
     return CheckpointUpdate(name, sizes, *map(msgspec.msgpack.encode, (increment, state)))
 
@@ -326,7 +348,7 @@ def _is_undone(directory: Path, checkpoint: Checkpoint) -> bool:
     if not checkpoint.has_unplanned_faults:
         return False
     path, byte_count = directory / layout.EVENT_LOG, checkpoint.log_byte_counts[layout.EVENT_LOG]
-    return not has_resumed_cold(decode_rows(path, _read_range(path, 0, byte_count)))
+    return not has_resumed_cold(decode_rows(path, _read_frames(path, 0, byte_count)))
 
 
 def _format_manifest_name(checkpoint_name: str) -> str:
@@ -358,19 +380,26 @@ def _copy_base(base: _Base, run_directory: Path, directory: Path) -> None:
     for name in (layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY):
         (directory / name).mkdir()
     numbers = range(checkpoint.version_count)
-    for name in itertools.chain.from_iterable(map(list_version_names, numbers)):
+    names = list(itertools.chain.from_iterable(map(list_version_names, numbers)))
+    for name in names:
         if (run_directory / name).exists():
             link_or_copy_file(run_directory / name, directory / name)
+    checksums = read_checksums(run_directory)
+    append_checksums(directory, {name: checksums[name] for name in names if name in checksums})
 
 
 def _restore_merged_payloads(directory: Path) -> None:
     """A commit can replace the file of a contribution's id after it was copied."""
+    checksums, replaced = read_checksums(directory), dict[str, str]()
     for manifest in Run(directory).manifests:
         for entry in manifest["contributions"]:
             name = f"{layout.PAYLOAD_DIGEST_DIRECTORY}/{entry['payload_digest']}.safetensors"
             if (directory / name).exists():
-                id_path = directory / layout.PAYLOAD_DIRECTORY / f"{entry['id']}.safetensors"
-                shutil.copyfile(directory / name, id_path)
+                id_name = f"{layout.PAYLOAD_DIRECTORY}/{entry['id']}.safetensors"
+                shutil.copyfile(directory / name, directory / id_name)
+                replaced |= {id_name: checksums[name]} if name in checksums else {}
+    if replaced:
+        append_checksums(directory, replaced)
 
 
 def _list_whole_files(directory: Path) -> list[str]:
@@ -383,12 +412,21 @@ def _list_whole_files(directory: Path) -> list[str]:
     ]
 
 
-def _read_range(path: Path, start: int, stop: int) -> bytes:
+def _read_frames(path: Path, start: int, stop: int) -> bytes:
     with path.open("rb") as stream:
         stream.seek(start)
-        if len(content := stream.read(stop - start)) != stop - start:
-            raise JobError(f"{path} has fewer than {stop} bytes")
+        if not has_intact_frames(content := stream.read(stop - start), stop - start):
+            raise JobError(f"{path} lacks valid frames from byte {start} to byte {stop}")
         return content
+
+
+def _read_state_file(directory: Path, name: str) -> bytes:
+    """Return a checkpoint's file or blob. Raise JobError if it is damaged."""
+    if not has_valid_checksum(content := (directory / name).read_bytes()):
+        if os.path.dirname(name) != layout.CHECKPOINT_BLOB_DIRECTORY:
+            raise JobError(f"{name} fails its CRC-32 check")
+        read_blob_file(LogFiles(directory, 0), bytes.fromhex(os.path.basename(name)))  # a large one
+    return content
 
 
 def _append_files(directory: Path, encoded_archive: bytes) -> None:

@@ -23,6 +23,7 @@ from orbitsplit.experiment.migration.settings import (
 )
 from orbitsplit.experiment.output_directory import initialize_run_directory
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import RecordChecker, write_checksums
 from orbitsplit.records.files import format_version_stem, sync_tree
 from orbitsplit.records.run import Run, load_run
 from orbitsplit.scenario import Scenario
@@ -127,6 +128,8 @@ def initialize_fork(
             names.append(f"{layout.AUDIT_DIRECTORY}/{stem}.safetensors")
     try:
         copy_files(source, directory, [*names, layout.READER_LOG])
+        checker = RecordChecker(source.path)
+        write_checksums(directory, {name: checker.hash_record(name) for name in names})
         copy_checkpoints(source, _read_scenario(source), directory, scenario, version)
     except OSError as error:
         raise InputError(f"--fork {source.path}: {error}") from error

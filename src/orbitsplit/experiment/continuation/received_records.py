@@ -1,21 +1,24 @@
-"""Compares the records that a cluster's worker has sent with the job's own, before they count."""
+"""Compares the records that another machine has sent with their checksums and with the job's own."""
 
 import contextlib
-import json
+import itertools
 import shutil
-from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
-from orbitsplit.errors import InputError, RestartError
+from orbitsplit.errors import InputError, RestartError, is_caused_by_storage
 from orbitsplit.experiment.continuation.damaged_manifests import repair_manifests
 from orbitsplit.experiment.continuation.installation import install_staged_records
 from orbitsplit.experiment.continuation.replay import find_replay_rewind
 from orbitsplit.experiment.continuation.rewind import read_kept_commit_times_us
 from orbitsplit.records import layout
-from orbitsplit.records.files import format_version_stem
+from orbitsplit.records.checksums import (
+    DAMAGED,
+    RecordChecker,
+    list_version_names,
+)
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
-from orbitsplit.records.watermark import find_short_logs
 
 
 def accept_staged_records(run_directory: Path, copied_version_count: int = 0) -> None:
@@ -32,84 +35,63 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
     summary = None
     with contextlib.suppress(InputError):  # That is a defect.
         summary = staged.summary
-    if defect := _find_defect(stored, staged, kept_numbers, copied_version_count):
+    defect, digests = _find_defect(stored, staged, kept_numbers, copied_version_count)
+    if defect:
         shutil.rmtree(staged.path)
         if summary and summary.get("status") == "failed":
             defect += f", after the failure: {summary.get('reason')}"
         raise RestartError(f"the worker's result {defect}")
+    stored_checker = RecordChecker(run_directory)
     kept_names = [
         name
-        for number in kept_numbers
-        if stored.has_intact_version(number) or not staged.has_intact_version(number)
-        for name in list_version_names(number)
-        if (run_directory / name).exists()
+        for name in _list_stored_files(stored, kept_numbers)
+        if digests[name] in (DAMAGED, stored_checker.hash_record(name))
     ]
-    is_complete = (summary or {}).get("status") in COMPLETE_STATUSES
-    install_staged_records(run_directory, kept_names, is_complete)
+    install_staged_records(run_directory, kept_names, _is_complete(summary))
 
 
 def find_result_defect(run_directory: Path, result_directory: Path) -> str | None:
-    """Return what the complete job in `result_directory` lacks to replace that in `run_directory`."""
-    return _find_defect(Run(run_directory), Run(result_directory), set(), 0)
+    """Return why the job in `result_directory` may not replace that in `run_directory`."""
+    return _find_defect(Run(run_directory), Run(result_directory), set(), 0)[0]
 
 
 def _find_defect(
     stored: Run, staged: Run, kept_numbers: set[int], copied_version_count: int
-) -> str | None:
+) -> tuple[str | None, dict[str, str]]:
+    """Return what `staged` has lost, and its files' digests. A defect that `stored` has is no loss."""
     try:
-        return next(_list_defects(stored, staged, kept_numbers, copied_version_count), None)
-    except (InputError, ValueError, KeyError) as error:
-        return f"has a damaged file: {error}"
-
-
-def _list_defects(
-    stored: Run, staged: Run, kept_numbers: set[int], copied_version_count: int
-) -> Iterator[str]:
-    """Yield what `staged` has lost. A file that `stored` already lacks is not held against it."""
-    summary = staged.summary or {}
-    names = [
+        is_complete = _is_complete(staged.summary)
+    except InputError as error:
+        if is_caused_by_storage(error):
+            raise
+        return f"lacks an intact {layout.SUMMARY_FILE}", {}
+    kept_names = _list_stored_files(stored, kept_numbers)
+    required_names = [
         name
         for name in list_entries(stored.path, layout.PAYLOAD_DIRECTORY).own
         if not name.startswith(f"{layout.PAYLOAD_DIRECTORY}/state-")  # A rewind discards these.
     ]
-    if summary.get("status") in COMPLETE_STATUSES:
-        names += [layout.RUN_FILE, layout.EVENT_LOG, layout.READER_LOG]
-        version_count = summary["version_count"] + summary["drain_version_count"] + 1
-    else:
-        names += [layout.RUN_FILE] if (stored.path / layout.RUN_FILE).exists() else []
-        version_count = copied_version_count
-    yield from (f"lacks {name}" for name in names if not (staged.path / name).exists())
-    yield from (f"lacks synced rows of {name}" for name in find_short_logs(staged.path))
-    last_kept_number = max(kept_numbers, default=-1)
-    numbers = [int(path.stem) for path in staged.list_manifest_paths()]
-    for number in range(max(version_count - 1, last_kept_number, *numbers) + 1):
-        manifest_name, model_name, audit_name = list_version_names(number)
-        stored_manifest, manifest = _read_manifest(stored, number), _read_manifest(staged, number)
-        is_stored = manifest == stored_manifest
-        if manifest is None:
-            if number in kept_numbers or number > last_kept_number:
-                yield f"lacks {manifest_name}"
-        elif number in kept_numbers and not is_stored:
-            yield f"has another {manifest_name} than the committed one"
-        elif not staged.has_intact_version(number):
-            if not is_stored or stored.has_intact_version(number):
-                yield f"lacks an intact {model_name}"
-        elif not (staged.path / audit_name).exists():
-            has_sum = json.loads(manifest)["contributions"]
-            if (stored.path / audit_name).exists() if is_stored else has_sum:
-                yield f"lacks {audit_name}"
+    if is_complete or (stored.path / layout.RUN_FILE).exists():
+        required_names.append(layout.RUN_FILE)
+    version_count = max(max(kept_numbers, default=-1) + 1, copied_version_count * (not is_complete))
+    digests = RecordChecker(staged.path).hash_records([*required_names, *kept_names], version_count)
+    damaged_names = {name for name, digest in digests.items() if digest == DAMAGED}
+    stored_checker = RecordChecker(stored.path)
+    known_names = stored_checker.list_defects() - {layout.SUMMARY_FILE} if damaged_names else set()
+    if lost_names := damaged_names - known_names:
+        return f"lacks an intact {min(lost_names)}", digests
+    for name in kept_names:
+        # A replay may compress a sum differently, but none writes an earlier release's again.
+        is_fixed = name.endswith(".json") or stored_checker.is_earlier_version(int(Path(name).stem))
+        if is_fixed and stored_checker.hash_record(name) not in (digests[name], DAMAGED):
+            return f"has another {name} than the committed one", digests
+    return None, digests
 
 
-def list_version_names(number: int) -> list[str]:
-    """Return the paths of the version's manifest, model and sum."""
-    stem = format_version_stem(number)
-    return [
-        f"{layout.VERSION_DIRECTORY}/{stem}.json",
-        f"{layout.VERSION_DIRECTORY}/{stem}.safetensors",
-        f"{layout.AUDIT_DIRECTORY}/{stem}.safetensors",
-    ]
+def _list_stored_files(stored: Run, numbers: set[int]) -> list[str]:
+    names = itertools.chain.from_iterable(map(list_version_names, sorted(numbers)))
+    return [name for name in names if (stored.path / name).exists()]
 
 
-def _read_manifest(run: Run, number: int) -> bytes | None:
-    path = run.get_version_path(number).with_suffix(".json")
-    return path.read_bytes() if path.exists() else None
+def _is_complete(summary: dict[str, Any] | None) -> bool:
+    return (summary or {}).get("status") in COMPLETE_STATUSES

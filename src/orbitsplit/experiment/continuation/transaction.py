@@ -19,6 +19,7 @@ from orbitsplit.experiment.output_directory import (
     write_settings,
 )
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import discard_final_checksums
 from orbitsplit.records.files import (
     format_version_stem,
     sync_directory,
@@ -57,6 +58,7 @@ def apply_continuation(
         _keep_replay_failure(directory)
         for name in _END_FILES:
             (directory / name).unlink(missing_ok=True)
+        discard_final_checksums(directory)
         sync_directory(directory)
     if continuation.action == "extend":
         request_extension(directory)

@@ -19,6 +19,7 @@ from orbitsplit.errors import JobError
 from orbitsplit.experiment.job.checkpoint_retention import select_retained
 from orbitsplit.learning.metrics import Evaluation
 from orbitsplit.protocol.consensus.record import compute_digest
+from orbitsplit.records.checksums import RecordChecker
 from orbitsplit.records.files import sync_paths, write_atomically
 from orbitsplit.records.layout import (
     CHECKPOINT_BLOB_DIRECTORY,
@@ -83,6 +84,7 @@ class CheckpointStore:
         """Find the selected checkpoints that this release can restore. It changes no file."""
         self.checkpoints = []
         intact_digests: set[bytes] = set()
+        checker = RecordChecker(self._directory)
         chains, chain_iterator = [b""], _iterate_manifest_chains(Run(self._directory))
         for name in sorted(self._list_entries(CHECKPOINT_DIRECTORY)):
             with contextlib.suppress(JobError, OSError, msgspec.DecodeError):
@@ -94,7 +96,9 @@ class CheckpointStore:
                 count = checkpoint.version_count
                 chains += itertools.islice(chain_iterator, max(count + 1 - len(chains), 0))
                 has_versions = chains[count : count + 1] == [checkpoint.manifest_chain]
-                if has_versions and self._has_intact_files(checkpoint, intact_digests):
+                if not has_versions or checker.find_defect(checkpoint.log_byte_counts, count):
+                    continue
+                if self._has_intact_files(checkpoint, intact_digests):
                     self.checkpoints.append(checkpoint)
 
     def write_evaluations(self, evaluations: Sequence[Evaluation]) -> list[bytes]:
@@ -163,24 +167,20 @@ class CheckpointStore:
             yield from (f"{parent}/{name}" for name in os.listdir(self._directory / parent))
 
     def _has_intact_files(self, checkpoint: Checkpoint, intact_digests: set[bytes]) -> bool:
-        """Raise JobError or OSError if a blob is damaged or a log is missing."""
+        """Raise JobError or OSError if a blob is damaged."""
         directory, read_file = format_checkpoint_name(checkpoint.time_us), self.files.read_file
         for digest in {*checkpoint.blob_digests, *checkpoint.evaluation_digests} - intact_digests:
             if not has_valid_checksum(read_file(format_blob_name(digest))):
                 read_blob_file(self.files, digest)  # A large blob has no CRC-32.
             intact_digests.add(digest)
-        run = Run(self._directory)
         return all(
             has_valid_checksum(read_file(f"{directory}/{name}")) for name in checkpoint.file_names
-        ) and all(
-            run.find_record_path(name).stat().st_size >= byte_count
-            for name, byte_count in checkpoint.log_byte_counts.items()
         )
 
 
 def _iterate_manifest_chains(run: Run) -> Iterator[bytes]:
-    """Yield `manifest_chain` after each version, up to the first whose files are not intact."""
+    """Yield `manifest_chain` after each version, up to the first whose manifest is absent."""
     chain = b""
-    for number in itertools.takewhile(run.has_intact_version, itertools.count()):
-        manifest_file = run.get_version_path(number).with_suffix(".json").read_bytes()
-        yield (chain := extend_manifest_chain(chain, manifest_file))
+    paths = (run.get_version_path(number).with_suffix(".json") for number in itertools.count())
+    for path in itertools.takewhile(Path.exists, paths):
+        yield (chain := extend_manifest_chain(chain, path.read_bytes()))

@@ -57,6 +57,7 @@ from orbitsplit.experiment.job.checkpointer import Checkpointer
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.evaluator import count_evaluators
 from orbitsplit.experiment.job.final_check import repeat_first_computations
+from orbitsplit.experiment.job.final_records import check_final_records
 from orbitsplit.experiment.job.prefetcher import PlanPrefetcher
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
@@ -71,6 +72,15 @@ from orbitsplit.experiment.migration.boundary import migrate_job
 from orbitsplit.experiment.migration.formulas import summarize_formulas
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
+from orbitsplit.records.checksums import (
+    DAMAGED,
+    append_checksums,
+    discard_final_checksums,
+    hash_bytes,
+    read_checksums,
+    write_checksums,
+    write_record,
+)
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
 from orbitsplit.records.files import (
     overwrite_sector,
@@ -85,6 +95,7 @@ from orbitsplit.records.layout import (
     CHECKPOINT_REQUEST_FILE,
     CLOCK_FILE,
     EVENT_LOG,
+    FINAL_WATERMARK_FILE,
     HISTORY_DIRECTORY,
     LINK_DIRECTORY,
     NODE_DIRECTORY,
@@ -131,6 +142,7 @@ def execute_job(
     """
     started = (time.monotonic(), sum(os.times()[:4]))
     world, directory = build_isolated_world(scenario, cache_directory), run_directory.absolute()
+    discard_final_checksums(directory)
     process_limit = choose_process_limit(world)
     if resume:  # The launcher's check may have run on another machine.
         check_factory_splits(world, directory)
@@ -146,7 +158,7 @@ def execute_job(
         migrate_job(world, directory, start.cold_start_us)
     record_arrivals(world, directory)
     if not (directory / RUN_FILE).exists():  # Only now do a fork's records show that it replays.
-        _write_json(directory / RUN_FILE, describe_run(world))
+        write_record(directory, RUN_FILE, _encode_json(describe_run(world)))
     spans_machines = bool(agents or (pool_access and not pool_access.is_in_sweep))
     evaluator_count = count_evaluators(process_limit, is_in_sweep, spans_machines)
     coordinator = JobCoordinator(
@@ -191,6 +203,7 @@ class JobCoordinator:
         self._pools: RemotePools | None = None
         self._speculator: Speculator | None = None
         self._process_count = 0
+        self._clock_content = b""
         checkpoint = start.checkpoint
         self._start_us = checkpoint.time_us if checkpoint else start.cold_start_us
         frame_ends = checkpoint.log_byte_counts if checkpoint else {}
@@ -240,7 +253,8 @@ class JobCoordinator:
     ) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
         self._cluster, self._pools = cluster, pools
-        is_central, is_disk_full = world.scenario.training.scheme == "central", False
+        is_central = world.scenario.training.scheme == "central"
+        is_disk_full = has_unreadable_record = False
         try:
             if self._start.divergence:
                 self._record_past_stop()
@@ -258,6 +272,7 @@ class JobCoordinator:
             if cluster and isinstance(error, HostDiskFullError):
                 cluster.leave_full_machine(error)
             failure, is_disk_full = str(error), is_caused_by_full_disk(error)
+            has_unreadable_record = isinstance(error, InputError)
             with contextlib.suppress(JobError):  # The syncer must learn if a log's sync failed.
                 self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
             with contextlib.suppress(JobError, OSError):  # A lost log may have caused the failure.
@@ -304,7 +319,13 @@ class JobCoordinator:
         ]
         if hosts_directory:  # Its child takes the evaluator's process, and waits for the device.
             steps.append(partial(compact_disks, self._directory / NODE_DIRECTORY))
-        summary: dict[str, Any] = map_in_children(operator.call, steps, len(steps))[0] | {
+        try:
+            summary: dict[str, Any] = map_in_children(operator.call, steps, len(steps))[0]
+        except InputError:
+            self._check_records()
+            raise
+        checksums = self._check_records() if has_unreadable_record or not failure else {}
+        summary |= {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
             "cpu_time_s": round(sum(os.times()[:4]) + remote_cpu_s - self._started_cpu_s, 3),
             "process_count": self._process_count,
@@ -317,7 +338,12 @@ class JobCoordinator:
         self._state = str(summary["status"])
         self._write_status()
         self._syncer.sync_run()  # first: the summary marks the job as complete
-        _write_json(self._directory / SUMMARY_FILE, summary)
+        content = _encode_json(summary)
+        if not failure:
+            final_digest = read_checksums(self._directory).get(FINAL_WATERMARK_FILE, DAMAGED)
+            checksums |= {FINAL_WATERMARK_FILE: final_digest, SUMMARY_FILE: hash_bytes(content)}
+            write_checksums(self._directory, checksums)
+        write_atomically(self._directory / SUMMARY_FILE, content, sync=True)
         return summary
 
     def record_event(self, row: Row) -> None:
@@ -371,7 +397,8 @@ class JobCoordinator:
         return self._results.has_conflicting_version(version)
 
     def reserve_time(self, until_us: int) -> None:
-        overwrite_sector(self._directory / CLOCK_FILE, b'{"resume_us": %20d}\n' % until_us)
+        self._clock_content = b'{"resume_us": %20d}\n' % until_us
+        overwrite_sector(self._directory / CLOCK_FILE, self._clock_content)
         if self._simulation:  # a cell can lag behind the clock by a round of training
             timing = self._world.timing
             lag_us = timing.max_training_us + timing.slot_us
@@ -402,6 +429,15 @@ class JobCoordinator:
     def read_history(self) -> Iterator[Row]:
         for path in sorted(self._directory.glob(f"{HISTORY_DIRECTORY}/re*.log")):
             yield from read_rows(path)
+
+    def _check_records(self) -> dict[str, str]:
+        directory, checksums = self._directory, self._results.get_table_checksums()
+        checksums |= {CLOCK_FILE: hash_bytes(self._clock_content)} if self._clock_content else {}
+        append_checksums(directory, checksums)
+        has_earlier_part = Run(directory).format_history.has_earlier_part()
+        is_replayable = not (self._has_unplanned_faults or has_earlier_part)
+        version_count = len(self._results.versions)
+        return check_final_records(self._world, directory, version_count, is_replayable)
 
     def _read_checkpoint_request(self) -> None:
         """A job in its drain leaves the request, so that it gets the time to end."""
@@ -565,5 +601,5 @@ def _create_directories(world: World, run_directory: Path) -> None:
     reopen_contact_file(run_directory)
 
 
-def _write_json(path: Path, content: object) -> None:
-    write_atomically(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n", sync=True)
+def _encode_json(content: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(content)) + b"\n"

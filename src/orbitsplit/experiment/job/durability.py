@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import JobError
+from orbitsplit.records.checksums import write_record
 from orbitsplit.records.files import (
     FORMAT_VERSION,
     sync_directory,
@@ -97,7 +98,7 @@ class LogSyncer:
         final = msgspec.structs.replace(
             self._watermark, byte_counts=final_counts, length_record_id=""
         )
-        write_atomically(self._directory / FINAL_WATERMARK_FILE, msgspec.json.encode(final))
+        write_record(self._directory, FINAL_WATERMARK_FILE, msgspec.json.encode(final))
         skipped_paths = [*SYNCED_DIRECTORY_NAMES, *(name for name, _ in synced_logs)]
         sync_tree(self._directory, [*skipped_paths, *list_entries(self._directory).foreign])
         (self._directory / WATERMARK_FILE).unlink(missing_ok=True)

@@ -27,6 +27,14 @@ from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
 from orbitsplit.records.availability_digest import compute_availability_digest
+from orbitsplit.records.checksums import (
+    DAMAGED,
+    RecordChecker,
+    append_checksums,
+    hash_bytes,
+    list_version_names,
+    write_record,
+)
 from orbitsplit.records.events import (
     BATTERIES_DEPLETED,
     ReaderAdopted,
@@ -36,7 +44,6 @@ from orbitsplit.records.events import (
 )
 from orbitsplit.records.files import format_version_stem, write_atomically
 from orbitsplit.records.layout import (
-    AUDIT_DIRECTORY,
     METRICS_FILE,
     PAYLOAD_DIGEST_DIRECTORY,
     PAYLOAD_DIRECTORY,
@@ -70,6 +77,7 @@ class Results:
         self._directory = run_directory
         self._handle_idle = handle_idle
         self._frozen_part = world.learner.version_format.frozen_part.data
+        self._earlier_records = RecordChecker(run_directory)
         self._reader_log = LogWriter(run_directory / READER_LOG)
         self._metric_writer = (
             open_metric_writer(run_directory) if world.scenario.record.tensorboard else None
@@ -176,13 +184,18 @@ class Results:
         return path.exists() and path.read_bytes() != format_manifest(version)
 
     def save_payload(self, created: PayloadCreated) -> None:
-        path = self._get_payload_path(compute_digest(created.payload))
+        path = self._directory / (name := _format_payload_name(compute_digest(created.payload)))
         if not path.exists():  # A restarted relay reports its payload again.
             content = self._world.learner.merger.format_payload(created.payload)
-            write_atomically(path, content, sync=True)
-        id_path = self._get_id_path(created.relay, created.base_version)
-        if not id_path.exists():
-            write_atomically(id_path, path.read_bytes(), sync=True)
+            write_record(self._directory, name, content)
+        id_name = _format_id_name(created.relay, created.base_version)
+        if not (self._directory / id_name).exists():
+            write_record(self._directory, id_name, path.read_bytes())
+
+    def get_table_checksums(self) -> dict[str, str]:
+        """Return those of the CSV files, as this attempt has written them."""
+        logits_checksum = self._logits_file.get_checksum() if self._logits_file else {}
+        return self._metrics_file.get_checksum() | logits_checksum
 
     def repair_frozen_part(self, down_nodes: Iterable[int]) -> None:
         """Replace the copies that are lost or corrupt, or whose satellites are in `down_nodes`."""
@@ -230,53 +243,45 @@ class Results:
     def _get_path(self, directory: str, version: int, suffix: str = ".safetensors") -> Path:
         return self._directory / directory / f"{format_version_stem(version)}{suffix}"
 
-    def _get_payload_path(self, digest: bytes) -> Path:
-        return self._directory / PAYLOAD_DIGEST_DIRECTORY / f"{digest.hex()}.safetensors"
-
-    def _get_id_path(self, relay: int, base_version: int) -> Path:
-        return (
-            self._directory
-            / PAYLOAD_DIRECTORY
-            / f"{format_contribution_id(relay, base_version)}.safetensors"
-        )
-
     def _has_intact_files(self, published: VersionPublished) -> bool:
         """Return whether an earlier attempt saved this version. Only damage is written over."""
-        info, has_payloads = published.version.info, self._world.scenario.record.payloads
-        paths = [self._get_path(VERSION_DIRECTORY, info.number, ".json")]
-        paths += [self._get_path(AUDIT_DIRECTORY, info.number)] if published.merged_sum else []
-        paths += [self._get_state_path(info.number)] if has_payloads else []  # A fork copies none.
-        path = self._get_path(VERSION_DIRECTORY, info.number)
-        return (
-            all(map(Path.exists, [*paths, path]))
-            and compute_digest(path.read_bytes()) == info.digest
-        )
-
-    def _get_state_path(self, number: int) -> Path:
-        return (
-            self._directory / PAYLOAD_DIRECTORY / f"state-{format_version_stem(number)}.safetensors"
-        )
+        info, hash_record = published.version.info, self._earlier_records.hash_record
+        manifest_name, model_name, sum_name = list_version_names(info.number)
+        names = [manifest_name, *([sum_name] if published.merged_sum else [])]
+        if self._world.scenario.record.payloads:  # A fork copies none.
+            names.append(_format_state_name(info.number))
+        is_intact = all(hash_record(name) != DAMAGED for name in names)
+        return is_intact and hash_record(model_name) == info.digest.hex()
 
     def _write_files(self, published: VersionPublished) -> None:
         version, number = published.version, published.version.info.number
+        manifest_name, model_name, sum_name = list_version_names(number)
+        contents: dict[str, bytes] = {}
         if published.merged_sum:
             merged_sum = np.frombuffer(published.merged_sum, dtype=np.int64)
             state, local_tensors = None if number % STATE_INTERVAL else published.state, {}
             if local_states := published.local_states:
                 stacked = self._world.learner.local_tensors.stack_states(local_states.values())
                 local_tensors = name_local_tensors(list(local_states), stacked)
-            write_atomically(
-                self._get_path(AUDIT_DIRECTORY, number),
-                encode_round_sum(merged_sum, state, local_tensors, published.list_payloads()),
-                sync=True,
-            )
+            payloads = published.list_payloads()
+            contents[sum_name] = encode_round_sum(merged_sum, state, local_tensors, payloads)
         if self._world.scenario.record.payloads:
-            write_atomically(self._get_state_path(number), published.state, sync=True)
+            contents[_format_state_name(number)] = published.state
             for entry in decode_manifest(version.manifest):  # a restarted relay may have made two
-                content = self._get_payload_path(entry.payload_digest).read_bytes()
-                id_path = self._get_id_path(entry.relay, entry.base_version)
+                content = (
+                    self._directory / _format_payload_name(entry.payload_digest)
+                ).read_bytes()
+                id_path = self._directory / (
+                    name := _format_id_name(entry.relay, entry.base_version)
+                )
                 if not id_path.exists() or id_path.read_bytes() != content:
-                    write_atomically(id_path, content, sync=True)
+                    contents[name] = content
+        checksums = {name: hash_bytes(content) for name, content in contents.items()}
+        checksums[model_name] = version.info.digest.hex()
+        checksums[manifest_name] = hash_bytes(format_manifest(version))
+        append_checksums(self._directory, checksums)
+        for name, content in contents.items():
+            write_atomically(self._directory / name, content, sync=True)
         # Last, because its manifest marks the version as saved.
         write_version(self._directory / VERSION_DIRECTORY, version, self._frozen_part)
 
@@ -331,3 +336,15 @@ class Results:
         self._metrics_file.append_row(number, row)
         if self._metric_writer and not is_drain:
             self._metric_writer.write(row)
+
+
+def _format_payload_name(digest: bytes) -> str:
+    return f"{PAYLOAD_DIGEST_DIRECTORY}/{digest.hex()}.safetensors"
+
+
+def _format_id_name(relay: int, base_version: int) -> str:
+    return f"{PAYLOAD_DIRECTORY}/{format_contribution_id(relay, base_version)}.safetensors"
+
+
+def _format_state_name(number: int) -> str:
+    return f"{PAYLOAD_DIRECTORY}/state-{format_version_stem(number)}.safetensors"

@@ -1,5 +1,6 @@
 """The coordinator's part of a migration: it converts the disks, and records where it did."""
 
+import json
 from pathlib import Path
 from typing import Any
 
@@ -7,7 +8,7 @@ import msgspec
 
 from orbitsplit.experiment.job.summary import describe_run, describe_step_costs
 from orbitsplit.experiment.migration.disks import convert_disks
-from orbitsplit.experiment.output_directory import write_json
+from orbitsplit.records.checksums import write_record
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.format_history import EarlierRelease, Period
 from orbitsplit.records.layout import RUN_FILE
@@ -52,7 +53,7 @@ def migrate_job(world: World, directory: Path, start_us: int) -> None:
         info |= {"pass_window_s": current["pass_window_s"], "contacts_start_us": start_us}
     if world.scenario.energy.deplete_batteries:  # Readers would otherwise only estimate the costs.
         info |= describe_step_costs(world)
-    write_json(directory / RUN_FILE, info)
+    write_record(directory, RUN_FILE, json.dumps(info, indent=2).encode() + b"\n")
 
 
 def _may_have_other_contacts(world: World, stored_window_s: float, window_s: float) -> bool:

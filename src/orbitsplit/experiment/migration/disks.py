@@ -37,6 +37,7 @@ from orbitsplit.protocol.consensus.record import (
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.stored import Reader, format_blob_key, read_blob, read_record
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import write_record
 from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.disk_reader import open_disk
 from orbitsplit.records.files import write_atomically
@@ -73,7 +74,7 @@ def _convert_encodings(world: World, run: Run, write: Write, converter: "_Conver
     open_sum = np.frombuffer(write.blobs.get(write.record.round.open_sum_digest, b""), np.int64)
     if len(open_sum) not in (0, world.learner.merger.word_count):  # `verify` audits the original.
         content = safetensors.numpy.save({"sum": open_sum})
-        write_atomically(run.path / layout.MIGRATED_SUM_FILE, content, sync=True)
+        write_record(run.path, layout.MIGRATED_SUM_FILE, content)
     for directory in sorted(run.path.glob(f"{layout.NODE_DIRECTORY}/*/")):
         with open_disk(directory) as reader:
             stores = converter.convert_values(reader.read)

@@ -1,0 +1,271 @@
+"""Checks a run's files against the checksums that their writers computed (journal/record-checksums.md).
+
+`checksums.sha256` has a line for each write of a whole file: the SHA-256 of the bytes in the
+writer's memory, and the file's path. The last line of a path applies. Logs and disks have CRCs of
+their own while the job runs. At its end it checks those, and lists these files too.
+"""
+
+import contextlib
+import errno
+import glob
+import hashlib
+import json
+import os
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from functools import cached_property
+from pathlib import Path
+
+from orbitsplit.errors import InputError
+from orbitsplit.records import layout
+from orbitsplit.records.files import (
+    add_path_to_errors,
+    format_version_stem,
+    hash_file,
+    unshare_files,
+    write_atomically,
+)
+from orbitsplit.records.log import has_intact_frames
+from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.run import COMPLETE_STATUSES, Run
+from orbitsplit.records.watermark import read_final_watermark
+from orbitsplit.threads import map_in_threads
+
+FIRST_FORMAT = 6  # that records checksums. An earlier format's files are hashed as they are found.
+DAMAGED = "0" * 64  # in place of the SHA-256 of a file that is absent or fails its check
+
+_LINE = re.compile(rb"([0-9a-f]{64})  ([!-~]+)\n")
+_VERSION_PREFIXES = (f"{layout.VERSION_DIRECTORY}/", f"{layout.AUDIT_DIRECTORY}/")
+_NUMBERED_NAME = re.compile(r"\w+/(?:state-)?(\d+)\.\w+")  # of any file of a version
+# A continued job keeps these. It writes every other file again, or appends to it.
+_PERSISTENT_PREFIXES = (
+    *_VERSION_PREFIXES,
+    *(f"{layout.PAYLOAD_DIRECTORY}/", layout.RUN_FILE, layout.ARRIVALS_FILE),
+    layout.MIGRATED_SUM_FILE,
+)
+_ABSENCE_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EIO)
+
+
+def hash_bytes(content: bytes | memoryview) -> str:
+    return hashlib.sha256(content).hexdigest()
+
+
+def format_checksums(checksums: Mapping[str, str]) -> bytes:
+    return "".join(f"{digest}  {name}\n" for name, digest in checksums.items()).encode()
+
+
+def read_checksums(run_directory: Path) -> dict[str, str]:
+    """Return the SHA-256 by the file's path. A torn or damaged line is omitted."""
+    with contextlib.suppress(FileNotFoundError):
+        lines = _LINE.findall((run_directory / layout.CHECKSUM_FILE).read_bytes())
+        return {name.decode(): digest.decode() for digest, name in lines}
+    return {}
+
+
+def append_checksums(run_directory: Path, checksums: Mapping[str, str]) -> None:
+    """Call it before those files are written, so that none lacks its line after a power loss."""
+    unshare_files([path := run_directory / layout.CHECKSUM_FILE])
+    with add_path_to_errors(path), path.open("ab") as stream:
+        stream.write(format_checksums(checksums))
+        stream.flush()
+        os.fdatasync(stream.fileno())
+
+
+def write_checksums(run_directory: Path, checksums: Mapping[str, str]) -> None:
+    write_atomically(run_directory / layout.CHECKSUM_FILE, format_checksums(checksums), sync=True)
+
+
+def write_record(run_directory: Path, name: str, content: bytes) -> None:
+    """Write and sync the job's file `name` atomically, with its checksum."""
+    append_checksums(run_directory, {name: hash_bytes(content)})
+    write_atomically(run_directory / name, content, sync=True)
+
+
+def amend_summary(run_directory: Path, summary: Mapping[str, object]) -> None:
+    """Replace the summary that `summary` was derived from. A damaged one stays, to be noticed."""
+    path, checksums = run_directory / layout.SUMMARY_FILE, read_checksums(run_directory)
+    content = json.dumps(summary, indent=2).encode() + b"\n"
+    if digest := checksums.get(layout.SUMMARY_FILE):
+        if not path.exists() or hash_file(path) != digest:
+            return
+        write_checksums(run_directory, checksums | {layout.SUMMARY_FILE: hash_bytes(content)})
+    write_atomically(path, content, sync=True)
+
+
+def discard_final_checksums(run_directory: Path) -> None:
+    """Keep only the lines of the files that a continued job does not change."""
+    if checksums := read_checksums(run_directory):
+        names = (name for name in checksums if name.startswith(_PERSISTENT_PREFIXES))
+        write_checksums(run_directory, {name: checksums[name] for name in names})
+
+
+def list_version_names(number: int) -> list[str]:
+    """Return the paths of the version's manifest, model and sum."""
+    stem = format_version_stem(number)
+    return [
+        f"{layout.VERSION_DIRECTORY}/{stem}.json",
+        f"{layout.VERSION_DIRECTORY}/{stem}.safetensors",
+        f"{layout.AUDIT_DIRECTORY}/{stem}.safetensors",
+    ]
+
+
+class RecordChecker:
+    """Judges the files as they are at its first look at each. It writes nothing."""
+
+    def __init__(self, run_directory: Path) -> None:
+        self._run = Run(run_directory)
+        self._checksums = read_checksums(run_directory)
+        self._format_history = self._run.format_history
+        self._intact_version_count = 0
+        self._intact_byte_counts: dict[str, set[int]] = {}  # by log: prefixes of whole frames
+
+    def find_defect(self, log_byte_counts: Mapping[str, int], version_count: int) -> str | None:
+        """Return the path of a damaged or absent file among those logs' prefixes and those versions."""
+        for number in range(self._intact_version_count, version_count):
+            for name in self.list_version_files(number):
+                if self.hash_record(name) == DAMAGED:
+                    return name
+            self._intact_version_count = number + 1
+        names = (item[0] for item in log_byte_counts.items() if not self._has_log_prefix(*item))
+        return next(names, None)
+
+    def list_defects(self) -> set[str]:
+        """Return the paths for which `hash_records` gives `DAMAGED`."""
+        return {name for name, digest in self.hash_records().items() if digest == DAMAGED}
+
+    def hash_records(
+        self, required_names: Iterable[str] = (), version_count: int = 0
+    ) -> dict[str, str]:
+        """Return `hash_record` of each file that the job has written, or that the arguments require.
+
+        Checkpoints are omitted, because they are optional, and are checked when they are loaded.
+        """
+        names = sorted({*required_names, *self._list_record_names(version_count)})
+        digests = dict(zip(names, map_in_threads(self.hash_record, names), strict=True))
+        if self._summary.get("format_version", 0) >= FIRST_FORMAT and not self._has_final_list():
+            digests[layout.CHECKSUM_FILE] = DAMAGED
+        return digests
+
+    def hash_record(self, name: str) -> str:
+        """Return the file's SHA-256, or `DAMAGED` unless it is as its writer left it."""
+        with _ignore_absence():
+            path = self._run.find_record_path(name)
+            if name not in self._checksums and name.endswith(".log"):
+                content = path.read_bytes()
+                return hash_bytes(content) if self._is_intact_log(name, content) else DAMAGED
+            if self.matches_checksum(name, digest := hash_file(path)):
+                is_checked = name in self._checksums or path.suffix != ".store"
+                return digest if is_checked or _has_intact_extents(path) else DAMAGED
+        return DAMAGED
+
+    def matches_checksum(self, name: str, digest: str) -> bool:
+        """Return whether the whole file `name` may have the SHA-256 `digest`."""
+        if name in self._checksums:
+            return digest == self._checksums[name]
+        if not (name.startswith(_VERSION_PREFIXES) and (match := _NUMBERED_NAME.fullmatch(name))):
+            is_recorded = self._format_history.initial_format >= FIRST_FORMAT
+            return not (is_recorded and name.startswith(_PERSISTENT_PREFIXES))
+        if not self.is_earlier_version(number := int(match[1])):
+            return False
+        is_model = name == list_version_names(number)[1]
+        return not is_model or digest == self._read_manifest(number).get("digest")
+
+    def is_earlier_version(self, number: int) -> bool:
+        """Return whether its release recorded no checksums. No replay can write its files again."""
+        return self._format_history.get_formula_format(number) < FIRST_FORMAT
+
+    def list_version_files(self, number: int) -> list[str]:
+        """Return the version's paths, without that of a sum which it need not have."""
+        *names, sum_name = list_version_names(number)
+        has_sum = (self._run.path / sum_name).exists() or (
+            not self.is_earlier_version(number) and self._read_manifest(number).get("contributions")
+        )
+        return [*names, sum_name] if has_sum else names
+
+    @cached_property
+    def _summary(self) -> dict[str, int]:
+        """That of a complete job, or else nothing."""
+        with contextlib.suppress(InputError):
+            if (summary := self._run.summary) and summary.get("status") in COMPLETE_STATUSES:
+                return summary
+        return {}
+
+    @cached_property
+    def _synced_byte_counts(self) -> dict[str, int]:
+        with contextlib.suppress(InputError):  # The final one has a checksum.
+            if watermark := self._run.read_watermark() or read_final_watermark(self._run.path):
+                return watermark.byte_counts
+        return {}
+
+    def _list_record_names(self, version_count: int) -> Iterator[str]:
+        """The lines of versions after the last are those of a discarded drain, or of a torn write."""
+        run = self._run
+        numbers = [int(path.stem) for path in run.list_manifest_paths()[-1:]]
+        if self._summary:
+            keys = ("version_count", "drain_version_count")
+            numbers.append(sum(self._summary.get(key, 0) for key in keys))
+        version_count = max(version_count, *(number + 1 for number in numbers), 0)
+        for number in range(version_count):
+            yield from self.list_version_files(number)
+        for name in self._checksums:
+            match = _NUMBERED_NAME.fullmatch(name)
+            if layout.SUMMARY_FILE in self._checksums or not match or int(match[1]) < version_count:
+                yield name
+        yield from self._synced_byte_counts
+        for pattern in layout.LOG_PATTERNS:
+            yield from glob.glob(pattern, root_dir=layout.find_record_root(run.path, pattern))
+        root = layout.find_record_root(run.path, layout.NODE_DIRECTORY)
+        for name in list_entries(root, layout.NODE_DIRECTORY).own:
+            yield from glob.glob(f"{name}/*", root_dir=root)
+        for parent in (layout.PAYLOAD_DIRECTORY, layout.TENSORBOARD_DIRECTORY):
+            yield from (name for name in list_entries(run.path, parent).own if "/." not in name)
+        for name in (layout.RUN_FILE, layout.ARRIVALS_FILE, layout.MIGRATED_SUM_FILE):
+            if (run.path / name).exists():
+                yield name
+
+    def _has_final_list(self) -> bool:
+        """The summary's line is the last, so a truncated list lacks it."""
+        if layout.SUMMARY_FILE not in self._checksums:
+            return False
+        return not _LINE.sub(b"", (self._run.path / layout.CHECKSUM_FILE).read_bytes())
+
+    def _is_intact_log(self, name: str, content: bytes) -> bool:
+        byte_count = self._synced_byte_counts.get(name, 0)
+        # Before format 4, a synced length could divide a frame.
+        has_frame_end = self._format_history.last_format >= 4
+        return len(content) >= byte_count and has_intact_frames(content, byte_count * has_frame_end)
+
+    def _has_log_prefix(self, name: str, byte_count: int) -> bool:
+        ends = self._intact_byte_counts.setdefault(name, {0})
+        start = max(end for end in ends if end <= byte_count)
+        with _ignore_absence(), self._run.find_record_path(name).open("rb") as stream:
+            stream.seek(start)
+            if has_intact_frames(stream.read(byte_count - start), byte_count - start):
+                ends.add(byte_count)
+                return True
+        return False
+
+    def _read_manifest(self, number: int) -> dict[str, object]:
+        with contextlib.suppress(InputError):
+            return self._run.read_manifest(number)
+        return {}
+
+
+def _has_intact_extents(path: Path) -> bool:
+    """A kill can leave one root torn, and a scenario's fault can leave the file empty."""
+    from orbitsplit.records.disk_format import is_intact, load_state  # It imports NumPy.
+
+    with path.open("rb", buffering=0) as stream:
+        if (state := load_state(stream.fileno())) is None:
+            return not any(stream.read())
+        return all(is_intact(stream.fileno(), extent) for extent in state.extents.values())
+
+
+@contextlib.contextmanager
+def _ignore_absence() -> Iterator[None]:
+    """Any other error, such as that of a lost file server, says nothing about the file."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _ABSENCE_ERRORS:
+            raise

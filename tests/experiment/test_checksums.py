@@ -1,0 +1,152 @@
+"""Each of a job's files is checked against its writer's checksum before it is complete or sent."""
+
+import os
+import shutil
+
+import pytest
+from tests.cli.conftest import start_command  # noqa: F401
+from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
+from tests.experiment.releases import unpack_directory
+from tests.experiment.test_received_records import SETTINGS_NAMES, damage_files
+
+from orbitsplit import load_run, run_job
+from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
+from orbitsplit.experiment.continuation.received_records import find_result_defect
+from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.records.checksums import RecordChecker
+
+PAYLOADS = ["record.payloads=true"]
+
+
+def run_tiny_job(directory, overrides=(), **options):
+    return run_job(
+        SCENARIO_PATH, directory, overrides=overrides, process_limit=1, report=False, **options
+    )
+
+
+def flip_bit(path, offset=None):
+    with path.open("r+b") as stream:
+        offset = path.stat().st_size // 2 if offset is None else offset
+        os.pwrite(stream.fileno(), bytes([os.pread(stream.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
+def truncate_file(path):
+    os.truncate(path, path.stat().st_size // 2)
+
+
+def flip_disk_values(path):
+    for offset in range(8192, path.stat().st_size, 4096):
+        flip_bit(path, offset)
+
+
+@pytest.fixture(scope="module")
+def complete_directory(tmp_path_factory):
+    return run_tiny_job(tmp_path_factory.mktemp("complete") / "run", PAYLOADS).path
+
+
+@pytest.fixture(scope="module")
+def killed_directory(complete_directory):
+    time_s = load_run(complete_directory).read_commit_times_s()[4] + 1
+    directory = complete_directory.with_name("killed")
+    run_until_killed(directory, time_s + 200, [time_s], overrides=PAYLOADS)
+    return directory
+
+
+@pytest.mark.parametrize("damage", [flip_bit, truncate_file, os.unlink])
+def test_result_with_any_damaged_file_is_refused(complete_directory, tmp_path, damage):
+    result = shutil.copytree(complete_directory, tmp_path / "result")
+    assert find_result_defect(tmp_path / "absent", result) is None
+    unchecked_names = (*SETTINGS_NAMES, "status.json", "verdict.json", "checkpoints")
+    paths = {  # one for each directory and kind
+        (path.parent.name.partition("-")[0], path.name.rstrip("0123456789.log")[-12:]): path
+        for path in sorted(result.rglob("*"))
+        if path.is_file() and path.stat().st_size
+        if path.relative_to(result).parts[0] not in unchecked_names
+    }
+    assert {"metrics.csv", "contacts.csv", "node.store"} < {path.name for path in paths.values()}
+    for path in paths.values():
+        content = path.read_bytes()
+        damage(path)
+        assert find_result_defect(tmp_path / "absent", result), path
+        path.write_bytes(content)
+
+
+def test_defect_that_the_job_already_has_is_no_loss(complete_directory, tmp_path):
+    stored = shutil.copytree(complete_directory, tmp_path / "stored")
+    damage_files(stored, "audit/*", None)
+    result = shutil.copytree(stored, tmp_path / "result")
+    assert find_result_defect(stored, result) is None
+    flip_bit(result / "metrics.csv")
+    assert find_result_defect(stored, result) == "lacks an intact metrics.csv"
+
+
+@pytest.mark.parametrize("name", ["history/reader.log", "versions/000001.safetensors"])
+def test_earlier_format_is_checked_by_its_own_checksums(tmp_path, name):
+    directory = unpack_directory(5, "finished", tmp_path / "run")
+    assert RecordChecker(directory).list_defects() == set()
+    flip_bit(directory / name)
+    assert RecordChecker(directory).list_defects() == {name}
+
+
+def test_damaged_verdict_is_not_current(complete_directory, tmp_path):
+    path = shutil.copytree(complete_directory, tmp_path / "run") / "verdict.json"
+    assert load_saved_verdict(path.parent)["passed"]
+    path.write_text(path.read_text().replace("P1", "P0"))
+    assert load_saved_verdict(path.parent) is None
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        *("history/reader.log", "links/satellite-0.log", "run.json", "versions/000002.json"),
+        *("audit/000002.*", "payloads/by-digest/*", "checkpoints/0*/index", "checkpoints/blobs/*"),
+    ],
+)
+def test_damaged_checkpoint_is_not_copied(killed_directory, tmp_path, pattern):
+    directory = shutil.copytree(killed_directory, tmp_path / "run")
+    assert pack_checkpoint(directory, {})
+    for path in directory.glob(pattern):
+        flip_bit(path, 10)
+    assert pack_checkpoint(directory, {}) is None
+
+
+@pytest.mark.parametrize(
+    ("name", "damage"),
+    [
+        ("metrics.csv", truncate_file),
+        ("metrics.csv", flip_bit),
+        ("history/reader.log", flip_bit),
+        ("history/sensors-0.log", flip_bit),
+        ("audit/000001.safetensors", flip_bit),
+        ("versions/000001.safetensors", flip_bit),
+    ],
+)
+def test_local_job_repeats_what_was_damaged(
+    complete_directory,
+    tmp_path,
+    start_command,  # noqa: F811
+    version_gate,
+    name,
+    damage,
+):
+    version_gate.allow_versions(4)
+    directory = tmp_path / "run"
+    command = start_command(
+        *("run", SCENARIO_PATH, "--output", directory, "--processes=1", "--no-report"),
+        *("--set", *PAYLOADS, "--set=runtime.checkpoint_interval_s=0.5"),
+        environment=version_gate.environment,
+    )
+    command.wait_until(version_gate.blocked_path.exists)
+    damage(directory / name)
+    version_gate.allow_versions()
+    command.expect_exit(0)
+    assert_same_record(directory, complete_directory)
+    assert RecordChecker(directory).list_defects() == set()
+
+
+def test_disk_of_an_interrupted_job_is_checked_by_its_extents(killed_directory, tmp_path):
+    directory = shutil.copytree(killed_directory, tmp_path / "run")
+    assert RecordChecker(directory).list_defects() == set()
+    path = max(directory.glob("nodes/satellite-*/node.store"), key=os.path.getsize)
+    flip_disk_values(path)
+    assert RecordChecker(directory).list_defects() == {str(path.relative_to(directory))}
