@@ -7,6 +7,7 @@ import math
 
 from orbitsplit.records.events import TrainingStopped
 from orbitsplit.records.layout import METRICS_FILE
+from orbitsplit.records.stop_columns import select_stop_column, stops_on_relay_models
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
@@ -17,6 +18,7 @@ def check_plateau_stop(records: RunRecords, check: Check) -> None:
     if not records.is_finished or not (is_claimed or stop.plateau_versions):
         return
     rows, column = records.run.training_metrics, stop.plateau_metric or "macro_recall"
+    column = select_stop_column(column, stops_on_relay_models(records.run.info))
     sign = -1 if column == "loss" else 1
     if records.run.info.get("stop_split") == "validation":
         column = f"validation_{column}"
