@@ -2,11 +2,11 @@
 
 import numpy as np
 import pytest
+from tests.learning.central import train_centrally
 from tests.learning.test_buffer_ranges import LAYERS, commit_values  # noqa: F401
 from tests.learning.test_user_models import train_in_pytorch
 
 from orbitsplit.learning.layout import parse_tensors
-from orbitsplit.learning.training.central import iterate_central_versions
 
 MASKED_LAYER = """
 class Masked(Module):
@@ -85,8 +85,8 @@ def test_counter_above_float32_precision_is_exact(
 def test_central_counter_is_exact_in_later_versions(create_layer_learner):
     layer = "Recording(torch.tensor(2**25 + 1), lambda value, _: value + 1)"
     learner = create_layer_learner(layer, {"training.scheme": "central"})
-    first = next(iterate_central_versions(learner, 1, 0))
-    second = next(iterate_central_versions(learner, 1, 0, first, 1))
+    first = next(train_centrally(learner, 1, 0))
+    second = next(train_centrally(learner, 1, 0, first, 1))
     expected = 2**25 + 1 + 2 * learner.setup.settings.steps_per_round
     assert parse_tensors(second)["1.value"] == expected
     assert np.isfinite(learner.evaluate(second).loss)
@@ -99,7 +99,7 @@ def test_infinite_parameter_stays(create_learner, write_model, train_version, op
     settings = {"strategy.optimizer": optimizer, "training.scheme": scheme}
     learner = create_learner({"model.factory": factory, "model.cut": 1} | settings)
     if scheme == "central":
-        version = next(iterate_central_versions(learner, 2, 0))
+        version = next(train_centrally(learner, 2, 0))
     else:
         version = train_version(learner, [0])[0]
     logits = parse_tensors(version)["0.logits"]
@@ -119,8 +119,5 @@ def test_large_integer_constant_is_exact(create_layer_learner, train_version, cu
     layer = f"Recording(torch.tensor({[*HASH_MULTIPLIERS, 0]}), lambda value, _: {update})"
     overrides = {"model.cut": cut} | ({"training.scheme": scheme} if scheme else {})
     learner = create_layer_learner(layer, overrides)
-    if scheme:
-        version = next(iterate_central_versions(learner, 1, 0))
-    else:
-        version = train_version(learner, [0, 1])[0]
+    version = next(train_centrally(learner, 1, 0)) if scheme else train_version(learner, [0, 1])[0]
     assert parse_tensors(version)["1.value"].tolist() == [*HASH_MULTIPLIERS, 0]

@@ -7,12 +7,12 @@ import sys
 
 import numpy as np
 import pytest
+from tests.learning.central import train_centrally
 
 from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import format_tensors, parse_tensors
-from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.learning.training.sampler import BatchSampler
 
 DROPOUT_MODEL = (
@@ -221,9 +221,7 @@ def test_central_training_learns_and_repeats(create_learner):
     learner = create_learner(
         {"data.clips_per_sensor": 100, "data.partition": "iid", "model.hidden_units": [32]}
     )
-    first, second = (
-        list(itertools.islice(iterate_central_versions(learner, 10, 1), 5)) for _ in range(2)
-    )
+    first, second = (list(itertools.islice(train_centrally(learner, 10, 1), 5)) for _ in range(2))
     assert first == second
     assert len(set(first)) == 5
     assert learner.evaluate(first[-1]).accuracy > 0.6
@@ -235,7 +233,7 @@ def test_central_training_applies_the_server_optimizer(create_learner):
         learner = create_learner(overrides | {"strategy.learning_rate": server_learning_rate})
         before, after = (
             np.concatenate([value.ravel() for value in parse_tensors(file).values()])
-            for file in (learner.initial_version, next(iterate_central_versions(learner, 1, 1)))
+            for file in (learner.initial_version, next(train_centrally(learner, 1, 1)))
         )
         return after - before
 
@@ -251,14 +249,14 @@ def test_central_training_draws_a_shared_clip_as_often_as_any_other(create_learn
         counts = np.array(list(map(len, clip_indices)))
         partition = Partition(np.concatenate(clip_indices), np.cumsum([0, *counts]), counts)
         monkeypatch.setattr(learner, "partition", partition)
-        return next(iterate_central_versions(learner, 1, 1))
+        return next(train_centrally(learner, 1, 1))
 
     assert train_on_clips([0, 1, 2], [1, 2, 3]) == train_on_clips([0, 1], [2, 3])
 
 
 def test_central_training_reports_divergence(create_learner):
     with pytest.raises(JobError, match="diverged"):
-        next(iterate_central_versions(create_learner({"training.learning_rate": 1e30}), 3, 1))
+        next(train_centrally(create_learner({"training.learning_rate": 1e30}), 3, 1))
 
 
 def test_examples_learn(create_learner, train_version, repository_directory):
@@ -277,3 +275,15 @@ def test_examples_learn(create_learner, train_version, repository_directory):
         version, _ = train_version(learner, parent=version)
     assert learner.evaluate(version).accuracy > 0.6
     assert learner.merger.get_weight(36, 0) == 2 * learner.merger.get_weight(36, 1)
+
+
+def test_central_logit_adjustment_counts_the_clips_of_each_step(create_learner):
+    """With one clip a step and logits near 0, the loss depends on the adjustment alone."""
+    overrides = {"training.sensors_per_round": 1, "training.batch_size": 1}
+    overrides |= {"training.learning_rate": 1e-7, "strategy.logit_adjustment": 1}
+    learner, losses = create_learner(overrides | {"training.scheme": "central"}), []
+    zeros = {name: 0 * value for name, value in parse_tensors(learner.initial_version).items()}
+    start_file = learner.version_format.format_version(zeros)
+    next(train_centrally(learner, 1, 0, start_file, record_loss=losses.append))
+    added_count = learner.scenario.strategy.logit_smoothing / 5
+    assert losses == pytest.approx([-np.log((1 + added_count) / (1 + 5 * added_count))], 1e-4)

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import safetensors.torch
 import torch
+from tests.learning.central import train_centrally
 from tests.learning.test_user_models import DEFINITIONS, assert_same_state, train_in_pytorch
 from torch.nn import functional
 
@@ -11,7 +12,6 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.models import torch_reference
-from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.user_code.factories import load_factory
 
@@ -346,7 +346,7 @@ def test_float64_constants_keep_their_precision(create_layer_learner, train_vers
     version = train_version(learner, [0])[0]
     assert_same_state(version, train_in_pytorch(learner, [0]))
     assert learner.evaluate(version).loss == pytest.approx(compute_loss(learner, version), 1e-5)
-    central = parse_tensors(next(iterate_central_versions(learner, 1, 0)))
+    central = parse_tensors(next(train_centrally(learner, 1, 0)))
     if name == "time_s":
         np.testing.assert_array_equal(central["1.0.time_s"], 60 + 0.0123457 * np.arange(10))
 

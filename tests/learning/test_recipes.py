@@ -7,12 +7,12 @@ import math
 import numpy as np
 import pytest
 import torch
+from tests.learning.central import train_centrally
 from tests.learning.test_split_steps import assert_same_weights, load_reference
 from torch.nn import functional
 from torch.optim import lr_scheduler
 
 from orbitsplit.errors import InputError
-from orbitsplit.learning.training.central import iterate_central_versions
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.learning.training.rounds import (
     compute_round,
@@ -232,7 +232,7 @@ def test_central_training_equals_pytorch(create_learner, recipe):
     clips = np.concatenate([learner.partition.get_clip_indices(sensor) for sensor in range(4)])
     seed = np.random.default_rng([7, *b"central"]).integers(2**63, size=3).tolist()[0]
     sampler = BatchSampler(np.unique(clips), seed)
-    files = iterate_central_versions(learner, 2, 7, record_loss=losses.append)
+    files = train_centrally(learner, 2, 7, record_loss=losses.append)
     for file in itertools.islice(files, 4):
         expected_losses = [
             take_step(model, optimizer, training, *draw_batch(learner, sampler, 12))

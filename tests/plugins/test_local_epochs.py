@@ -117,10 +117,27 @@ def test_fork_changes_from_steps_to_epochs(run_tiny):
     assert clip_counts[2] == {24} and len(clip_counts[4]) > 2
 
 
-def test_central_training_takes_the_mean_step_count(run_tiny):
-    run = run_tiny("run", EPOCHS | {"training.scheme": "central"})
-    mean_count = round(sum(list_step_counts(run)) / 48)
-    assert run.metrics[1]["clip_count"] == 6 * mean_count * 3 * 4
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        {"training.sensors_per_round": 20},
+        EPOCHS | {"training.sensors_per_round": 8},
+        EPOCHS
+        | {"training.sensors_per_round": 8, "data.clips_per_sensor": 40}
+        | {
+            "data.seasons": [
+                {"start_utc": "2026-12-31T20:00:00Z", "end_utc": "2027-01-01T04:00:00Z"}
+            ]
+        },
+    ],
+    ids=["few_sensors", "epochs", "arrivals"],
+)
+def test_central_training_does_the_fleets_work(run_tiny, overrides):
+    overrides = overrides | {"mobility.mobile_fraction": 0, "stop.max_versions": 1}
+    fleet = run_tiny("fleet", overrides)
+    central = run_tiny("central", overrides | {"training.scheme": "central"})
+    assert fleet.metrics[1]["contribution_count"] == 6
+    assert central.metrics[1]["clip_count"] == fleet.metrics[1]["clip_count"]
 
 
 def test_epochs_exclude_steps_and_have_a_limit(load_tiny):

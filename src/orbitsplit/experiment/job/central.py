@@ -53,7 +53,14 @@ def train_centrally(
     start_us = max(time_us, int(world.partition.first_times_us.min()))
     starts_us = itertools.count(start_us, round_us) if world.scenario.data.has_arrivals() else None
     files = iterate_central_versions(
-        world.learner, world.relays.count, seed, file, number, losses.append, starts_us
+        world.learner,
+        world.sensors.home_relay,
+        world.relays.count,
+        seed,
+        file,
+        number,
+        losses.append,
+        starts_us,
     )
     while not reason and start_us + round_us <= max_time_us:
         time_us = start_us = start_us + round_us

@@ -7,24 +7,23 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from orbitsplit.errors import JobError
-from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.layout import Array, Tensors
 from orbitsplit.learning.learner import Learner
 from orbitsplit.learning.remainders import add_remainders, get_exact_value, restore_precision
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
-from orbitsplit.learning.training.losses import (
-    compute_logit_gradient,
-    compute_logit_offsets,
-    expand_labels,
-)
+from orbitsplit.learning.training.losses import expand_labels
 from orbitsplit.learning.training.node_algorithm import differentiate_targets, start_algorithm
 from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.learning.training.schedules import compute_learning_rate
 from orbitsplit.learning.training.sessions import TrainingSetup
+from orbitsplit.learning.training.work import RelayWork, count_relay_work
 from orbitsplit.scenario.sections.learning import Training
+from orbitsplit.units import NEVER_US
 
 
 def iterate_central_versions(
     learner: Learner,
+    home_relays: Array,
     relay_count: int,
     seed: int,
     start_file: bytes | None = None,
@@ -34,8 +33,8 @@ def iterate_central_versions(
 ) -> Iterator[bytes]:
     """Yield the files of the versions after `start_file`, or after version 0, without end.
 
-    A version takes the steps of `relay_count` relays in sequence, each on a batch as large as a
-    merged batch, so it uses as many clips as a round in which every relay contributes. The
+    A version takes each relay's steps in sequence, on batches as large as that relay's merged
+    batches, so it uses as many clips as a round in which every relay contributes. The
     server optimiser steps after each relay's share. The user's algorithm can only have an
     augmentation and a loss. journal/central-baseline.md has the reasons.
     `record_loss` gets each version's mean training loss before that version is yielded.
@@ -52,7 +51,6 @@ def iterate_central_versions(
         setup.create_half(chain, chain.layout.flatten_tensors(node_tensors), half_seed)
         for chain, half_seed in zip(chains, (front_seed, back_seed), strict=True)
     )
-    batch_size = settings.sensors_per_round * settings.batch_size
     views = {
         name: view
         for chain, half in zip(chains, (front, back), strict=True)
@@ -62,27 +60,23 @@ def iterate_central_versions(
     algorithm_seeds = random.Random(sampler_seed)
     for version in itertools.count(start_version):
         if version == start_version or start_times_us:
-            clip_indices = partition.list_distinct_clips(
-                next(start_times_us) if start_times_us else None
-            )
+            time_us = next(start_times_us) if start_times_us else NEVER_US
+            clip_indices = partition.list_distinct_clips(time_us if start_times_us else None)
             sampler = BatchSampler(clip_indices, sampler_seed + version - start_version)
-            offsets = compute_logit_offsets(
-                setup.labels[clip_indices],
-                setup.class_count,
-                setup.logit_adjustment,
-                setup.logit_smoothing,
-            )
+            clip_counts = partition.count_held_clips(time_us)
+            work = count_relay_work(settings, clip_counts, home_relays, relay_count)
         learning_rate, loss_sum = compute_learning_rate(settings, version), 0.0
         front.optimizer.learning_rate = back.optimizer.learning_rate = learning_rate
         setup = setup.replace_learning_rate(learning_rate)
         with np.errstate(all="ignore"):
-            for relay in range(relay_count):
-                position = (relay, version, settings.steps_per_round)
+            for relay in np.flatnonzero(work.sensor_counts).tolist():
+                batch_sizes = _list_batch_sizes(settings, work, relay)
+                position = (relay, version, len(batch_sizes))
                 dictionaries = [server.base, *_list_initial_state(setup)]
                 node = start_algorithm(
                     setup, algorithm_seeds.getrandbits(63), position, dictionaries
                 )
-                for _ in range(settings.steps_per_round):
+                for batch_size in batch_sizes:
                     indices = sampler.draw_batch(batch_size)
                     images, labels = setup.images[indices], setup.labels[indices]
                     if node:
@@ -90,9 +84,9 @@ def iterate_central_versions(
                         [(images, targets)] = node.augment_batches([(images, targets)])
                     logits = back.forward(front.forward(images))
                     gradient, loss = (
-                        differentiate_targets(setup, node, logits + offsets, targets, batch_size)
+                        differentiate_targets(setup, node, logits, targets, batch_size)
                         if node
-                        else compute_logit_gradient(logits, labels, offsets, batch_size)
+                        else setup.differentiate_labels(logits, labels, batch_size)
                     )
                     front.backward(back.backward(gradient, True), False)
                     front.start_step()
@@ -101,7 +95,7 @@ def iterate_central_versions(
                     back.finish_step(front.gradient_norm)
                     loss_sum += loss
                 server.apply_change()
-        record_loss(loss_sum / count_version_clips(settings, relay_count))
+        record_loss(loss_sum / work.count_clips(settings))
         for name in views.keys() & tensors.keys():
             value, is_float32 = get_exact_value(views, name), tensors[name].dtype == np.float32
             tensors[name] = value.copy() if is_float32 else restore_precision(value, tensors[name])
@@ -114,9 +108,11 @@ def _list_initial_state(setup: TrainingSetup) -> list[Tensors]:
     return [algorithm.initial_broadcast, algorithm.read_relay_state(b"")] if algorithm else []
 
 
-def count_version_clips(settings: Training, relay_count: int) -> int:
-    """Return the number of clips that one version trains on."""
-    return relay_count * settings.steps_per_round * settings.sensors_per_round * settings.batch_size
+def _list_batch_sizes(settings: Training, work: RelayWork, relay: int) -> list[int]:
+    """Return the clips of each step. The last one has the sensors' batches that remain."""
+    sensor_count, batch_count = work.sensor_counts.item(relay), work.batch_counts.item(relay)
+    counts = range(batch_count, 0, -sensor_count)
+    return [min(count, sensor_count) * settings.batch_size for count in counts]
 
 
 class _ServerOptimizer:

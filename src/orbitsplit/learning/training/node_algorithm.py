@@ -14,6 +14,7 @@ from orbitsplit.learning.plugins.algorithm import Algorithm, RoundContext, copy_
 from orbitsplit.learning.plugins.instances import PluginInstance, convert_tensor, convert_tensors
 from orbitsplit.learning.training.losses import (
     compute_target_gradient,
+    compute_target_offsets,
     expand_labels,
     is_multilabel,
 )
@@ -144,7 +145,10 @@ def differentiate_targets(
     targets: FloatArray,
     batch_size: int,
 ) -> tuple[FloatArray, float]:
-    """Like `losses.compute_target_gradient`, with the user's loss if `node` has one."""
+    """Like `losses.compute_target_gradient`, with the logit adjustment and any loss of `node`."""
+    logits = logits + compute_target_offsets(
+        targets, is_multilabel(setup.labels), setup.logit_adjustment, setup.logit_smoothing
+    )
     if node is None or "compute_loss" not in node.methods:
         return compute_target_gradient(logits, targets, is_multilabel(setup.labels), batch_size)
     gradient, loss = node.differentiate_loss(logits, targets)

@@ -16,7 +16,7 @@ from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX, add_prefix
 from orbitsplit.learning.plugins.codecs import PluginActivationCodec, count_encoded_bytes
 from orbitsplit.learning.plugins.instances import find_plugin
 from orbitsplit.learning.training.halves import ModelHalf
-from orbitsplit.learning.training.losses import compute_target_offsets, expand_labels, is_multilabel
+from orbitsplit.learning.training.losses import expand_labels
 from orbitsplit.learning.training.node_algorithm import (
     NodeAlgorithm,
     differentiate_targets,
@@ -186,12 +186,7 @@ class PluginBackSession(BackSession):
             targets = np.frombuffer(labels, np.float32).reshape(logits.shape)
         else:
             targets = expand_labels(np.frombuffer(labels, setup.labels.dtype), setup.class_count)
-        offsets = compute_target_offsets(
-            targets, is_multilabel(setup.labels), setup.logit_adjustment, setup.logit_smoothing
-        )
-        return differentiate_targets(
-            setup, node, logits + offsets, targets, setup.settings.batch_size
-        )
+        return differentiate_targets(setup, node, logits, targets, setup.settings.batch_size)
 
     def _encode_changes(self, changes: Tensors) -> Update:
         algorithm, node, merger = self._plugins.algorithm, self._algorithm, self._setup.merger

@@ -97,6 +97,15 @@ class TrainingSetup:
             chain, layers, weights, self.settings, seed, self.merger.aliases, statistics
         )
 
+    def differentiate_labels(
+        self, logits: FloatArray, labels: Array, divisor: int
+    ) -> tuple[FloatArray, float]:
+        """Like `compute_logit_gradient`, with the logit adjustment of one step's `labels`."""
+        offsets = compute_logit_offsets(
+            labels, self.class_count, self.logit_adjustment, self.logit_smoothing
+        )
+        return compute_logit_gradient(logits, labels, offsets, divisor)
+
     def get_statistic_step_count(self, chain: Chain) -> int | None:
         """Under SplitFed V2, the back takes a step for each sensor's batch."""
         count, settings = self.statistic_step_count, self.settings
@@ -396,10 +405,7 @@ class BackSession:
         self, half: ModelHalf, logits: FloatArray, labels: bytes
     ) -> tuple[FloatArray, float]:
         setup, items = self._setup, np.frombuffer(labels, self._setup.labels.dtype)
-        offsets = compute_logit_offsets(
-            items, setup.class_count, setup.logit_adjustment, setup.logit_smoothing
-        )
-        return compute_logit_gradient(logits, items, offsets, setup.settings.batch_size)
+        return setup.differentiate_labels(logits, items, setup.settings.batch_size)
 
 
 def _check_buffers(

@@ -1,7 +1,6 @@
 """The `[model]`, `[training]` and `[strategy]` tables."""
 
 import math
-import statistics
 from collections.abc import Sequence
 from typing import Annotated, Any, Literal
 
@@ -283,9 +282,7 @@ class Training(Section):
         """Return the settings whose `steps_per_round` is the most that `local_epochs` needs."""
         if self.local_epochs is None:
             return self
-        step_counts = [self.count_steps(count) for count in clip_counts if count]
-        is_pooled = self.scheme == "central"  # It trains on as many clips as the fleet would.
-        step_count = round(statistics.fmean(step_counts)) if is_pooled else max(step_counts)
+        step_count = self.count_steps(max(clip_counts))
         if step_count > MAX_STEP_COUNT:
             raise InputError(
                 f"training.local_epochs = {self.local_epochs} needs {step_count:,} steps for "
