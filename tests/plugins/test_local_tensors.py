@@ -13,7 +13,9 @@ from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, ru
 import orbitsplit
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.measures import list_class_recalls
 from orbitsplit.experiment.report import write_report
+from orbitsplit.experiment.report.targets import read_target
 from orbitsplit.learning import relay_models
 from orbitsplit.records.layout import DIVERGENCE_FILE
 from orbitsplit.verify import verify_run
@@ -377,3 +379,74 @@ def test_commands_use_the_model_of_the_named_relay(run_tiny, skewed, tmp_path):
 def test_invalid_selection_is_refused(run_tiny, overrides, message):
     with pytest.raises(InputError, match=message):
         run_tiny("run", overrides)
+
+
+def compute_own_recalls(run, version):
+    """Return by class the mean of `evaluate` over the relays that have it."""
+    recalls = [[] for _ in run.info["class_names"]]
+    for relay in range(6):
+        result = orbitsplit.evaluate_run(run.path, version=version, relay=relay)
+        for label in result["own_classes"]:
+            recalls[label].append(result["recall"][label])
+    return list(map(np.mean, recalls))
+
+
+@pytest.mark.parametrize(
+    "target",
+    [
+        {"stop.target_macro_recall": 0.7},
+        {"stop.target_metric": "local_macro_recall", "stop.target_value": 0.7},
+    ],
+    ids=["default", "local"],
+)
+def test_target_floor_and_species_describe_the_relays_models(run_tiny, skewed, target):
+    overrides = skewed | HEAD | target | {"stop.min_class_recall": 0.5, "stop.max_versions": 12}
+    run = run_tiny("run", overrides)
+    assert run.summary["reached_target"]
+    version = run.summary["target_version"]
+    expected, row = compute_own_recalls(run, version), run.metrics[version]
+    assert min(row[f"recall_{label}"] for label in range(4)) < 0.5
+    assert [row[f"local_recall_{label}"] for label in range(4)] == pytest.approx(expected)
+    assert list(list_class_recalls(row).values()) == pytest.approx(expected)
+    assert read_target(run).column == "local_macro_recall"
+
+
+def test_plateau_is_that_of_the_relays_models(run_tiny, skewed):
+    run = run_tiny("run", skewed | HEAD | {"stop.plateau_versions": 2, "stop.max_versions": 20})
+    values = [row["local_macro_recall"] for row in run.training_metrics]
+    assert run.summary["reason"] == "plateau" and np.argmax(values) == len(values) - 3
+    assert verify_run(run.path).passed
+
+
+COUPLED_MODEL = """
+import random
+from torch import nn
+
+class Plugin(nn.Module):
+    def __init__(self, shape, class_count, has_statistics: bool):
+        super().__init__()
+        self.conv, self.bn = nn.Conv2d(1, 4, 3), nn.BatchNorm2d(4, track_running_stats=has_statistics)
+        self.pool = nn.Sequential(nn.ReLU(), nn.AdaptiveAvgPool2d(2), nn.Flatten())
+        self.fc = nn.Linear(16, class_count)
+
+    def forward(self, clips):
+        clips = clips.roll(random.randint(0, 1), -1) if self.training else clips
+        return self.fc(self.pool(self.bn(self.conv(clips))))
+
+    def train(self, mode=True):
+        super().train(mode)
+        self.bn.eval()
+        return self
+"""
+
+
+@pytest.mark.parametrize(("has_statistics", "local"), [(False, "bn"), (True, "fc")])
+def test_metrics_equal_evaluate_with_batch_statistics_and_a_train_method(
+    run_tiny, skewed, write_plugin, has_statistics, local
+):
+    overrides = {"model.factory": write_plugin(COUPLED_MODEL), "model.cut": "pool"}
+    overrides |= {"model.arguments.has_statistics": has_statistics, "model.local": [local]}
+    run = run_tiny("run", skewed | overrides | {"data.synthetic.test_clips_per_class": 40})
+    assert run.metrics[4]["local_macro_recall"] == pytest.approx(
+        np.mean(compute_own_recalls(run, 4))
+    )

@@ -96,11 +96,15 @@ def list_uploaded_bytes(totals: HistoryTotals) -> list[int]:
 
 
 def list_class_recalls(metric_row: Mapping[str, Any]) -> dict[int, float]:
-    """Return recall by class index, without the classes that have no test clips."""
+    """Return recall by class index, without the classes that have no test clips.
+
+    With local tensors, it is that of the relays' own models, and of only the classes that they have.
+    """
+    prefix = "local_recall_" if "local_recall_0" in metric_row else "recall_"
     return {
         int(index): value
         for column, value in metric_row.items()
-        if (index := column.removeprefix("recall_")).isdecimal()
+        if (index := column.removeprefix(prefix)).isdecimal()
         and value is not None
         and not np.isnan(value)
     }

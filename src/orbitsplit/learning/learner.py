@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.data.clip_array import Images, list_batches
-from orbitsplit.data.datasets import Dataset, has_private_moments
+from orbitsplit.data.datasets import Dataset, Split, has_private_moments
 from orbitsplit.data.holdings import Holdings
 from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
@@ -23,7 +23,12 @@ from orbitsplit.learning.codecs import create_activation_codec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Tensors, parse_tensors
 from orbitsplit.learning.local_tensors import LocalTensors, select_local_names
 from orbitsplit.learning.merge.merger import Merger, Update
-from orbitsplit.learning.metrics import Evaluation, add_holder_metrics, compute_evaluation
+from orbitsplit.learning.metrics import (
+    Evaluation,
+    add_holder_metrics,
+    compute_evaluation,
+    find_hits,
+)
 from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
 from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
@@ -442,19 +447,10 @@ class Learner:
                 return evaluation
             recalls = np.array(evaluation.recalls)[holdings.classes]
             if local_tensors:
-                models = RelayModels(
-                    self._model,
-                    self._convert_tensors(self.version_format.omit_frozen(tensors)),
-                    {relay: self._convert_tensors(own) for relay, own in local_tensors.items()},
+                self._replace_recalls(
+                    recalls, holdings, tensors, local_tensors, Split(images, labels), map_batches
                 )
-                models.replace_recalls(
-                    recalls,
-                    holdings,
-                    lambda batch: self._order_images(images[batch]),
-                    labels,
-                    map_batches,
-                )
-            return add_holder_metrics(evaluation, holdings, recalls)
+            return add_holder_metrics(evaluation, holdings, recalls, bool(self.local_names))
 
         evaluation = evaluate_split(dataset.test_images, dataset.test_labels)
         validation = evaluate_split(*dataset.validation) if dataset.validation else None
@@ -462,6 +458,40 @@ class Learner:
         if self._scenario.model.factory:
             probe_logits = self.compute_logits(tensors, self.select_probe_clips()).tobytes()
         return dataclasses.replace(evaluation, validation=validation, probe_logits=probe_logits)
+
+    def _replace_recalls(
+        self,
+        recalls: Array,
+        holdings: Holdings,
+        tensors: Tensors,
+        local_tensors: Mapping[int, Tensors],
+        split: Split,
+        map_batches: BatchMapper,
+    ) -> None:
+        """Set the items of `recalls`, one for each of `holdings`, whose relay has `local_tensors`."""
+        shared = self.version_format.omit_frozen(tensors) | self.local_tensors.initial_tensors
+        models = RelayModels(
+            self._model,
+            self._convert_tensors(shared),
+            {relay: self._convert_tensors(own) for relay, own in local_tensors.items()},
+        )
+
+        def get_images(batch: slice) -> FloatArray:
+            return self._order_images(split.images[batch])
+
+        first_batch = list_batches(len(split.labels), EVALUATION_BATCH_SIZE)[0]
+        if not self._scenario.model.factory or models.has_independent_clips(
+            get_images(first_batch)
+        ):
+            models.replace_recalls(recalls, holdings, get_images, split.labels, map_batches)
+            return
+        for relay, own in local_tensors.items():
+            logits = self.compute_logits(tensors, split.images, map_batches, own)
+            is_positive, is_hit = find_hits(logits, split.labels)
+            is_own = holdings.relays == relay
+            recalls[is_own] = (is_hit.sum(axis=0) / is_positive.sum(axis=0))[
+                holdings.classes[is_own]
+            ]
 
     def _convert_tensors(self, tensors: Tensors) -> Tensors:
         """Return `tensors` as a node holds them."""
@@ -474,11 +504,14 @@ class Learner:
 
     @np.errstate(all="ignore")
     def compute_logits(
-        self, tensors: Tensors, images: Images, map_batches: BatchMapper = map
+        self,
+        tensors: Tensors,
+        images: Images,
+        map_batches: BatchMapper = map,
+        local_tensors: Tensors | None = None,
     ) -> FloatArray:
-        tensors = self._convert_tensors(
-            self.version_format.omit_frozen(tensors) | self.local_tensors.initial_tensors
-        )
+        local_tensors = local_tensors or self.local_tensors.initial_tensors
+        tensors = self._convert_tensors(self.version_format.omit_frozen(tensors) | local_tensors)
         front, back = self._model.front, self._model.back
 
         batches = list_batches(len(images), EVALUATION_BATCH_SIZE)

@@ -28,6 +28,12 @@ class Evaluation:
     # a macro recall and an accuracy.
     local_metrics: tuple[float, float] | None = None
     region_metrics: list[tuple[float, float]] = field(default_factory=list)
+    # Only with local tensors: each class's mean over the relays that have it, or NaN without one.
+    local_recalls: list[float] = field(default_factory=list)
+
+    def get_own_recalls(self) -> list[float]:
+        """Return those of the models that the relays use."""
+        return self.local_recalls or self.recalls
 
     def get_summary_columns(self) -> dict[str, float]:
         return {
@@ -52,6 +58,7 @@ class Evaluation:
             columns |= {f"{name}_{label}": value for label, value in enumerate(values)}
         if self.local_metrics:
             columns["local_macro_recall"], columns["local_accuracy"] = self.local_metrics
+        columns |= {f"local_recall_{label}": item for label, item in enumerate(self.local_recalls)}
         for region, pair in zip(region_names, self.region_metrics, strict=False):
             columns.update(zip(list_region_columns(region), pair, strict=True))
         if self.validation:
@@ -112,7 +119,9 @@ def find_hits(logits: FloatArray, labels: Array) -> tuple[Array, Array]:
 
 
 @np.errstate(all="ignore")
-def add_holder_metrics(evaluation: Evaluation, holdings: Holdings, recalls: Array) -> Evaluation:
+def add_holder_metrics(
+    evaluation: Evaluation, holdings: Holdings, recalls: Array, has_local_tensors: bool
+) -> Evaluation:
     """`recalls` has an item for each of `holdings`, which is NaN for a class without clips."""
     is_known, class_count = ~np.isnan(recalls), len(evaluation.recalls)
     classes, weights, recalls = (
@@ -133,8 +142,10 @@ def add_holder_metrics(evaluation: Evaluation, holdings: Holdings, recalls: Arra
         )
         return list(zip(macro_recalls.tolist(), accuracies.tolist(), strict=True))
 
+    means = np.bincount(classes, recalls, class_count) / np.bincount(classes, None, class_count)
     return replace(
         evaluation,
+        local_recalls=means.tolist() if has_local_tensors else [],
         local_metrics=average_groups(np.zeros_like(classes), 1)[0],
         region_metrics=average_groups(holdings.regions[is_known], holdings.region_count),
     )

@@ -13,18 +13,37 @@ from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 BatchMapper = Callable[[Callable[[slice], FloatArray], list[slice]], Iterable[FloatArray]]
 MAX_FEATURE_BYTE_COUNT = 2**27
 RELAYS_PER_BATCH = 8
+INDEPENDENCE_TOLERANCE = 1e-5  # of the largest logit
 
 
 class RelayModels:
     """The stages before the first local tensor run once for all relays."""
 
     def __init__(self, model: SplitModel, shared: Tensors, local: Mapping[int, Tensors]) -> None:
+        """`shared` has initial values of the local tensors, because a `train` method may read any."""
         self._shared, self._local = shared, local
         names = next(iter(local.values())).keys()
         self._chains = model.front, model.back
         self._stage_counts = [model.front.count_stages_without(names), 0]
         if self._stage_counts[0] == len(model.front.stages):
             self._stage_counts[1] = model.back.count_stages_without(names)
+
+    def has_independent_clips(self, images: FloatArray) -> bool:
+        """Return whether a clip's logits depend neither on its batch nor on earlier batches.
+
+        Only then may `replace_recalls` regroup the clips. `images` are one batch.
+        """
+        tensors = self._shared | next(iter(self._local.values()))
+        state = {name: value.copy() for name, value in tensors.items()}
+        front, back = self._chains
+        expected = back.evaluate(front.evaluate(images.copy(), state), state)
+        features = self._run_stages(images.copy(), self._shared, is_shared=True)
+        rows = np.resize(np.arange(len(images))[::-3], len(images))
+        actual = self._run_stages(features[rows], tensors, is_shared=False)
+        tolerance = INDEPENDENCE_TOLERANCE * float(np.abs(expected).max())
+        return np.allclose(actual, expected[rows], 0, tolerance) and all(
+            state[name].tobytes() == value.tobytes() for name, value in tensors.items()
+        )
 
     def replace_recalls(
         self,

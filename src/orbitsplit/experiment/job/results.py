@@ -22,7 +22,7 @@ from orbitsplit.experiment.measures import list_uploaded_bytes
 from orbitsplit.experiment.privacy_budget import compute_budget, count_releases
 from orbitsplit.experiment.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
-from orbitsplit.learning.training.central import count_version_clips
+from orbitsplit.learning.training.work import count_relay_work
 from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import StoredVersion
@@ -43,6 +43,7 @@ from orbitsplit.records.events import (
     Transmission,
 )
 from orbitsplit.records.files import format_version_stem, write_atomically
+from orbitsplit.records.format_history import read_format_history
 from orbitsplit.records.layout import (
     METRICS_FILE,
     PAYLOAD_DIGEST_DIRECTORY,
@@ -59,6 +60,7 @@ from orbitsplit.records.permissions import restrict_file
 from orbitsplit.records.probes import format_probe_row, write_probe_clips
 from orbitsplit.records.round_sums import STATE_INTERVAL, encode_round_sum
 from orbitsplit.records.run import Run, is_drain_version
+from orbitsplit.records.stop_columns import stops_on_relay_models
 from orbitsplit.simulation.version_files import extend_manifest_chain, format_manifest
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US, round_up, to_microseconds, to_seconds
@@ -95,8 +97,14 @@ class Results:
         uses_validation = (info := Run(run_directory).info).get("stop_split") == "validation"
         # A migration does not move the stop back to a version that the job has trained past.
         self._min_final_version = info.get("min_final_version", 0)
+        self._first_format_6_version = read_format_history(info).get_first_version(6)
         stop = world.scenario.stop
-        self._stop_rule = StopRule(stop, find_exempt_labels(stop, world.dataset), uses_validation)
+        self._stop_rule = StopRule(
+            stop,
+            find_exempt_labels(stop, world.dataset),
+            uses_validation,
+            stops_on_relay_models(info),
+        )
         self.evaluator = Evaluator(
             world, run_directory / VERSION_DIRECTORY, self._write_metrics, evaluator_count
         )
@@ -294,8 +302,8 @@ class Results:
             self._first_versions.setdefault(entry["relay"], number)
         stalenesses = [number - 1 - entry["base_version"] for entry in contributions]
         clip_count = sum(entry["clip_count"] for entry in contributions)
-        if number and (training := self._world.scenario.training).scheme == "central":
-            clip_count = count_version_clips(training, self._world.relays.count)
+        if number and self._world.scenario.training.scheme == "central":
+            clip_count = self._count_central_clips(number, commit_time_s)
         self.versions.append(
             {
                 "version": number,
@@ -307,6 +315,17 @@ class Results:
                 "digest": manifest["digest"],
             }
         )
+
+    def _count_central_clips(self, number: int, commit_time_s: float) -> int:
+        world, partition = self._world, self._world.partition
+        training, relay_count = world.scenario.training, world.relays.count
+        if number < self._first_format_6_version:  # Each relay had a full batch and the mean steps.
+            step_counts = training.count_steps(partition.clip_counts[partition.clip_counts > 0])
+            step_count = round(int(step_counts.sum()) / len(step_counts))
+            return relay_count * step_count * training.sensors_per_round * training.batch_size
+        counts = partition.count_held_clips(to_microseconds(commit_time_s) - world.timing.round_us)
+        work = count_relay_work(training, counts, world.sensors.home_relay, relay_count)
+        return work.count_clips(training)
 
     def _write_metrics(self, number: int, evaluation: Evaluation) -> None:
         self.evaluations.append(evaluation)

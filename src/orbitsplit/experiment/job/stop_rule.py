@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from orbitsplit.learning.metrics import Evaluation
+from orbitsplit.records.stop_columns import LOCAL_PREFIX, select_stop_column
 from orbitsplit.scenario.sections.control import Stop
 
 # A mean of ratios that equals its target, such as that of three times 7/10, can be rounded below it.
@@ -15,18 +16,28 @@ ROUNDING_FACTOR = 1 - 1e-12
 class StopRule:
     """With `uses_validation`, no metric of the test split affects a decision."""
 
-    def __init__(self, stop: Stop, exempt_labels: Sequence[int], uses_validation: bool) -> None:
+    def __init__(
+        self,
+        stop: Stop,
+        exempt_labels: Sequence[int],
+        uses_validation: bool,
+        uses_relay_models: bool = False,
+    ) -> None:
         self._stop = stop
         self._exempt_labels = exempt_labels
         self._uses_validation = uses_validation
-        self._metric, self._value = stop.get_target()
+        metric, self._value = stop.get_target()
+        self._metric = select_stop_column(metric, uses_relay_models)
+        self._plateau_metric = select_stop_column(
+            stop.plateau_metric or "macro_recall", uses_relay_models
+        )
         self._best_score, self._stale_count = -math.inf, 0  # the versions since that score
 
     def track_plateau(self, evaluation: Evaluation, is_reset: bool) -> bool:
         """Take the next version's `evaluation`, and return whether it completes a plateau."""
         if self._stop.plateau_versions is None:
             return False
-        metric = self._stop.plateau_metric or "macro_recall"
+        metric = self._plateau_metric
         value = self._select_split(evaluation).get_columns()[metric]
         score = -value if metric == "loss" else value
         is_improved = score > self._best_score + (self._stop.plateau_min_improvement or 0)
@@ -51,12 +62,19 @@ class StopRule:
         if not all(map(self.has_target_value, evaluations[-2:])):
             return False
         recent = map(self._select_split, evaluations[-self._stop.class_recall_versions :])
-        recalls = np.mean([evaluation.recalls for evaluation in recent], axis=0)
+        recalls = np.mean(list(map(self._list_judged_recalls, recent)), axis=0)
         recalls = np.delete(recalls, list(self._exempt_labels))
         if self._stop.min_class_recall and len(evaluations) <= self._stop.class_recall_versions:
             return False  # Version 0 is not trained.
         # The recall of a species without clips is NaN, which satisfies no floor above 0.
         return bool((np.nan_to_num(recalls) >= self._stop.min_class_recall * ROUNDING_FACTOR).all())
+
+    def _list_judged_recalls(self, evaluation: Evaluation) -> list[float]:
+        """The floor applies to the target's models. A class that no relay has satisfies it there."""
+        if not (self._metric.startswith(LOCAL_PREFIX) and evaluation.local_recalls):
+            return evaluation.recalls
+        pairs = zip(evaluation.local_recalls, evaluation.recalls, strict=True)
+        return [1 if math.isnan(own) and not math.isnan(shared) else own for own, shared in pairs]
 
     def _select_split(self, evaluation: Evaluation) -> Evaluation:
         return (evaluation.validation if self._uses_validation else None) or evaluation

@@ -158,8 +158,9 @@ def plot_recall_by_bytes(byte_counts: Metrics, metrics: Metrics, target: Target)
 def plot_recall_by_species(metrics: Metrics, class_names: list[str]) -> Chart:
     last_recalls = list_class_recalls(metrics[-1])
     order = sorted(last_recalls, key=lambda index: -last_recalls[index])
+    recalls = list(map(list_class_recalls, metrics))
     species_count, order = len(order), order[-MAX_SHOWN_SPECIES_COUNT:]
-    matrix = np.array([[row[f"recall_{index}"] for row in metrics] for index in order], float)
+    matrix = np.array([[row.get(index) for row in recalls] for index in order], float)
     figure = create_figure(max(1.0 + 0.115 * len(order), 2.2))
     history_axes, final_axes = figure.subplots(1, 2, width_ratios=(3, 1))
     first_version, last_version = metrics[0]["version"], metrics[-1]["version"]

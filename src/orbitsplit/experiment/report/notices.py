@@ -71,7 +71,7 @@ def list_sweep_notices(jobs: Sequence[JobResult], groups: Sequence[JobGroup]) ->
     if names := name_jobs(lambda job: job.run and job.run.info.get("model", {}).get("local_names")):
         notices.append(
             f"The relays of {names} have local tensors (model.local). Only the local metrics and the "
-            "results by region use those. All others are of the shared version, in which they are untrained."
+            "results by region and by species use those. All others are of the shared version, in which they are untrained."
         )
     if names := name_jobs(lambda job: job.summary.get("unfired_faults")):
         notices.append(f"A fault never fired in {names}, so no result or verdict shows its effect.")

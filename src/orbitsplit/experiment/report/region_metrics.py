@@ -28,7 +28,7 @@ def describe_local_tensors(info: Mapping[str, Any]) -> list[str]:
     """Return the notice of a job with `model.local`."""
     return [
         f"Each relay keeps its own {', '.join(names[:3])}{' and more' * (len(names) > 3)} (model.local). "
-        "Only the results by region use those. All others are of the shared version, in which they are untrained."
+        "Only the local metrics and the results by region and by species use those. All others are of the shared version, in which they are untrained."
         for names in [info.get("model", {}).get("local_names")]
         if names
     ]

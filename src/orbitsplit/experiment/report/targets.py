@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 from orbitsplit.records.run import Run
+from orbitsplit.records.stop_columns import select_stop_column, stops_on_relay_models
 
 _METRIC_LABELS = {"auroc": "AUROC", "macro_auroc": "macro AUROC"}
 
@@ -25,12 +26,15 @@ _LOCAL_DEFAULT = Target("local_macro_recall", "Local macro recall")
 def read_target(run: Run) -> Target:
     has_local_tensors = bool(run.info.get("model", {}).get("local_names"))
     is_validated = run.info.get("stop_split") == "validation"
-    return select_target(run.settings["stop"], has_local_tensors, is_validated)
+    stop = run.settings["stop"]
+    return select_target(stop, has_local_tensors, is_validated, stops_on_relay_models(run.info))
 
 
-def select_target(stop: Mapping[str, Any], has_local_tensors: bool, is_validated: bool) -> Target:
+def select_target(
+    stop: Mapping[str, Any], has_local_tensors: bool, is_validated: bool, uses_relay_models: bool
+) -> Target:
     """Return the column on which the job stops, or the test set's macro recall if there is none."""
-    metric = stop.get("target_metric", "macro_recall")
+    metric = select_stop_column(stop.get("target_metric", "macro_recall"), uses_relay_models)
     value = stop.get("target_value", 0) if "target_metric" in stop else stop["target_macro_recall"]
     if not value:
         return _LOCAL_DEFAULT if has_local_tensors else Target()

@@ -175,7 +175,8 @@ def _read_target(directory: Path) -> Target:
         is_validated = any(
             _VALIDATION_COLUMN in row for row in sample_metrics(directory, (_VALIDATION_COLUMN,))
         )
-        return select_target(run.settings["stop"], _has_local_tensors(directory), is_validated)
+        is_local = _has_local_tensors(directory)
+        return select_target(run.settings["stop"], is_local, is_validated, is_local)
     except InputError:  # The job has not started.
         return Target()
 

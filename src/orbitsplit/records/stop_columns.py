@@ -1,0 +1,22 @@
+"""The columns of `metrics.csv` on which a job with local tensors stops (docs/reference/regions.md)."""
+
+import re
+from collections.abc import Mapping
+from typing import Any
+
+from orbitsplit.records.format_history import read_format_history
+
+LOCAL_PREFIX = "local_"
+_HAS_LOCAL_COLUMN = re.compile(r"macro_recall|accuracy|recall_\d+")
+
+
+def stops_on_relay_models(info: Mapping[str, Any]) -> bool:
+    """`info` is `run.json`. A job that began before format 6 keeps the columns that it names."""
+    has_local_tensors = bool(info.get("model", {}).get("local_names"))
+    return has_local_tensors and read_format_history(info).initial_format >= 6
+
+
+def select_stop_column(metric: str, uses_relay_models: bool) -> str:
+    """Return the column for a `metric` of `[stop]`, without the split's prefix."""
+    is_local = uses_relay_models and _HAS_LOCAL_COLUMN.fullmatch(metric)
+    return LOCAL_PREFIX + metric if is_local else metric
