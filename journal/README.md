@@ -158,6 +158,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [One instruction set for a sweep](instruction-sets.md)
 - [Sweeps without a launcher](joined-sweeps.md)
 - [A week's sweep on separate machines](cluster-week.md)
+- [Where the time of the full-size sweep goes](full-size-sweep.md)
 
 ## Verification and testing
 
