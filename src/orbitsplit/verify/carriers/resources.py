@@ -26,7 +26,8 @@ def check_buffers(records: RunRecords, check: Check) -> None:
                     f"{format_time(row.time_us)}, above constellation.buffer_bytes = {limit}"
                 )
             peaks[row.satellite] = max(peaks[row.satellite], row.byte_count)
-    if not any(peaks) and records.is_finished and records.latest_version:
+    first_version = records.format_history.get_first_version(5)  # Formats 1 to 4 had no carriers.
+    if not any(peaks) and records.is_finished and records.latest_version > first_version:
         check.add_violation("links/ records no stored payload, although versions were committed")
     check.notes.append(f"peak buffer {format_bytes(max(peaks))} of {format_bytes(limit)}")
     check.measures["peak_buffer_bytes_by_satellite"] = peaks
