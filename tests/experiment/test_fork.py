@@ -255,3 +255,23 @@ def test_results_list_only_the_settings_that_the_user_changed(change, tmp_path):
     assert run.summary["forks"][0]["changes"].keys() == change.keys()
     page = write_report(run.path).read_text(encoding="utf-8")
     assert re.findall(r">((?:training|strategy)\.\w+)</td>", page) == list(change)
+
+
+def test_fork_of_a_fork_makes_the_same_change_at_an_earlier_version(source, tmp_path):
+    overrides = {"training.learning_rate": 0.01}
+    late = fork_run(source, tmp_path / "late", overrides, version=4)
+    expected = fork_run(source, tmp_path / "expected", overrides, version=1)
+    actual = fork_run(late, tmp_path / "early", overrides, version=1)
+    assert [fork["version"] for fork in actual.summary["forks"]] == [1]
+    assert actual.summary["final_digest"] == expected.summary["final_digest"]
+    copy = fork_run(late, tmp_path / "copy", version=1, scenario=late.path / "scenario.toml")
+    assert copy.summary["final_digest"] == late.summary["final_digest"]
+
+
+def test_fork_whose_round_exceeds_a_battery_is_refused(tmp_path):
+    energy = {"deplete_batteries": True, "battery_wh": 0.0002, "solar_mw": 100}
+    overrides = {f"energy.{key}": value for key, value in energy.items()} | {"stop.max_versions": 2}
+    source = run_scenario(tmp_path / "source", overrides)
+    with pytest.raises(InputError, match="that one round costs sensor-"):
+        fork_run(source, tmp_path / "fork", overrides | {"training.steps_per_round": 400}, 1)
+    assert not (tmp_path / "fork").exists()

@@ -11,7 +11,7 @@ from orbitsplit.orbits.constellation import build_orbits
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.network import LOCAL_KBIT_S
-from orbitsplit.tables.names import ignore_similar_names
+from orbitsplit.tables.reader_rules import use_reader_rules
 
 
 def resolve_relay_site(scenario: Scenario) -> Scenario:
@@ -37,7 +37,7 @@ def _count_satellites(scenario: Scenario) -> int:
     if settings.kind == "tle":
         return build_orbits(settings).satellite_count
     if settings.kind == "contact_plan":
-        with ignore_similar_names(not scenario.runtime.strict_inputs):
+        with use_reader_rules(scenario.runtime.get_reader_rules()):
             path = Path(str(settings.path))
             plan = read_plan(path, str(settings.format), settings.get_start_utc())
         if numbers := [node.number for node in plan.nodes if node.tier == "satellite"]:

@@ -124,6 +124,10 @@ class ContactPlan:
         )
         self.hop_diameter = self._find_hop_diameter()
 
+    def get_defining_contacts(self) -> Rows:
+        """Return all rows of a plan file, or else the first block, which depends on every orbit."""
+        return self._table.contacts if self._table else self.blocks.get_contacts(0)
+
     def copy_for_job(self) -> "ContactPlan":
         """Return a copy whose lookups at other times evict none of this plan's blocks."""
         plan = copy.copy(self)

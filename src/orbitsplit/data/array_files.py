@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 
 from orbitsplit.data.mapped_file import map_array
 from orbitsplit.errors import InputError
-from orbitsplit.tables.names import find_intended_column, ignore_similar_names, normalize_column
+from orbitsplit.tables.names import find_intended_column, normalize_column
+from orbitsplit.tables.reader_rules import get_reader_rules, use_reader_rules
 
 MAX_ARCHIVE_BYTE_COUNT = 32 * 2**30
 ORIGIN_ARRAY = "spectrogram_settings"
@@ -74,7 +75,7 @@ def _select_files(
     file_names: Iterable[str], required: Sequence[str], optional: Sequence[str], is_strict: bool
 ) -> dict[str, str]:
     """Return the file of each array that is to be read."""
-    with ignore_similar_names(not is_strict):
+    with use_reader_rules(get_reader_rules()._replace(is_strict=is_strict)):
         members = _find_members(file_names)
     if not is_strict and not members.keys() >= set(VALIDATION_ARRAYS):
         optional = [name for name in optional if name not in VALIDATION_ARRAYS]

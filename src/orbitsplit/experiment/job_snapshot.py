@@ -161,9 +161,9 @@ class JobSnapshot:
             self.differences or format_conflicts(job.inputs, inputs)
         )
         snapshot, files = self._current, stored.translate_inputs(self._current)
-        if stored.snapshot is None:  # Format 4 has its record in inputs.json, and read any file.
-            inputs |= {key: job.inputs[key] for key in filter(is_opened_key, job.inputs)}
-        elif has_same_paths(stored.snapshot, snapshot) and not has_failed:
+        # Format 4 has its record in inputs.json, and read any file.
+        inputs |= {key: job.inputs[key] for key in filter(is_opened_key, job.inputs)}
+        if stored.snapshot and has_same_paths(stored.snapshot, snapshot) and not has_failed:
             has_new_link = not set(snapshot.external).issubset(stored.snapshot.external)
             snapshot = snapshot if has_new_link else stored.snapshot
             if not job.has_begun:

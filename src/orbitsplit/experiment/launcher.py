@@ -14,6 +14,7 @@ from orbitsplit.experiment.continuation.fork import (
     inherit_forks,
     initialize_fork,
 )
+from orbitsplit.experiment.continuation.repetition import find_repeated_run, require_repeated_inputs
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.local_executor import LocalExecutor
@@ -91,7 +92,8 @@ def run_job(
             stored_inputs = read_recorded_inputs(Path(fork or directory))
     if use_snapshot and not (resume or fork):
         raise InputError("--use-snapshot needs --resume or --fork")
-    with accept_absent_code(use_snapshot):
+    repeated = None if fork else find_repeated_run(path, directory)
+    with accept_absent_code(use_snapshot or repeated is not None):
         scenario = _resolve_scenario(scenario, overrides, stored_inputs.items())
     check_process_limit(process_limit)
     if resume or fork:
@@ -108,9 +110,9 @@ def run_job(
         source = Path(fork).absolute(), convert_version(at_version, "at_version")
     is_run = is_run_directory(directory)
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
-    stored_directories = [source[0], directory] if source else [directory]
+    stored_directories = list(filter(None, [source[0] if source else repeated, directory]))
     with contextlib.ExitStack() as stack:
-        store = SnapshotStore(stored_directories if use_snapshot else None)
+        store = SnapshotStore(stored_directories if use_snapshot or repeated else None)
         stack.callback(store.close)
         if source:
             scenario = create_fork_scenario(scenario, *source, store)
@@ -123,6 +125,8 @@ def run_job(
         require_unlocked_sweep(directory)
         job = ScheduledJob(directory.name, scenario, directory)
         job.attach_snapshot(store.create_job_snapshot(scenario))
+        if repeated:
+            require_repeated_inputs(job, repeated)
         if source:
             initialize_fork(directory, scenario, job.inputs, *source, job.snapshot)
         scheduler = Scheduler(

@@ -1,7 +1,8 @@
 """A sweep's `sweep.json`, its jobs as that record has them loaded, and its result."""
 
+import contextlib
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -9,11 +10,17 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.migration.settings import apply_kept_defaults
+from orbitsplit.experiment.inputs import describe_settings, describe_training
+from orbitsplit.experiment.job_reuse import Identity
+from orbitsplit.experiment.migration.settings import (
+    apply_kept_defaults,
+    read_kept_defaults,
+    read_recorded_inputs,
+)
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.result_table import format_rows
 from orbitsplit.experiment.scheduled_job import ScheduledJob
-from orbitsplit.records.earlier_settings import list_earlier_defaults
+from orbitsplit.records.earlier_settings import Settings, list_earlier_defaults
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.layout import (
     EPOCH_CHECKPOINT_NAME,
@@ -23,9 +30,9 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.machine import Platform
 from orbitsplit.records.run import check_format_version
-from orbitsplit.scenario import Overrides, Sweep
+from orbitsplit.scenario import Overrides, Scenario, Sweep
 from orbitsplit.scenario.exclusions import restore_ignored_keys
-from orbitsplit.scenario.sweep import apply_sweep_overrides, read_sweep
+from orbitsplit.scenario.sweep import SweepJob, apply_sweep_overrides, read_sweep
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict
@@ -106,17 +113,52 @@ def load_jobs(
         sweep = apply_sweep_overrides(sweep, overrides)
     else:
         sweep = read_sweep(Path(sweep), overrides, record.list_former_inputs())
-    defaults = list_earlier_defaults(record.format_version)
-    scenarios = [
-        apply_kept_defaults(job.scenario, defaults, job.assigned_keys) for job in sweep.jobs
-    ]
-    shared_inputs = record.find_shared_former_inputs()
-    scenarios = [restore_ignored_keys(scenario, shared_inputs) for scenario in scenarios]
+    sweep_defaults, shared_inputs = (
+        list_earlier_defaults(record.format_version),
+        record.find_shared_former_inputs(),
+    )
+    # Each release that added a job gave it other defaults.
+    names = record.jobs if record.format_version < FORMAT_VERSION else ()
+    stored_defaults = _group_by_kept_defaults(directory / JOB_DIRECTORY / name for name in names)
+
+    def apply_defaults(job: SweepJob, defaults: Settings) -> Scenario:
+        scenario = apply_kept_defaults(job.scenario, defaults, job.assigned_keys)
+        return restore_ignored_keys(scenario, shared_inputs)
+
+    def resolve_scenario(job: SweepJob) -> Scenario:
+        for defaults, identities in stored_defaults:
+            with contextlib.suppress(InputError):
+                scenario = apply_defaults(job, defaults)
+                if _identify_settings(describe_settings(scenario)) in identities:
+                    return scenario
+        return apply_defaults(job, sweep_defaults)
+
+    scenarios = list(map(resolve_scenario, sweep.jobs))
     paths = [directory / JOB_DIRECTORY / job.name for job in sweep.jobs]
     return [
         ScheduledJob(job.name, scenario, path, job.settings)
         for job, scenario, path in zip(sweep.jobs, scenarios, paths, strict=True)
     ]
+
+
+def _group_by_kept_defaults(directories: Iterable[Path]) -> list[tuple[Settings, set[Identity]]]:
+    groups: dict[frozenset[tuple[tuple[str, str], Any]], set[Identity]] = {}
+    for directory in directories:
+        with contextlib.suppress(InputError):  # The decision to continue reports it.
+            identity = _identify_settings(read_recorded_inputs(directory))
+            groups.setdefault(frozenset(read_kept_defaults(directory).items()), set()).add(identity)
+    return [(dict(items), identities) for items, identities in groups.items()]
+
+
+def _identify_settings(inputs: Mapping[str, str]) -> Identity:
+    """Omit the files, which need not be hashed yet, and the values that a continuation can change."""
+    return frozenset(
+        (key, value)
+        for key, value in describe_training(inputs).items()
+        if not (
+            key.startswith(("sha256(", "runtime.", "stop.")) or key.endswith(("path", "factory"))
+        )
+    )
 
 
 def create_sweep_result(

@@ -69,6 +69,9 @@ class Mobility:
         self._forced_moves: ForcedMoves = {}
         self._forced_sensors: dict[int, set[int]] = {}  # relay: sensors forced from or to it
 
+    def get_trace_digest(self) -> str:
+        return self._source.digest if isinstance(self._source, Trace) else ""
+
     def copy_for_job(self) -> "Mobility":
         """Return a copy whose forced moves and lookups at other times do not affect this one."""
         mobility = self.copy_schedule(copy.deepcopy(self._forced_moves))

@@ -18,6 +18,7 @@ from orbitsplit.scenario.sections.world import (
 from orbitsplit.tables.names import normalize_name, parse_node_name, unify_spellings
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
+from orbitsplit.tables.reader_rules import get_reader_rules
 
 MAX_WAYPOINT_COUNT = 50_000_000
 RATE_COLUMNS = ("sensor_kbit_s", "relay_uplink_kbit_s", "relay_downlink_kbit_s")
@@ -122,6 +123,7 @@ def read_trajectories(
     trajectories, missing_count = {}, 0
     for rows in np.split(order, np.flatnonzero(~is_same_relay) + 1):
         is_missing = mark_missing_fixes(table, rows, is_strict)
+        is_missing &= get_reader_rules().format_version >= 5
         fixes, missing = rows[~is_missing], rows[is_missing]
         missing_count += len(missing)
         longitudes_deg = np.unwrap(longitude_deg[fixes], period=360)

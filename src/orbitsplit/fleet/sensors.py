@@ -12,7 +12,7 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.energy import MAX_BATTERY_WH
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
-from orbitsplit.tables.names import ignore_similar_names
+from orbitsplit.tables.reader_rules import get_reader_rules, use_reader_rules
 from orbitsplit.units import NEVER_US, SECOND_US
 
 MAX_SENSOR_COUNT = 10_000_000
@@ -104,7 +104,7 @@ def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.
         "battery_wh": np.full(count, np.nan),
     }
     if settings.path is not None:
-        with ignore_similar_names(not scenario.runtime.strict_inputs):
+        with use_reader_rules(scenario.runtime.get_reader_rules()):
             _apply_trait_file(Path(settings.path), traits, count)
     period_s, wake_time_s = traits["duty_period_s"], traits["wake_time_s"]
     wake_time_s = np.where(np.isnan(wake_time_s), generator.random(count) * period_s, wake_time_s)
@@ -126,9 +126,10 @@ def _convert_to_microseconds(seconds: NDArray[np.float64]) -> NDArray[np.int64]:
 
 
 def _apply_trait_file(path: Path, traits: dict[str, NDArray[np.float64]], count: int) -> None:
-    table = read_node_table(
-        path, {"sensor": int}, dict.fromkeys(_TRAIT_RANGES, float), _TRAIT_SYNONYMS
-    )
+    optional = dict.fromkeys(_TRAIT_RANGES, float)
+    if get_reader_rules().format_version < 5:
+        del optional["battery_wh"]
+    table = read_node_table(path, {"sensor": int}, optional, _TRAIT_SYNONYMS)
     columns = [column for column in _TRAIT_RANGES if column in table]
     if not columns:
         raise InputError(f"{path}: the header has none of the columns {', '.join(_TRAIT_RANGES)}")

@@ -9,9 +9,10 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import ALTITUDE_SYNONYMS
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.ground import MAX_STATION_COUNT, Station
-from orbitsplit.tables.names import ignore_similar_names, normalize_name
+from orbitsplit.tables.names import normalize_name
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
+from orbitsplit.tables.reader_rules import use_reader_rules
 
 _SYNONYMS = {
     "altitude_m": ALTITUDE_SYNONYMS,
@@ -24,7 +25,7 @@ _SYNONYMS = {
 def load_stations(scenario: Scenario) -> tuple[Station, ...]:
     if scenario.ground.stations_path is None:
         return scenario.ground.stations
-    with ignore_similar_names(not scenario.runtime.strict_inputs):
+    with use_reader_rules(scenario.runtime.get_reader_rules()):
         return _read_stations(Path(scenario.ground.stations_path))
 
 

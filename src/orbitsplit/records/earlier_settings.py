@@ -7,6 +7,7 @@ Table = dict[str, Any]
 Settings = dict[tuple[str, str], Any]  # by table and key
 
 PUBLIC_MOMENTS_KEY = ("privacy", "public_moments")
+READER_FORMAT_KEY = ("runtime", "reader_format")
 # By format: the values that it was the last to use for a key that is not assigned.
 EARLIER_DEFAULTS: dict[int, Settings] = {
     1: {
@@ -32,8 +33,9 @@ EARLIER_DEFAULTS: dict[int, Settings] = {
         ("links", "slot_ms"): 500,
         ("model", "match_initial_weights"): False,
         ("runtime", "strict_inputs"): False,
+        READER_FORMAT_KEY: 4,
     },
-    5: {PUBLIC_MOMENTS_KEY: True},
+    5: {PUBLIC_MOMENTS_KEY: True, READER_FORMAT_KEY: 5},
 }
 _REMOVED_KEYS = ("former_format_version", "former_buffer_encoding", "former_defaults")
 # Every format's resolved scenario has these keys.
@@ -47,8 +49,8 @@ _RESOLVED_KEYS = {
 
 def list_earlier_defaults(format_version: int) -> Settings:
     """Return each default of `format_version` that has changed since."""
-    tables = (values for last, values in EARLIER_DEFAULTS.items() if last >= format_version)
-    return {key: value for values in tables for key, value in values.items()}
+    tables = [values for last, values in EARLIER_DEFAULTS.items() if last >= format_version]
+    return {key: value for values in reversed(tables) for key, value in values.items()}
 
 
 def is_resolved_table(table: Table) -> bool:
@@ -74,7 +76,10 @@ def upgrade_table(table: Table) -> Table:
         case {"privacy": {"clip_norm": _} as privacy} if is_resolved_table(table):
             table = table | {"privacy": {"public_moments": True} | privacy}
     if (format_version := infer_earlier_format(table)) is None:
-        return table
+        is_format_5 = is_resolved_table(table) and "reader_format" not in table["runtime"]
+        return (
+            table | {"runtime": table["runtime"] | {"reader_format": 5}} if is_format_5 else table
+        )
     table = {
         name: value for name, value in copy.deepcopy(table).items() if name not in _REMOVED_KEYS
     }

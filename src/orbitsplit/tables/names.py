@@ -1,26 +1,15 @@
 """Compares users' names for columns, regions, species and nodes, whatever their case or spacing."""
 
-import contextlib
-import contextvars
 import difflib
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from unicodedata import normalize
+
+from orbitsplit.tables.reader_rules import get_reader_rules
 
 _SEPARATORS = re.compile(r"[\s_\-\xad\u200b-\u2015\u2060\ufeff]+")
 _SEPARATOR_OUTSIDE_NUMBER = re.compile(r"(?<!\d) | (?!\d)")
 _IGNORED_COLUMN_PREFIXES = ("note", "comment")
-_ignores_similar_names = contextvars.ContextVar("ignores_similar_names", default=False)
-
-
-@contextlib.contextmanager
-def ignore_similar_names(is_enabled: bool) -> Iterator[None]:
-    """Make `find_intended_column` find none, for `runtime.strict_inputs = false`."""
-    token = _ignores_similar_names.set(is_enabled)
-    try:
-        yield
-    finally:
-        _ignores_similar_names.reset(token)
 
 
 def normalize_name(name: str) -> str:
@@ -66,7 +55,7 @@ def find_intended_column(
 
     `synonyms` maps a column to a regular expression that is searched in `normalize_column(name)`.
     """
-    if is_ignored_column(name) or _ignores_similar_names.get():
+    if is_ignored_column(name) or not get_reader_rules().is_strict:
         return None
     key = normalize_column(name)
     columns = {normalize_column(column): column for column in absent_columns}

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from orbitsplit.errors import InputError
 from orbitsplit.tables.names import find_intended_column, normalize_column
 from orbitsplit.tables.quoting import escape_literal_quotes, holds_rows
+from orbitsplit.tables.reader_rules import get_reader_rules
 from orbitsplit.tables.summary_rows import (
     SummaryRow,
     find_summary_label,
@@ -252,7 +253,7 @@ class TableParser:
         indices = {name: self.header.index(name) for name in self.types}
         values: dict[str, list[object]] = {name: [] for name in self.types}
         line_numbers = []
-        has_summary_word = may_hold_summary_row(text)
+        has_summary_word = get_reader_rules().format_version >= 5 and may_hold_summary_row(text)
         for line_number, cells in self._split_rows(io.StringIO(text)):
             if has_summary_word and (label := find_summary_label(cells)):
                 numbers = {

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.file_digests import hash_if_readable
 from orbitsplit.records.layout import SNAPSHOT_STORE
 from orbitsplit.records.opened_files import list_opened_files, read_input_digests
 from orbitsplit.scenario import Scenario, list_factories, list_input_files
@@ -23,7 +24,7 @@ from orbitsplit.scenario.files import replace_files
 from orbitsplit.scenario.relocation import iterate_copies
 from orbitsplit.user_code.artifacts import choose_attempt_number, is_placeholder, save_artifacts
 from orbitsplit.user_code.input_check import check_modules, find_module_difference, format_change
-from orbitsplit.user_code.snapshot import Snapshot, encode_json, read_inputs, read_snapshot
+from orbitsplit.user_code.snapshot import LISTED, Snapshot, encode_json, read_inputs, read_snapshot
 from orbitsplit.user_code.sources import Sources, discard_reusable_sources
 from orbitsplit.user_code.workspace import (
     Workspace,
@@ -79,6 +80,7 @@ def open_stored_code(
         if (workspace := get_workspace()) and workspace.owns_process:
             code = StoredCode(scenario, workspace)
         elif snapshot := read_snapshot(run_directory):
+            _check_external_inputs(snapshot, run_directory, inputs, is_selected)
             if is_kept:
                 workspace = _keep_workspace(snapshot, run_directory)
             else:
@@ -117,6 +119,19 @@ def locate_named_files(scenario: Scenario, run_directory: Path, is_selected: Key
         if is_selected(key)
     }
     return replace_files(scenario, files) if files else scenario
+
+
+def _check_external_inputs(
+    snapshot: Snapshot, run_directory: Path, description: Mapping[str, str], is_selected: KeyFilter
+) -> None:
+    """A job that began in format 4 reads some inputs in place, and has only their hashes."""
+    keys = {file.digest: file.factory_key for file in list_opened_files(description)}
+    digests = read_inputs(run_directory, snapshot.record_id) if snapshot.external else {}
+    for path in digests.keys() & snapshot.external:
+        key = keys.get(digests[path])
+        is_needed = key is None or is_selected(key)
+        if is_needed and digests[path] not in (LISTED, hash_if_readable(Path(path))):
+            raise InputError(format_change(key or "files.external", Path(path)))
 
 
 def _keep_workspace(snapshot: Snapshot, run_directory: Path) -> Workspace:

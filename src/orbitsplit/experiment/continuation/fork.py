@@ -68,7 +68,9 @@ def create_fork_scenario(
         )
     scenario = _keep_fixed_point_bits(scenario, original)
     forks = original.before_fork
-    if not _has_same_settings(scenario, original):
+    # Only the source's own scenario.toml asks for its later forks.
+    drops_forks = scenario.before_fork != forks and any(item.version > version for item in forks)
+    if drops_forks or not _has_same_settings(scenario, original):
         earlier = original.list_phases()[original.find_phase_index(version - 1)]
         versions = [*(entry.version for entry in earlier.before_fork), version]
         forks = _create_forks(versions, earlier.list_phases())
@@ -127,15 +129,23 @@ def initialize_fork(
         if number and scenario.training.scheme != "central":
             names.append(f"{layout.AUDIT_DIRECTORY}/{stem}.safetensors")
     try:
+        has_checkpoint = copy_checkpoints(
+            source, _read_scenario(source), directory, scenario, version
+        )
+        if has_checkpoint:  # Its records can include those of an earlier release.
+            optional_names = (layout.MIGRATED_SUM_FILE, layout.REPLAY_FAILURE_FILE)
+            names += [name for name in optional_names if (source.path / name).exists()]
         copy_files(source, directory, [*names, layout.READER_LOG])
         checker = RecordChecker(source.path)
         write_checksums(directory, {name: checker.hash_record(name) for name in names})
-        copy_checkpoints(source, _read_scenario(source), directory, scenario, version)
     except OSError as error:
         raise InputError(f"--fork {source.path}: {error}") from error
     sync_tree(directory)
     time_us = to_microseconds(source.read_commit_times_s()[version])
-    write_rewind(directory, Rewind(time_us + 1, version + 1, str(source.path)))
+    source_info = source.info if has_checkpoint else {}
+    write_rewind(
+        directory, Rewind(time_us + 1, version + 1, str(source.path), source_info=source_info)
+    )
 
 
 def _check_version(source: Run, version: int, scenario: Scenario) -> None:

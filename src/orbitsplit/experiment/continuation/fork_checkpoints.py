@@ -20,10 +20,13 @@ from orbitsplit.units import NEVER_US, to_microseconds
 
 def copy_checkpoints(
     source: Run, original: Scenario, directory: Path, scenario: Scenario, version: int
-) -> None:
-    """`original` is the source's scenario. The earlier checkpoints serve forks of the fork."""
+) -> bool:
+    """Return whether there is one. `original` is the source's scenario.
+
+    The earlier checkpoints serve forks of the fork.
+    """
     if scenario.record.payloads or original.record.payloads:  # They are saved from the start.
-        return
+        return False
     end_us = NEVER_US
     if any(phase.faults != original.faults for phase in (*original.list_phases(), scenario)):
         # A cell runs ahead by up to W, and an `old` disk has the state of up to two rounds ago.
@@ -33,16 +36,17 @@ def copy_checkpoints(
     # Once the version before `version` is published, the round after `version` may have opened.
     store.load_checkpoints(lambda entry: entry.version_count < version and entry.time_us < end_us)
     if not (checkpoints := select_start_points(store.checkpoints)):
-        return
+        return False
     byte_count = checkpoints[-1].log_byte_counts[layout.EVENT_LOG]
     events = _renumber_faults(source, byte_count, original, scenario)
     if len(events) != byte_count:  # An index above 127 has another length.
-        return
+        return False
     copy_files(source, directory, {name for entry in checkpoints for name in entry.list_paths()})
     (directory / layout.EVENT_LOG).write_bytes(events)
     for name in (layout.PARTIAL_CONTACTS_FILE, layout.CONTACTS_FILE):
         with contextlib.suppress(FileNotFoundError):
             shutil.copyfile(source.path / name, directory / layout.PARTIAL_CONTACTS_FILE)
+    return True
 
 
 def copy_files(source: Run, directory: Path, names: Iterable[str]) -> None:

@@ -6,11 +6,14 @@ from pathlib import Path
 
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.data.split_samples import check_samples, sample_splits
-from orbitsplit.errors import JobError
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
+from orbitsplit.experiment.continuation.rewind import read_source_info
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
+from orbitsplit.experiment.job.resolved_inputs import find_input_difference
+from orbitsplit.experiment.job.summary import describe_run
 from orbitsplit.experiment.migration.disks import find_migration_obstacle
 from orbitsplit.records.layout import NODE_DIRECTORY, READER_LOG, RUN_FILE, find_record_root
 from orbitsplit.records.log import read_rows
@@ -21,7 +24,7 @@ from orbitsplit.simulation.world import World
 
 
 def inspect_job(world: World, run_directory: Path) -> Inspection:
-    check_factory_splits(world, run_directory)
+    check_resolved_inputs(world, run_directory)
     return Inspection(
         model_difference=find_model_difference(world, run_directory),
         migration_obstacle=find_migration_obstacle(world, Run(run_directory)),
@@ -32,9 +35,18 @@ def inspect_job(world: World, run_directory: Path) -> Inspection:
     )
 
 
-def check_factory_splits(world: World, run_directory: Path) -> None:
-    if world.scenario.data.factory and (run_directory / RUN_FILE).exists():
-        check_samples(sample_splits(world.dataset), Run(run_directory).info)
+def check_resolved_inputs(world: World, run_directory: Path) -> None:
+    """Raise InputError unless `world` has the fleet, data and contacts that the job began with."""
+    has_info = (run_directory / RUN_FILE).exists()
+    if not (stored := Run(run_directory).info if has_info else read_source_info(run_directory)):
+        return
+    if world.scenario.data.factory:
+        check_samples(sample_splits(world.dataset), stored)
+    if difference := find_input_difference(stored, describe_run(world)):
+        raise InputError(
+            f"{run_directory}: the job's input files now give other values than at its start: "
+            f"{difference}. Continue it with its own release and libraries"
+        )
 
 
 def find_model_difference(world: World, run_directory: Path) -> str:

@@ -6,6 +6,7 @@ The launcher writes it, and the job deletes it once its replay has reached that 
 
 import contextlib
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -22,11 +23,16 @@ class Rewind(msgspec.Struct):
     version_count: int | None = None  # if set, the other versions are discarded too
     fork_source: str | None = None
     keeps_version_at_time: bool = False  # a version that commits at `time_us` is the final one
+    source_info: dict[str, Any] = {}  # the source's run.json, if the fork has its checkpoints
 
 
 def read_rewind(run_directory: Path) -> Rewind | None:
     path = run_directory / REWIND_FILE
     return read_json(path, Rewind) if path.exists() else None
+
+
+def read_source_info(run_directory: Path) -> dict[str, Any]:
+    return rewind.source_info if (rewind := read_rewind(run_directory)) else {}
 
 
 def write_rewind(run_directory: Path, rewind: Rewind) -> None:

@@ -40,7 +40,7 @@ from orbitsplit.errors import (
 )
 from orbitsplit.experiment.continuation.backup import release_rewound_records
 from orbitsplit.experiment.continuation.inspection import (
-    check_factory_splits,
+    check_resolved_inputs,
     find_model_difference,
 )
 from orbitsplit.experiment.continuation.replay import (
@@ -50,6 +50,7 @@ from orbitsplit.experiment.continuation.replay import (
     prepare_resume,
     read_replay_failure,
 )
+from orbitsplit.experiment.continuation.rewind import read_source_info
 from orbitsplit.experiment.job.central import train_centrally
 from orbitsplit.experiment.job.checkpoint_retention import select_start_points
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore, format_checkpoint_name
@@ -63,12 +64,11 @@ from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
 from orbitsplit.experiment.job.summary import (
     describe_fault,
-    describe_run,
     is_unplanned_fault,
     record_arrivals,
     summarize_job,
 )
-from orbitsplit.experiment.migration.boundary import migrate_job
+from orbitsplit.experiment.migration.boundary import describe_start, migrate_job
 from orbitsplit.experiment.migration.formulas import summarize_formulas
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
@@ -145,7 +145,7 @@ def execute_job(
     discard_final_checksums(directory)
     process_limit = choose_process_limit(world)
     if resume:  # The launcher's check may have run on another machine.
-        check_factory_splits(world, directory)
+        check_resolved_inputs(world, directory)
     if resume and (difference := find_model_difference(world, directory)):  # since the launch
         raise InputError(f"the model has changed: {difference}")
     _create_directories(world, directory)
@@ -158,7 +158,13 @@ def execute_job(
         migrate_job(world, directory, start.cold_start_us)
     record_arrivals(world, directory)
     if not (directory / RUN_FILE).exists():  # Only now do a fork's records show that it replays.
-        write_record(directory, RUN_FILE, _encode_json(describe_run(world)))
+        write_record(
+            directory,
+            RUN_FILE,
+            _encode_json(
+                describe_start(world, read_source_info(directory) if start.checkpoint else {})
+            ),
+        )
     spans_machines = bool(agents or (pool_access and not pool_access.is_in_sweep))
     evaluator_count = count_evaluators(process_limit, is_in_sweep, spans_machines)
     coordinator = JobCoordinator(

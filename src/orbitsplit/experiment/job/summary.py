@@ -17,6 +17,7 @@ from orbitsplit.data.preprocessing import describe_preprocessing
 from orbitsplit.data.skew import list_class_holders
 from orbitsplit.data.split_samples import sample_splits
 from orbitsplit.data.targets import get_stop_split
+from orbitsplit.experiment.job.resolved_inputs import DIGESTS_KEY, hash_resolved_inputs
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.training_period import (
     compute_max_commit_gap_s,
@@ -126,6 +127,7 @@ def describe_run(world: World) -> dict[str, Any]:
         **describe_step_costs(world),
         "update_byte_count": learner.max_update_byte_count,
         "version_byte_count": learner.version_byte_count,
+        DIGESTS_KEY: hash_resolved_inputs(world),
         "provenance": describe_provenance(world),
     }
 

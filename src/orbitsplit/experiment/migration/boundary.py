@@ -26,6 +26,22 @@ _ORIGIN_KEYS = (
     *("step_message_byte_counts", "sensor_step_flop_counts", "stop_split"),
 )
 
+_HISTORY_KEYS = (
+    *("initial_format_version", "earlier_release", "earlier_migrations", "migration"),
+    *("min_final_version", "contacts_start_us", "format_1_stop_time_s"),
+)
+
+
+def describe_start(world: World, source_info: dict[str, Any]) -> dict[str, Any]:
+    """Return a new job's run.json. A fork from a checkpoint has the records of `source_info`'s run."""
+    current = describe_run(world)
+    if "migration" not in source_info:
+        return current
+    keys = (*_HISTORY_KEYS, *_UPPER_BOUND_KEYS, "relay_min_training_durations_s")
+    inherited = {key: source_info[key] for key in keys if key in source_info}
+    facts = {key: current[key] for key in _ORIGIN_KEYS if key in source_info}
+    return _merge_facts(facts | inherited, current)
+
 
 def migrate_job(world: World, directory: Path, start_us: int) -> None:
     """Prepare the cold start at `start_us` of a job that an earlier release ran last, if it is one.
@@ -57,12 +73,13 @@ def migrate_job(world: World, directory: Path, start_us: int) -> None:
 
 
 def _may_have_other_contacts(world: World, stored_window_s: float, window_s: float) -> bool:
-    """Formats 1 to 4 had other rules for W, for blank waypoints and for filling a plan's gaps."""
+    """Formats 1 to 4 had no carriers, and other rules for W, blank waypoints and a plan's gaps."""
     scenario = world.scenario
     is_filled_plan = (
         scenario.links.always_connected and scenario.constellation.kind == "contact_plan"
     )
-    return stored_window_s != window_s or is_filled_plan or bool(scenario.fleet.trajectory_path)
+    has_other_plan = is_filled_plan or bool(scenario.fleet.trajectory_path)
+    return stored_window_s != window_s or has_other_plan or world.node_table.has_carriers
 
 
 def _merge_facts(stored: dict[str, Any], current: dict[str, Any]) -> dict[str, Any]:

@@ -13,6 +13,7 @@ from orbitsplit.experiment.output_directory import list_sweep_directories, read_
 from orbitsplit.records import layout
 from orbitsplit.records.earlier_settings import (
     PUBLIC_MOMENTS_KEY,
+    READER_FORMAT_KEY,
     Settings,
     infer_earlier_format,
     list_earlier_defaults,
@@ -60,11 +61,18 @@ def write_kept_defaults(directory: Path, defaults: Settings) -> None:
 def read_kept_defaults(directory: Path) -> Settings:
     """Return the earlier defaults with which the job in `directory`, or its sweep, began."""
     defaults = _read_listed_defaults(directory)
-    with contextlib.suppress(
-        InputError
-    ):  # The list of a job that format 5 migrated lacks this one.
-        if Run(directory).settings.get("privacy", {}).get("public_moments"):
+    run = Run(directory)
+    with contextlib.suppress(InputError):  # The list of a job that format 5 migrated lacks these.
+        if run.settings.get("privacy", {}).get("public_moments"):
             defaults[PUBLIC_MOMENTS_KEY] = True
+        # Format 5 may have changed only the limits of a job that format 4 ran.
+        reader_format = min(
+            run.settings.get("runtime", {}).get("reader_format", FORMAT_VERSION),
+            max(run.format_history.last_format, 4),
+        )
+        defaults.pop(READER_FORMAT_KEY, None)
+        if reader_format < FORMAT_VERSION:
+            defaults[READER_FORMAT_KEY] = reader_format
     return defaults
 
 

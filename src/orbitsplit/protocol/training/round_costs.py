@@ -55,11 +55,17 @@ def compute_round_costs(environment: Environment, base_version: int) -> RoundCos
 
 
 def check_battery_capacity(environment: Environment) -> None:
-    if not environment.scenario.energy.deplete_batteries:
-        return
+    scenario = environment.scenario
+    if scenario.energy.deplete_batteries:
+        forks = scenario.before_fork if scenario.runtime.strict_inputs else ()
+        for version in (0, *(fork.version for fork in forks)):
+            _check_phase_capacity(environment, version)
+
+
+def _check_phase_capacity(environment: Environment, version: int) -> None:
     clip_counts, own_wh = environment.partition.clip_counts, environment.sensors.battery_wh
-    step_counts = environment.get_phase(0).scenario.training.count_steps(clip_counts)
-    required_nj = compute_round_costs(environment, 0).compute_required_nj(step_counts)
+    step_counts = environment.get_phase(version).scenario.training.count_steps(clip_counts)
+    required_nj = compute_round_costs(environment, version).compute_required_nj(step_counts)
     missing_nj = np.where(clip_counts, required_nj - environment.power.capacities_nj, 0)
     if missing_nj[sensor := int(missing_nj.argmax())] > 0:
         setting = f"energy.battery_wh = {environment.scenario.energy.battery_wh:g}"

@@ -5,12 +5,14 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
+from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario.sections.base import (
     PositiveFloat,
     PositiveFraction,
     PositiveInteger,
     Section,
 )
+from orbitsplit.tables.reader_rules import ReaderRules
 
 Trigger = Literal[
     "acknowledged",
@@ -136,7 +138,7 @@ class Recording(Section):
 
 
 class Runtime(Section):
-    """How the simulator executes. Apart from `instruction_set`, these keys change no result, unless a node's process is lost or a cluster's machines differ."""
+    """How the simulator executes. Apart from `instruction_set` and `reader_format`, these keys change no result, unless a node's process is lost or a cluster's machines differ."""
 
     cell_lookahead: Annotated[
         bool, Meta(description="A relay and its sensors run ahead of the global clock.")
@@ -153,6 +155,14 @@ class Runtime(Section):
             description="Refuse inputs that are [usable but probably a mistake](earlier-formats.md#checks-of-inputs), such as a misspelt optional column."
         ),
     ] = True
+    reader_format: Annotated[
+        int,
+        Meta(
+            ge=4,
+            le=FORMAT_VERSION,
+            description="The format whose rules read the input files. A stored job [keeps its own](earlier-formats.md#checks-of-inputs), so do not set it.",
+        ),
+    ] = FORMAT_VERSION
     span_machines: Annotated[
         Literal["auto", "always"],
         Meta(
@@ -199,6 +209,9 @@ class Runtime(Section):
             description="Wall time between checkpoints, from which `--resume` continues. A shorter job takes none.",
         ),
     ] = 45.0
+
+    def get_reader_rules(self) -> ReaderRules:
+        return ReaderRules(self.strict_inputs, self.reader_format)
 
 
 class Fault(Section):
