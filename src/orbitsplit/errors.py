@@ -114,8 +114,12 @@ def is_user_file(path: Path) -> bool:
 
 
 def is_installed_file(path: Path) -> bool:
+    # A listing of the directory above a workspace's root would count as another program's.
+    skipped = {Path(root).parent for root in _workspace_roots}
     return not {"site-packages", "dist-packages"}.isdisjoint(path.parts) or any(
-        str(path) in _list_installed_files(parent) for parent in path.parents
+        str(path) in _list_installed_files(parent)
+        for parent in path.parents
+        if parent not in skipped
     )
 
 

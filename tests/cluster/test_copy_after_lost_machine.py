@@ -14,16 +14,17 @@ from tests.cluster.loopback import (
 
 from orbitsplit.records import layout
 
-MOVED_ORIGINAL = pytest.param(
-    False, True, marks=pytest.mark.xfail(strict=True, reason="the disks moved with the original")
+HIDDEN_ORIGINAL = pytest.param(
+    False, "a/b", marks=pytest.mark.xfail(strict=True, reason="the disks moved with the original")
 )
 
 
 @pytest.mark.parametrize(
-    ("can_replay", "is_original_moved"), [(True, True), (False, False), MOVED_ORIGINAL]
+    ("can_replay", "original_name"),
+    [(True, "a/b"), (False, "run"), (False, "moved"), HIDDEN_ORIGINAL],
 )
 def test_copy_continues_after_its_original(
-    cluster, scenario_path, version_gate, tmp_path, can_replay, is_original_moved
+    cluster, scenario_path, version_gate, tmp_path, can_replay, original_name
 ):
     def start_job(name):
         options = ["--resume", "--processes=6", "--set=runtime.checkpoint_interval_s=1e6"]
@@ -50,7 +51,8 @@ def test_copy_continues_after_its_original(
         divergence_path.parent.mkdir(exist_ok=True)
         divergence_path.write_text("the replay did not reproduce version 3")
     assert start_job("run").wait(WAIT_TIMEOUT_S) == 0
-    original = (tmp_path / "run").rename(tmp_path / ("moved" if is_original_moved else "run"))
+    (tmp_path / "a").mkdir()
+    original = (tmp_path / "run").rename(tmp_path / original_name)
     assert start_job("copy").wait(WAIT_TIMEOUT_S) == 0
     summaries = [read_json(path / "summary.json") for path in (original, tmp_path / "copy")]
     assert summaries[0]["unplanned_faults"]

@@ -25,7 +25,9 @@ REQUEST = RoundRequest(0, b"digest", RoundPlan(0, 0, 0, 0, {}, [], {}, True), Tr
 def test_new_root_is_asked_for_the_version_that_a_silent_one_owes(tmp_path):
     path, access = tmp_path / "address.json", PoolAccess(CREDENTIALS, "127.0.0.1")
     with contextlib.closing(Poller()) as poller, contextlib.ExitStack() as stack:
-        server = _PoolServer(PoolDescription(1, {}), access, path, Dispatcher(poller), poller)
+        server = _PoolServer(
+            PoolDescription(1, {}), access, path, False, Dispatcher(poller), poller
+        )
         address, frames = msgspec.json.decode(path.read_bytes()), []
 
         def handle_frame(header, payload):

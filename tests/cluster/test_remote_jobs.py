@@ -234,7 +234,7 @@ def test_result_in_many_parts_arrives_whole(start_cluster, scenario_path, tmp_pa
         {path.relative_to(directory) for path in directory.rglob("*")}
         for directory in (tmp_path / "run", tmp_path / "local")
     )
-    assert names ^ expected_names == {Path("verdict.json")}
+    assert names ^ expected_names == {Path("verdict.json"), Path(".orbitsplit-id")}
     assert sum(path.stat().st_size for path in tmp_path.glob("run/**/*.*")) > 500_000
     assert orbitsplit.verify_run(tmp_path / "run").passed
     wait_until(lambda: not cluster.list_scratch_paths())

@@ -6,6 +6,7 @@ import signal
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 pytest.importorskip("distributed")
@@ -16,6 +17,7 @@ from orbitsplit import load_run, read_status
 from orbitsplit.backends.cluster.pool_list import PoolAccess
 from orbitsplit.backends.cluster.remote_pools import RemotePools
 from orbitsplit.backends.cluster.wire import Credentials
+from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.measures import get_end_time_s
 
@@ -36,6 +38,23 @@ def save_progress(directory):
 def test_job_without_records_gets_the_workers_metrics(tmp_path):
     save_progress(tmp_path)
     assert (tmp_path / "metrics.csv").read_bytes() == PROGRESS_FILES["metrics.csv"]
+
+
+def test_each_row_of_the_metrics_is_sent_once(tmp_path, monkeypatch):
+    def receive_event(topic, content):
+        progress = msgspec.msgpack.decode(content, type=tasks.Progress)
+        sent.append(progress.files.get("metrics.csv", b""))
+        attempt.accept_progress(progress)
+
+    attempt, sent, session = Attempt("worker"), [], Mock()
+    monkeypatch.setattr(tasks.distributed, "get_worker", lambda: Mock(log_event=receive_event))
+    publisher = tasks._ProgressPublisher(session, "id", tmp_path)
+    for caller, content in ((1, b"a"), (1, b"ab"), (1, b"ab"), (1, b"ac"), (2, b"acd")):
+        tasks._callers[session] = caller, None
+        (tmp_path / "metrics.csv").write_bytes(content)
+        publisher.publish_progress(is_computed=False)
+        assert attempt.progress.files["metrics.csv"] == content
+    assert sent == [b"a", b"b", b"", b"ac", b"acd"]
 
 
 def test_stored_records_keep_their_metrics_and_their_end(tmp_path):

@@ -7,6 +7,7 @@ import json
 import shutil
 import signal
 import subprocess
+from functools import partial
 
 import pytest
 
@@ -142,10 +143,44 @@ def test_result_outlives_the_launcher_the_scheduler_and_its_worker(study, cluste
     wait_until(lambda: not cluster.list_scratch_paths())
 
 
-def test_result_outlives_the_output_directory(study, tmp_path):
+def test_result_follows_its_moved_run(study, cluster, tmp_path):
     study.abandon_result()
-    shutil.rmtree(tmp_path / "sweep")
+    moved = (tmp_path / "sweep").rename(tmp_path / "moved")
+    study.arguments = [*study.arguments, "--output", moved]
+    study.job_directory = moved / "jobs/seed-1"
     study.check_completion(study.start_launcher())
+    wait_until(lambda: not cluster.list_scratch_paths())
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_other_run_at_the_same_path_neither_takes_nor_deletes_files(
+    cluster, version_gate, tmp_path, is_copy
+):
+    study = create_factory_study(cluster, version_gate, tmp_path / "study", "sweep")
+    study.abandon_result()
+    paths = [*study.list_results(), *cluster.directory.glob("*/*/*/outbox-*/*")]
+    original = (study.directory / "sweep").rename(tmp_path / "original")
+    if is_copy:
+        shutil.copytree(original, study.directory / "sweep")
+    version_gate.allow_versions()
+    study.check_completion(study.start_launcher())
+    assert len(list(study.job_directory.glob("artifacts/*/*/log.txt"))) == 1
+    assert len(paths) > 1 and all(path.exists() for path in paths)
+
+
+def test_files_of_format_5_are_named_and_kept(study, cluster):
+    study.abandon_result()
+    [directory] = study.list_results()
+    record = read_json(directory / "attempt.json")
+    del record["job"]["run_id"]
+    (directory / "attempt.json").write_text(json.dumps(record))
+    (outbox := directory.with_name(f"outbox-{32 * 'a'}")).mkdir()
+    study.gate.allow_versions()
+    launcher = study.start_launcher(stderr=subprocess.PIPE, text=True)
+    errors = launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
+    study.check_completion(launcher)
+    assert f"{directory.name} (of {study.job_directory})" in errors and outbox.name in errors
+    assert (directory / "summary.json").exists() and outbox.exists()
 
 
 def test_result_of_a_returning_worker_replaces_the_running_attempt(study, cluster):
@@ -374,15 +409,16 @@ def create_key(tmp_path):
 def test_key_covers_the_inputs_the_records_and_the_directory(create_key, change):
     key = create_key()
     assert create_key({"runtime.hang_timeout_s": "1"}) == key
-    assert create_key(**change) != key
+    assert not create_key(**change).matches_key(key)
 
 
 def test_only_a_complete_job_with_the_same_or_a_higher_limit_supersedes(create_key, tmp_path):
     other_data = create_key({"sha256(data.path)": "1"})
     shorter, longer, same = (create_key({"stop.max_versions": count}) for count in "354")
-    assert not is_superseded(same)
+    check_key = partial(is_superseded, directory=tmp_path / "job")
+    assert not check_key(same)
     (tmp_path / "job/summary.json").write_text('{"status": "finished"}')
-    assert list(map(is_superseded, (same, shorter, longer, other_data))) == [
+    assert list(map(check_key, (same, shorter, longer, other_data))) == [
         True,
         True,
         False,

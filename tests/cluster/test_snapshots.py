@@ -193,7 +193,7 @@ def collect_outbox(tmp_path, monkeypatch):
         collector = outboxes.OutboxCollector(
             None, lambda _, __, function, *values: function(*values)
         )
-        collector.add_outbox("worker", tmp_path / "run", [], None)
+        collector.add_outbox("worker", tmp_path / "run", [])
         collector.collect_outbox("worker", tmp_path / "run", bool)
 
     return collect

@@ -49,6 +49,14 @@ def test_a_new_grid_key_reuses_the_jobs_that_match(study):
     assert len(list((study / "output/jobs").iterdir())) == 2
 
 
+def test_a_new_grid_key_keeps_the_name_of_a_published_checkpoint(study):
+    run_study(study, "[grid]\nseed = [1]\n")
+    (epoch := study / "output/.orbitsplit-leases/jobs/seed-1/000000001-id").mkdir(parents=True)
+    (study / "output/jobs/seed-1").rename(epoch / "checkpoint")
+    grid = '[grid]\nseed = [1]\n"links.satellite_uplink_kbit_s" = [768]\n'
+    assert list(run_study(study, grid)) == ["seed-1"]
+
+
 def test_a_job_that_matches_no_settings_is_refused_and_kept(study):
     run_study(study, "[grid]\nseed = [1]\n")
     with pytest.raises(InputError, match="holds job seed-1, which the sweep no longer defines"):

@@ -4,9 +4,10 @@ import signal
 import subprocess
 import sys
 from functools import partial
+from textwrap import dedent
 
 import pytest
-from tests.cluster.loopback import WAIT_TIMEOUT_S, kill_tree
+from tests.cluster.loopback import WAIT_TIMEOUT_S, kill_tree, wait_for_version
 from tests.experiment.studies import (
     MODEL_SETTINGS,
     STRATEGY_SETTINGS,
@@ -74,11 +75,14 @@ def test_files_of_a_failed_or_killed_attempt_are_kept(tmp_path, failure):
     assert {path.read_text().split()[-1] for path in list_artifacts(run, "versions.log")} == {"2"}
 
 
-def test_checkpoint_saves_files_and_the_next_command_the_rest(tmp_path, version_gate, monkeypatch):
+@pytest.mark.parametrize("name", ["run", "moved"])
+def test_checkpoint_saves_files_and_the_next_command_the_rest(
+    tmp_path, version_gate, monkeypatch, name
+):
     study = write_study(tmp_path / "study", STRATEGY_SETTINGS, {"strategy.py": LOGGING_STRATEGY})
     (temporary_directory := tmp_path / "tmp").mkdir()
-    for name, value in (version_gate.environment | {"TMPDIR": temporary_directory}).items():
-        monkeypatch.setenv(name, str(value))
+    for key, value in (version_gate.environment | {"TMPDIR": temporary_directory}).items():
+        monkeypatch.setenv(key, str(value))
     command = [sys.executable, "-m", "orbitsplit", "run", "scenario.toml", "--output=run"]
     command += ["--processes=1", "--no-report", "--set=stop.max_versions=20"]
     version_gate.allow_versions(3)
@@ -94,9 +98,47 @@ def test_checkpoint_saves_files_and_the_next_command_the_rest(tmp_path, version_
         finally:
             kill_tree(job.pid)
     version_gate.allow_versions()
-    subprocess.run([*command, "--resume"], cwd=study, check=True)
-    assert read_artifact_words(study / "run", "late.log") == ["late"]
+    if name != "run":  # Another run takes the former path.
+        (study / "run").rename(study / name)
+        subprocess.run(command, cwd=study, check=True)
+        assert not list_artifacts(study / "run", "late.log")
+    subprocess.run([*command, "--resume", f"--output={name}"], cwd=study, check=True)
+    assert read_artifact_words(study / name, "late.log") == ["late"]
     assert not list(temporary_directory.glob("orbitsplit-*"))
+
+
+def test_artifacts_are_stored_before_the_summary(tmp_path):
+    header = """
+        import os
+        from orbitsplit.user_code.workspace import Workspace
+
+        Workspace.close = lambda self: os.system(f"rm -r {self.directory}")  # as if TMPDIR were lost
+        """
+    source = LOGGING_STRATEGY.replace("def log_version", f"{dedent(header)}\ndef log_version")
+    run = run_study(write_study(tmp_path, STRATEGY_SETTINGS, {"strategy.py": source}))
+    assert run.summary["status"] == "finished"
+    assert "2" in read_artifact_words(run, "versions.log")
+
+
+@pytest.mark.parametrize("command", ["du -s {}", "tar -cf - {} | cksum"])
+def test_other_program_may_open_the_placeholders(tmp_path, version_gate, monkeypatch, command):
+    files = {"strategy.py": LOGGING_STRATEGY, ".git/HEAD": "", ".env": ""}
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
+    (temporary_directory := tmp_path / "tmp").mkdir()
+    for key, value in (version_gate.environment | {"TMPDIR": temporary_directory}).items():
+        monkeypatch.setenv(key, str(value))
+    version_gate.allow_versions(1)
+    arguments = ["run", "scenario.toml", "--output=run", "--processes=1", "--no-report"]
+    arguments.append("--set=stop.max_versions=5")
+    with subprocess.Popen([sys.executable, "-m", "orbitsplit", *arguments], cwd=study) as job:
+        try:
+            for version in (1, 3):
+                version_gate.allow_versions(version)
+                wait_for_version(study / "run", version)
+                subprocess.run(command.format(temporary_directory), shell=True, check=False)
+        finally:
+            version_gate.allow_versions()
+    assert job.returncode == 0
 
 
 def test_files_of_an_evaluation_are_kept(tmp_path):

@@ -1,7 +1,10 @@
 """Common code gives the result that it has in the study itself, or the job fails and names a file."""
 
 import os
+import shutil
 import stat
+import tempfile
+from pathlib import Path
 
 import pytest
 from tests.experiment.studies import (
@@ -151,8 +154,11 @@ def test_cache_of_a_library_may_be_a_link_to_another_disk(tmp_path, monkeypatch,
     assert get_digest(run_study(write_header(tmp_path, f"open('{link}/weights.pt').close()")))
 
 
-def test_stored_input_has_no_more_readers_than_its_source(tmp_path):
-    study = write_files(write_header(tmp_path, "Path('key.txt').read_text()"), {"key.txt": "key"})
+def test_stored_input_has_no_more_readers_than_its_source(request):
+    directory = Path(tempfile.mkdtemp(dir="/tmp"))  # Only its user can enter a `tmp_path`.
+    request.addfinalizer(lambda: shutil.rmtree(directory))
+    directory.chmod(0o755)
+    study = write_files(write_header(directory, "Path('key.txt').read_text()"), {"key.txt": "key"})
     (study / "key.txt").chmod(0o600)
     store = run_study(study).path / "snapshot/files"
     for path in (study / "key.txt", study / "strategy.py"):

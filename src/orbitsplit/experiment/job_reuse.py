@@ -16,7 +16,12 @@ from orbitsplit.experiment.inputs import (
 from orbitsplit.experiment.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
-from orbitsplit.records.layout import JOB_DIRECTORY
+from orbitsplit.records.layout import (
+    EPOCH_CHECKPOINT_NAME,
+    EPOCH_DIRECTORY,
+    INPUTS_FILE,
+    JOB_DIRECTORY,
+)
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.permissions import copy_file
 from orbitsplit.records.run import list_job_directories
@@ -33,12 +38,16 @@ def locate_stored_jobs(jobs: Sequence[ScheduledJob], sweep_directory: Path) -> N
     The limits of `[stop]` may differ, since a job can be extended. Any other job keeps its name,
     with a number if that name's directory holds another job's results. It writes nothing.
     """
-    if not (sweep_directory / JOB_DIRECTORY).is_dir():
-        return
+    has_jobs = (sweep_directory / JOB_DIRECTORY).is_dir()
+    directories = (
+        {path.name: path for path in list_job_directories(sweep_directory)} if has_jobs else {}
+    )
+    for name, directory in _find_published_checkpoints(sweep_directory).items():
+        directories.setdefault(name, directory)
     stored_inputs = {}
-    for directory in list_job_directories(sweep_directory):
+    for name, directory in directories.items():
         with contextlib.suppress(InputError):  # The decision to continue reports it.
-            stored_inputs[directory.name] = read_recorded_inputs(directory)
+            stored_inputs[name] = read_recorded_inputs(directory)
     names = _match_jobs({job.name: job.inputs for job in jobs}, stored_inputs)
     matched_names = set(names.values())
     used_names = matched_names | {job.name for job in jobs}
@@ -80,6 +89,14 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
     except OSError as error:
         raise JobError(f"cannot copy job {original.name} to {duplicate.name}: {error}") from error
     sync_directory(duplicate.directory.parent)
+
+
+def _find_published_checkpoints(sweep_directory: Path) -> dict[str, Path]:
+    """Return the latest by job name. With `--join`, an incomplete job has no other directory."""
+    pattern = f"{EPOCH_DIRECTORY}/*/*/{EPOCH_CHECKPOINT_NAME}/{INPUTS_FILE}"
+    with contextlib.suppress(FileNotFoundError):  # Another command has just begun, and deleted one.
+        return {path.parents[2].name: path.parent for path in sorted(sweep_directory.glob(pattern))}
+    return {}
 
 
 def _match_jobs(requested: Mapping[str, Inputs], stored: Mapping[str, Inputs]) -> dict[str, str]:

@@ -34,6 +34,7 @@ from orbitsplit.records.layout import (
     REPORT_FILE,
     RESULTS_FILE,
     RUN_FILE,
+    RUN_ID_FILE,
     SCENARIO_FILE,
     STAGING_DIRECTORY,
     SUMMARY_FILE,
@@ -55,7 +56,10 @@ from orbitsplit.scenario.files import is_utf8_text
 Content = TypeVar("Content")
 
 # The files of a run or a sweep that the launcher writes, and not a job.
-_LAUNCHER_NAMES = (INPUTS_FILE, SCENARIO_FILE, KEPT_DEFAULTS_FILE, SWEEP_FILE, RESULTS_FILE)
+_LAUNCHER_NAMES = (
+    *(INPUTS_FILE, SCENARIO_FILE, KEPT_DEFAULTS_FILE, RUN_ID_FILE),
+    *(SWEEP_FILE, RESULTS_FILE),
+)
 _FACTORY_NAMES = (CODE_SNAPSHOT_DIRECTORY, ARTIFACT_DIRECTORY, WORKSPACE_PLAN_FILE)
 _EARLY_DIRECTORIES = (VERSION_DIRECTORY, CHECKPOINT_DIRECTORY)
 
@@ -217,6 +221,8 @@ def initialize_run_directory(
 
 
 def write_settings(directory: Path, scenario: Scenario, inputs: Mapping[str, str]) -> None:
+    if not (directory / INPUTS_FILE).exists():  # `rm -r RUN/*` leaves the hidden files.
+        (directory / RUN_ID_FILE).unlink(missing_ok=True)
     write_json(directory / INPUTS_FILE, inputs)
     write_scenario(directory, scenario)
 
@@ -282,6 +288,6 @@ def _list_entries(directory: Path) -> list[Path]:
     return [
         path
         for path in paths
-        if path.name not in (LOCK_FILE, CACHE_DIRECTORY, LEASE_DIRECTORY)
+        if path.name not in (LOCK_FILE, RUN_ID_FILE, CACHE_DIRECTORY, LEASE_DIRECTORY)
         and not get_temporary_target(path.name)
     ]

@@ -50,10 +50,13 @@ from orbitsplit.experiment.task_runner import (
     run_task,
     run_tasks,
 )
-from orbitsplit.records.layout import RUN_FILE, SUMMARY_FILE, VERDICT_FILE
+from orbitsplit.records.layout import PROBE_CLIPS_FILE, RUN_FILE, SUMMARY_FILE, VERDICT_FILE
 from orbitsplit.records.machine import read_machine_record, write_machine_record
+from orbitsplit.records.permissions import restrict_file
 from orbitsplit.records.run import Run
+from orbitsplit.records.run_id import claim_run_id
 from orbitsplit.scenario import list_factories
+from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
@@ -423,6 +426,8 @@ class Scheduler:
         if job.lost_machine_record:
             write_machine_record(job.directory, job.lost_machine_record)
         if job.snapshot:
+            claim_run_id(job.directory)  # for its workspaces
+            remove_orphaned_workspaces(job.directory)
             job.snapshot.begin_attempt(job.directory, job.continuation.action == "start")
         job.state = "running"
         job.attempt_count += 1
@@ -452,6 +457,8 @@ class Scheduler:
     def _end_job(
         self, job: ScheduledJob, summary: dict[str, Any], has_current_verdict: bool = False
     ) -> None:
+        # A worker's result arrives without modes.
+        restrict_file(job.directory / PROBE_CLIPS_FILE, job.scenario.data.get_source_path())
         if summary != Run(job.directory).summary:
             write_json(job.directory / SUMMARY_FILE, summary)
             has_current_verdict = False

@@ -92,6 +92,7 @@ CLUSTER_ID_FILE = "cluster-id"  # names a spanning job's directory on the worker
 CLUSTER_AGENTS_FILE = "cluster-agents.json"
 INTERRUPTED_DISK_DIRECTORY = "interrupted-disks"  # that a resume took from the workers
 LOCK_FILE = ".orbitsplit-lock"
+RUN_ID_FILE = ".orbitsplit-id"
 LEASE_DIRECTORY = ".orbitsplit-leases"  # what the commands of `sweep --join` share
 # It has a directory for each job, and in that one for each lease.
 EPOCH_DIRECTORY = f"{LEASE_DIRECTORY}/jobs"

@@ -5,9 +5,11 @@ On a cluster's worker they go to an *outbox*, in batches that never change once 
 """
 
 import contextlib
+import errno
 import fcntl
 import hashlib
 import io
+import itertools
 import json
 import os
 import shutil
@@ -15,6 +17,7 @@ import stat
 import time
 import uuid
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
 
@@ -24,7 +27,12 @@ from orbitsplit.records.file_digests import TIME_STAMP_RESOLUTION_NS
 from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.layout import ARTIFACT_DIRECTORY
 from orbitsplit.records.permissions import Access
-from orbitsplit.records.private_directory import list_private_directories, remove_orphans
+from orbitsplit.records.private_directory import (
+    NAME_PREFIX,
+    list_private_directories,
+    remove_orphans,
+)
+from orbitsplit.records.run_id import read_run_id
 from orbitsplit.user_code.snapshot import STORE_KIND, copy_content, encode_json
 
 WORKSPACE_KIND = "workspace"
@@ -34,6 +42,7 @@ PLACEHOLDER_TIME_NS = 946_597_162 * 10**9
 OUTSIDE_NAME = "_outside"  # the artifacts from outside `files.directory`, by their absolute paths
 LINK_SUFFIX = ".symlink"  # of an artifact that holds the target of a symbolic link
 _STATE_NAME = "artifacts.json"
+_RECEIVED_NAME = "received"  # in a workspace's directory: the other machines' files, by machine
 
 Stamp = tuple[int, int, int]
 
@@ -47,6 +56,15 @@ class ArtifactState(msgspec.Struct):
     # By path: the stamp, unless a later write could leave it equal, and the SHA-256.
     known_files: dict[str, tuple[Stamp | None, str]] = {}
     placeholder_names: dict[str, list[str]] = {}  # by their directory
+    run_id: str = ""  # of a destination that is a run directory
+
+
+@dataclass
+class Change:
+    name: Path  # relative to `artifacts/ATTEMPT`
+    stream: IO[bytes]
+    access: Access
+    digest: str = ""  # of the bytes that the caller has read, which it sets
 
 
 def get_stamp(status: os.stat_result) -> Stamp:
@@ -81,35 +99,56 @@ def write_state(workspace_directory: Path, state: ArtifactState) -> None:
     write_atomically(workspace_directory / _STATE_NAME, encode_json(state))
 
 
-def save_artifacts(workspace_directory: Path, destination: Path | None = None) -> None:
-    """Copy and sync what has changed since the last call, unless it has another `destination`."""
+def save_artifacts(workspace_directory: Path, destination: Path | None = None) -> bool:
+    """Copy and sync what has changed since the last call, unless it has another `destination`.
+
+    Return False if there is such a file, but its run has been deleted or moved.
+    """
     with (workspace_directory / "lock").open("ab") as lock, contextlib.ExitStack() as stack:
         fcntl.flock(lock, fcntl.LOCK_EX)
         state, output_directory = read_state(workspace_directory), None
         if not state or destination not in (None, Path(state.destination)):
-            return
-        if not state.is_outbox and not os.path.isdir(state.destination):  # The run was deleted.
-            return
-        root, known_files = str(workspace_directory / ROOT_NAME), dict(state.known_files)
-        for path, status, mode in _iterate_files(root, "", 0o666, state.placeholder_names):
-            stamp, digest = known_files.get(path, (None, ""))
-            if stamp == get_stamp(status) or (stat.S_ISLNK(status.st_mode) and path in state.links):
-                continue
-            is_recent = time.time_ns() - status.st_ctime_ns < TIME_STAMP_RESOLUTION_NS
-            try:
-                stream, suffix = _open_content(root + path, status)
-            except FileNotFoundError:
-                continue
-            with stream:
-                if not digest or hashlib.file_digest(stream, "sha256").hexdigest() != digest:
-                    stream.seek(0)
-                    output_directory = output_directory or stack.enter_context(_open_output(state))
-                    name = _get_artifact_name(path + suffix, state.study_directory)
-                    digest = install_file(stream, output_directory / name, Access(mode))
-            state.known_files[path] = None if is_recent else get_stamp(status), digest
+            return True
+        has_destination = state.is_outbox or read_run_id(Path(state.destination)) == state.run_id
+        known_files = dict(state.known_files)
+        for change in iterate_changes(workspace_directory, state):
+            if not has_destination:
+                return False
+            output_directory = output_directory or stack.enter_context(_open_output(state))
+            change.digest = install_file(
+                change.stream, output_directory / change.name, change.access
+            )
         stack.close()
         if state.known_files != known_files:
             write_state(workspace_directory, state)
+        return True
+
+
+def iterate_changes(workspace_directory: Path, state: ArtifactState) -> Iterator[Change]:
+    """Yield each file that differs from `state.known_files`, and then update its entry there."""
+    own_root, received_root = str(workspace_directory / ROOT_NAME), f"{workspace_directory}/"
+    files = itertools.chain(  # Only the paths of the former are absolute.
+        _iterate_files(own_root, "", 0o666, state.placeholder_names),
+        _iterate_files(received_root, _RECEIVED_NAME, 0o666, {}),
+    )
+    for path, status, mode in files:
+        stamp, digest = state.known_files.get(path, (None, ""))
+        if stamp == get_stamp(status) or (stat.S_ISLNK(status.st_mode) and path in state.links):
+            continue
+        is_recent = time.time_ns() - status.st_ctime_ns < TIME_STAMP_RESOLUTION_NS
+        try:
+            stream, suffix = _open_content(
+                (own_root if path[0] == "/" else received_root) + path, status
+            )
+        except FileNotFoundError:
+            continue
+        with stream:
+            if not digest or hashlib.file_digest(stream, "sha256").hexdigest() != digest:
+                stream.seek(0)
+                name = _get_artifact_name(path + suffix, state)
+                yield (change := Change(name, stream, Access(mode)))
+                digest = change.digest
+        state.known_files[path] = None if is_recent else get_stamp(status), digest
 
 
 def save_running_artifacts(destination: Path) -> None:
@@ -118,9 +157,25 @@ def save_running_artifacts(destination: Path) -> None:
             save_artifacts(directory, destination)
 
 
-def remove_orphaned_workspaces() -> None:
-    """Save the artifacts of killed tasks, and delete their and killed commands' private files."""
-    remove_orphans(WORKSPACE_KIND, save_artifacts)
+def remove_orphaned_workspaces(run_directory: Path | None = None) -> None:
+    """Save the artifacts of killed tasks, and delete their and killed commands' private files.
+
+    A workspace whose run has moved stays until a call names the run's new `run_directory`.
+    """
+    run_id = read_run_id(run_directory) if run_directory else None
+
+    def save_orphan(workspace_directory: Path) -> None:
+        if (state := read_state(workspace_directory)) is None:
+            return
+        if run_id and state.run_id == run_id:
+            state.destination = str(run_directory)
+            write_state(workspace_directory, state)
+        # A joined command's own directory ends with it, and its successor repeats that work.
+        is_temporary = state.destination.startswith(str(workspace_directory.parent / NAME_PREFIX))
+        if not (save_artifacts(workspace_directory) or is_temporary):
+            raise FileNotFoundError(f"run {state.run_id} is not at {state.destination}")
+
+    remove_orphans(WORKSPACE_KIND, save_orphan)
     remove_orphans(STORE_KIND)
 
 
@@ -137,6 +192,18 @@ def install_file(stream: IO[bytes], path: Path, access: Access) -> str:
         temporary_path.unlink(missing_ok=True)
     sync_directory(path.parent)
     return digest
+
+
+def open_received_file(workspace_directory: Path, name: str, mode: int) -> IO[bytes]:
+    """Open the copy of another machine's artifact, which the next `save_artifacts` stores."""
+    if os.path.isabs(name) or ".." in name.split("/"):
+        raise OSError(errno.EINVAL, "the artifact lies outside its directory", name)
+    _create_directory((path := workspace_directory / _RECEIVED_NAME / name).parent)
+    if path.is_dir():
+        _move_aside(path)
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    os.fchmod(descriptor, mode | 0o600)
+    return open(descriptor, "r+b")
 
 
 @contextlib.contextmanager
@@ -159,7 +226,7 @@ def open_batch(outbox: Path) -> Iterator[Path]:
 def _open_output(state: ArtifactState) -> Iterator[Path]:
     destination = Path(state.destination)
     with (open_batch if state.is_outbox else contextlib.nullcontext)(destination) as directory:
-        yield directory / ARTIFACT_DIRECTORY / state.name
+        yield directory / ARTIFACT_DIRECTORY / os.path.dirname(state.name)
 
 
 def _create_directory(path: Path) -> None:
@@ -176,9 +243,12 @@ def _move_aside(path: Path) -> None:
     path.rename(f"{path}.replaced-{uuid.uuid4().hex[:6]}")
 
 
-def _get_artifact_name(path: str, study_directory: str) -> Path:
-    is_inside = Path(path).is_relative_to(study_directory)
-    return Path(path).relative_to(study_directory) if is_inside else Path(OUTSIDE_NAME + path)
+def _get_artifact_name(path: str, state: ArtifactState) -> Path:
+    if not os.path.isabs(path):
+        return Path(path).relative_to(_RECEIVED_NAME)
+    is_inside = Path(path).is_relative_to(state.study_directory)
+    name = Path(path).relative_to(state.study_directory) if is_inside else OUTSIDE_NAME + path
+    return Path(os.path.basename(state.name), name)
 
 
 def _open_content(path: str, status: os.stat_result) -> tuple[io.BytesIO | io.BufferedReader, str]:

@@ -2,15 +2,22 @@
 
 import contextlib
 import ctypes
+import fcntl
+import math
+import mmap
 import os
 import stat
 import struct
+import termios
+import time
 from collections.abc import Iterable
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
 _IN_OPEN, _IN_MOVED_TO, _IN_CREATE, _IN_Q_OVERFLOW = 0x20, 0x80, 0x100, 0x4000
-_IN_MOVED_FROM, _IN_DELETE, _IN_ONESHOT = 0x40, 0x200, 0x80000000
+_IN_ACCESS, _IN_MOVED_FROM, _IN_DELETE, _IN_ONESHOT = 0x1, 0x40, 0x200, 0x80000000
+_ZERO = bytes(4)
+TRAVERSAL_TIMEOUT_S = 60.0  # from another program's listing of a workspace to its last open
 _EVENT = struct.Struct("iIII")
 
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446  # on every architecture
@@ -26,20 +33,36 @@ class OpenWatcher:
     A directory is no longer watched once it has gained or lost an entry.
     """
 
-    def __init__(self, paths: Iterable[str]) -> None:
+    def __init__(self, paths: list[str], parent: str) -> None:
+        """No process of the job lists `parent`, which is above all `paths`."""
         self.has_lost_events = False
         self._descriptor = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
-        self._paths: dict[int, str] = {}
-        entry_events = _IN_CREATE | _IN_MOVED_TO | _IN_DELETE | _IN_MOVED_FROM
-        mask = ctypes.c_uint32(_IN_OPEN | entry_events | _IN_ONESHOT)
-        for path in paths:
-            watch = _libc.inotify_add_watch(self._descriptor, os.fsencode(path), mask)
-            self._paths[watch] = path
-            self.has_lost_events |= watch < 0
+        self._paths = paths
+        # In shared memory: the watch of each path, and the time at which `parent` was last listed.
+        self._watches = memoryview(mmap.mmap(-1, 4 * len(paths) + 4)).cast("i")
+        self._traversal_s = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self._traversal_s[0] = -math.inf
+        self._parent_watch = _libc.inotify_add_watch(
+            self._descriptor, os.fsencode(parent), _IN_ACCESS
+        )
+        self._indices = {self._add_watch(index): index for index in range(len(paths))}
 
     def ignore_path(self, path: str) -> None:
-        for watch in (watch for watch, other in self._paths.items() if other == path):
-            _libc.inotify_rm_watch(self._descriptor, watch)
+        for index in (index for index, other in enumerate(self._paths) if other == path):
+            _libc.inotify_rm_watch(self._descriptor, self._watches[index])
+
+    def renew_watch(self, path: str) -> None:
+        """Report the next open of `path` too."""
+        self._add_watch(self._paths.index(path))
+
+    def is_traversed(self) -> bool:
+        """Return whether a program such as `du` may be opening the paths. No event has a pid."""
+        return time.monotonic() - self._traversal_s[0] < TRAVERSAL_TIMEOUT_S
+
+    def has_events(self) -> bool:
+        if self.has_lost_events or self._descriptor < 0:
+            return self.has_lost_events
+        return fcntl.ioctl(self._descriptor, termios.FIONREAD, _ZERO) != _ZERO
 
     def take_opened_paths(self) -> list[str]:
         paths = []
@@ -50,13 +73,28 @@ class OpenWatcher:
                     watch, mask, _, name_length = _EVENT.unpack_from(events, offset)
                     offset += _EVENT.size + name_length
                     self.has_lost_events |= bool(mask & _IN_Q_OVERFLOW)
-                    if mask & _IN_OPEN and not name_length:
-                        paths.append(self._paths[watch])
+                    if watch == self._parent_watch and mask & _IN_ACCESS and not name_length:
+                        self._traversal_s[0] = time.monotonic()
+                    elif mask & _IN_OPEN and not name_length:
+                        paths.append(self._paths[self._find_index(watch)])
         return paths
 
     def close(self) -> None:
         if self._descriptor >= 0:
             os.close(self._descriptor)
+
+    def _add_watch(self, index: int) -> int:
+        entry_events = _IN_CREATE | _IN_MOVED_TO | _IN_DELETE | _IN_MOVED_FROM
+        mask = ctypes.c_uint32(_IN_OPEN | entry_events | _IN_ONESHOT)
+        path = os.fsencode(self._paths[index])
+        self._watches[index] = _libc.inotify_add_watch(self._descriptor, path, mask)
+        self.has_lost_events |= self._watches[index] < 0
+        return self._watches[index]
+
+    def _find_index(self, watch: int) -> int:
+        """Another process may have renewed the watch."""
+        is_known = watch in self._indices
+        return self._indices[watch] if is_known else self._watches.tolist().index(watch)
 
 
 def has_landlock() -> bool:

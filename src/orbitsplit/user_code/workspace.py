@@ -5,6 +5,7 @@ The launcher's file `/PATH` is at `ROOT/PATH`, so all relative paths between the
 
 import contextlib
 import errno
+import fcntl
 import io
 import itertools
 import mmap
@@ -23,6 +24,7 @@ from orbitsplit.errors import InputError, register_workspace_root
 from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG
 from orbitsplit.records.permissions import OWNER_ACCESS
 from orbitsplit.records.private_directory import PrivateDirectory
+from orbitsplit.records.run_id import read_run_id
 from orbitsplit.user_code import artifacts
 from orbitsplit.user_code.access import ReadPolicy
 from orbitsplit.user_code.imports import list_library_directories
@@ -40,6 +42,7 @@ from orbitsplit.user_code.snapshot import (
 
 _CHANGE_REASON = "is absent or has changed since the job's snapshot, which has only its SHA-256"
 _MAX_DENIAL_BYTE_COUNT = 8192
+_INPUT_LOG_NAME = "inputs.jsonl"  # in the directory of a workspace on a worker
 
 
 class WorkspacePlan(msgspec.Struct, kw_only=True):
@@ -104,7 +107,9 @@ class Workspace:
             for path, reason in self._omitted.items()
             if os.path.basename(path)[:1] in ("", WILDCARD)
         }
-        self._watcher = OpenWatcher(map(self.locate_path, [*self._omitted, *self._stamps]))
+        self._watcher = OpenWatcher(
+            list(map(self.locate_path, [*self._omitted, *self._stamps])), str(self.directory)
+        )
         register_workspace_root(self.root)
         if plan.destination:
             self.keep_artifacts(plan.destination, plan.attempt_number)
@@ -135,6 +140,7 @@ class Workspace:
         state = artifacts.ArtifactState(
             destination, self._plan.is_outbox, name, study, links, known_files
         )
+        state.run_id = read_run_id(Path(destination)) or ""
         for parent, entry_name in (os.path.split(path.rstrip("/")) for path in self._omitted):
             state.placeholder_names.setdefault(parent, []).append(entry_name)
         artifacts.write_state(self.directory, state)
@@ -162,27 +168,60 @@ class Workspace:
             self._deny_access(name, self._listing_reasons[name])
         elif name in self._unlisted_directories:
             self._unlisted_directories.remove(name)
-            self._record_inputs({name: LISTED})
+            self.record_inputs({name: LISTED})
 
     def check_accesses(self) -> None:
         """Record the files that were opened. Raise InputError if an access was refused."""
-        names = [path[len(self.root) :] for path in self._watcher.take_opened_paths()]
-        if self._watcher.has_lost_events:
-            names, self._watcher.has_lost_events = [*names, *self._stamps], False
-        if names:
-            for name in names:
-                reason = self._omitted.get(name) or self._omitted.get(f"{name}/")
-                if reason and not self._is_replaced_output(name):
-                    self._store_denial(name, reason)
-            self.add_inputs(names)
+        if self._watcher.has_events():
+            self.record_accesses()
         if self._denial[0]:
             raise InputError(self.denial)
+
+    def record_accesses(self) -> None:
+        """On return, every open so far is recorded, whichever process has taken its event."""
+        with self._lock_inputs():
+            names = [path[len(self.root) :] for path in self._watcher.take_opened_paths()]
+            if self._watcher.has_lost_events:
+                names, self._watcher.has_lost_events = [*names, *self._stamps], False
+            for name in names:
+                reason = self._omitted.get(name) or self._omitted.get(f"{name}/")
+                if not reason or self._is_replaced_output(name):
+                    continue
+                if self._watcher.is_traversed():  # `check_open` still sees the code's own opens.
+                    self._watcher.renew_watch(self.locate_path(name))
+                else:
+                    self._store_denial(name, reason)
+            self.add_inputs(names)
+
+    def read_input_rows(self, offset: int) -> bytes:
+        """Return the inputs of all processes, from that `offset` of their log."""
+        self.record_accesses()
+        with (self.directory / _INPUT_LOG_NAME).open("a+b") as stream:
+            stream.seek(offset)
+            return stream.read()
+
+    def get_initial_files(self) -> dict[str, tuple[artifacts.Stamp | None, str]]:
+        return dict(self._stamps)
 
     def add_inputs(self, names: Iterable[str]) -> None:
         """Record those of the launcher's paths that are files of the snapshot."""
         inputs = {name: self._stamps[name][1] for name in self._stamps.keys() & names}
         self.input_names.update(inputs)
-        self._record_inputs(inputs)
+        self.record_inputs(inputs)
+
+    def record_inputs(self, inputs: dict[str, str]) -> None:
+        """`inputs` has the SHA-256 of each file, or `LISTED`, by the launcher's path."""
+        plan, record_id = self._plan, self.snapshot.record_id
+        if not (inputs and plan.destination):
+            return
+        if not plan.is_outbox:
+            record_inputs(Path(plan.destination), record_id, inputs, map(Path, plan.stores))
+            return
+        row = encode_inputs(record_id, inputs)
+        with (self.directory / _INPUT_LOG_NAME).open("ab", buffering=0) as stream:
+            stream.write(row)
+        with artifacts.open_batch(Path(plan.destination)) as batch:
+            artifacts.install_file(io.BytesIO(row), batch / SNAPSHOT_INPUT_LOG, OWNER_ACCESS)
 
     def close(self) -> None:
         """After an error, the directory stays until `remove_orphaned_workspaces` has saved it."""
@@ -259,16 +298,11 @@ class Workspace:
     def _deny_access(self, name: str, reason: str) -> None:
         raise PermissionError(errno.EACCES, self._store_denial(name, reason))
 
-    def _record_inputs(self, inputs: dict[str, str]) -> None:
-        plan, record_id = self._plan, self.snapshot.record_id
-        if not (inputs and plan.destination):
-            return
-        if plan.is_outbox:
-            with artifacts.open_batch(Path(plan.destination)) as batch:
-                content = io.BytesIO(encode_inputs(record_id, inputs))
-                artifacts.install_file(content, batch / SNAPSHOT_INPUT_LOG, OWNER_ACCESS)
-        else:
-            record_inputs(Path(plan.destination), record_id, inputs, map(Path, plan.stores))
+    @contextlib.contextmanager
+    def _lock_inputs(self) -> Iterator[None]:
+        with (self.directory / "inputs.lock").open("ab") as lock:
+            fcntl.lockf(lock, fcntl.LOCK_EX)  # Unlike `flock`, a forked child does not hold it.
+            yield
 
 
 def get_workspace() -> Workspace | None:
@@ -297,7 +331,9 @@ def use_workspace(workspace: Workspace | None) -> Iterator[None]:
 
 
 def save_current_artifacts() -> None:
+    """Store all that the job has read and written so far. It precedes a checkpoint or a summary."""
     if workspace := get_workspace():
+        workspace.record_accesses()
         artifacts.save_artifacts(workspace.directory)
 
 

@@ -36,6 +36,7 @@ from orbitsplit.scenario.loading import read_task_scenario
 from orbitsplit.simulation.placement import create_placement
 from orbitsplit.system_limits import count_cores
 from orbitsplit.user_code.input_check import check_task_inputs
+from orbitsplit.user_code.remote_changes import create_change_sender
 from orbitsplit.user_code.task_workspace import enter_workspace, read_plan
 
 ROOT_TIMEOUT_S = 600.0
@@ -69,6 +70,7 @@ class Agent:
         self._watchdog = Watchdog(os.getpid())
         self._resources = contextlib.ExitStack()
         self._pool_poller = Poller()
+        self._sender = create_change_sender()
         self._pool_directory: Path | None = None
         if credentials.tls:
             create_context(credentials.tls, False)  # the hosts inherit it
@@ -112,7 +114,10 @@ class Agent:
                 unreachable_machines = self._reachability.list_unreachable(
                     request.addresses, request.progress_count
                 )
-                return frames.ProbeReply(unreachable_machines, get_step_time_ns())
+                changes = self._sender.take_changes() if self._sender else None
+                return frames.ProbeReply(unreachable_machines, get_step_time_ns(), changes)
+            case frames.ReadWorkspace():
+                return self._sender and self._sender.take_changes()
             case frames.ReadDisks():
                 return self._read_disks(request.is_inherited)
             case frames.ReadSourceDisks():

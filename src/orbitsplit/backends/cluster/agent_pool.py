@@ -3,7 +3,7 @@
 import contextlib
 import select
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -14,6 +14,8 @@ from orbitsplit.backends.cluster import frames, wire
 from orbitsplit.backends.step_progress import RemoteSteps
 from orbitsplit.backends.transport import RequestStream
 from orbitsplit.errors import JobError
+from orbitsplit.user_code.remote_changes import WorkspaceChanges, receive_changes
+from orbitsplit.user_code.workspace import get_workspace
 
 TRANSFER_TIMEOUT_S = 300.0  # for building a world, forking, or moving disks
 PROBE_INTERVAL_S = 1.0
@@ -43,6 +45,7 @@ class AgentPool:
         self._probed_s = 0.0
         self._unreachable: dict[int, list[int]] = {}  # each machine's last reply to a probe
         self._remote_steps = RemoteSteps()
+        self._changes: deque[WorkspaceChanges] = deque()
         self._last_error = ""
         self.lost_count = 0
         self.progress_count = 0  # for `AgentProbe`
@@ -89,6 +92,23 @@ class AgentPool:
             except OSError as error:
                 self.drop_machine(machine, error)
         self._drop_partitioned_machine()
+        self._store_changes()
+
+    def collect_changes(self) -> None:
+        """Give the root's workspace all that the live machines have read and written so far."""
+        for _ in range(2):  # The first replies may be the rest of an earlier scan.
+            machines = list(self._streams) if get_workspace() else []
+            while machines:
+                requests = dict.fromkeys(machines, frames.ReadWorkspace())
+                replies = self.call_agents(requests, WorkspaceChanges | None)
+                self._changes.extend(filter(None, replies.values()))
+                self._store_changes()
+                machines = [key for key, reply in replies.items() if reply and not reply.is_last]
+
+    def _store_changes(self) -> None:
+        """Its OSError is the root's own, and must not be mistaken for the loss of a machine."""
+        while self._changes:
+            receive_changes(self._changes.popleft())
 
     def _drop_partitioned_machine(self) -> None:
         """Drop the one in the most broken pairs."""
@@ -155,3 +175,5 @@ class AgentPool:
             reply = agent.receive(frames.ProbeReply)
             self._unreachable[machine] = reply.unreachable_machines
             self._remote_steps.update_time(machine, reply.step_time_ns)
+            if reply.changes:
+                self._changes.append(reply.changes)

@@ -140,7 +140,14 @@ class ClusterDisks:
 
     def _merge_kept_disks(self, original_directory: Path, agent_ids: list[str]) -> None:
         """Read the disks of `agent_ids`, if the original's resume has taken them from the machines."""
-        for kept in _get_kept_directory(original_directory, agent_ids).glob("*"):
+        # The name is unique, so it also finds an original that was renamed, or moved beside this run.
+        name = _get_kept_directory(Path(), agent_ids)
+        parents = (original_directory.parent, self._run_directory.parent)
+        paths = [
+            original_directory / name,
+            *(path for parent in parents for path in parent.glob(f"*/{name}")),
+        ]
+        for kept in next(filter(Path.exists, paths), paths[0]).glob("*"):
             with tempfile.TemporaryDirectory(dir=self._run_directory) as staging:
                 source = Path(shutil.copytree(kept, Path(staging, kept.name)))
                 sync_tree(source)

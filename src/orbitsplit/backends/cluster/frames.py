@@ -3,6 +3,7 @@
 from orbitsplit.backends.cluster.archive import Archive
 from orbitsplit.records.machine import MachineIdentity
 from orbitsplit.simulation.control import Command, Frame
+from orbitsplit.user_code.remote_changes import WorkspaceChanges
 
 
 class Endpoint(Frame):
@@ -63,19 +64,24 @@ class ReplaceDisks(Frame):
     archive: Archive
 
 
+class ReadWorkspace(Frame):
+    """Asks for the next `WorkspaceChanges`, or None without a workspace."""
+
+
 class RemoveFiles(Frame):
     pass
 
 
 AgentRequest = (
     DescribeMachine | StartHosts | KillHosts | AgentProbe | PrepareWorld | ReadDisks | ReadSourceDisks
-    | ReplaceDisks | RemoveFiles
+    | ReplaceDisks | ReadWorkspace | RemoveFiles
 )  # fmt: skip
 
 
 class ProbeReply(Frame):
     unreachable_machines: list[int]  # of the probe's, which it has not reached for the hang timeout
     step_time_ns: int  # of its last training step
+    changes: WorkspaceChanges | None = None
 
 
 class MachineDescription(Frame):

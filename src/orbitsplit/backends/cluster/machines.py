@@ -133,6 +133,7 @@ class ClusterSpawner:
 
     def close(self) -> None:
         self.kill_hosts(list(self._connections))
+        self._agents.collect_changes()
         self.has_collected_disks = self._disks.release_machines(self._map_nodes())
         self._agents.close()
         self._logs.close()

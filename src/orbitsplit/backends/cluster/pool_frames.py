@@ -7,6 +7,7 @@ from orbitsplit.learning import kernels
 from orbitsplit.scenario import list_factories
 from orbitsplit.simulation.control import Frame
 from orbitsplit.simulation.world import World
+from orbitsplit.user_code.remote_changes import WorkspaceChanges
 
 POLL_INTERVAL_S = 0.02
 HEARTBEAT_INTERVAL_S = 0.25
@@ -21,6 +22,12 @@ class PoolDescription(Frame):
 
 class PoolHeartbeat(Frame):
     step_time_ns: int  # of its last training step
+
+
+class PoolFiles(Frame):
+    """It precedes the results of the rounds that have read or written them."""
+
+    changes: WorkspaceChanges
 
 
 def describe_identity(world: World) -> dict[str, str]:

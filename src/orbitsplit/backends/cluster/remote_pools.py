@@ -19,6 +19,7 @@ from orbitsplit.backends.cluster.balancer import Balancer, Machine
 from orbitsplit.backends.cluster.pool_frames import (
     POLL_INTERVAL_S,
     PoolDescription,
+    PoolFiles,
     PoolHeartbeat,
     describe_identity,
 )
@@ -35,6 +36,7 @@ from orbitsplit.records.shared_blobs import create_blob
 from orbitsplit.simulation.world import World
 from orbitsplit.system_limits import count_cores
 from orbitsplit.threads import map_in_threads
+from orbitsplit.user_code.remote_changes import receive_changes
 
 SILENCE_TIMEOUT_S = 2.0  # after which a pool's rounds get second copies, however long they take
 CONNECT_TIMEOUT_S = 5.0
@@ -42,7 +44,7 @@ RETRY_INTERVAL_S = 1.0
 MIN_PARALLEL_BYTE_COUNT = 400_000  # of a packed result, which then takes milliseconds to unpack
 UNCONNECTED_POLL_INTERVAL_S = 0.2  # of a sweep's job, until it has a pool
 _decode = msgspec.msgpack.Decoder(
-    RoundResult | VersionRequest | PoolHeartbeat | PoolDescription
+    RoundResult | VersionRequest | PoolHeartbeat | PoolDescription | PoolFiles
 ).decode
 
 
@@ -248,6 +250,11 @@ class JobNetwork:
             self._admit_pool(link, connection, frame)
         elif isinstance(frame, PoolHeartbeat):
             self._remote_steps.update_time(link.name, frame.step_time_ns)
+        elif machine and isinstance(frame, PoolFiles):
+            try:
+                receive_changes(frame.changes)
+            except OSError as error:
+                self._exclude_pool(link, f"the root cannot store its files: {error}")
         elif machine and isinstance(frame, VersionRequest):
             entry = machine.copies[frame.key].future.round
             connection.send_frame(entry.request, [entry.file])

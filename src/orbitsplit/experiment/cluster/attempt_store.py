@@ -66,6 +66,16 @@ def list_attempts(scratch_directory: Path) -> list[AttemptState]:
     return list(filter(None, states))
 
 
+def list_former_entries(scratch_directory: Path) -> list[str]:
+    """Describe the attempts and outboxes of formats up to 5, which name a path but no run."""
+    attempts = map(read_attempt, scratch_directory.glob(f"{RETAINED_PREFIX}*"))
+    records = [state.record for state in attempts if state and not state.record.job.run_id]
+    return sorted(
+        [f"{RETAINED_PREFIX}{record.attempt_id} (of {record.job.directory})" for record in records]
+        + [path.name for path in scratch_directory.glob("outbox-[0-9a-f]*")]
+    )
+
+
 def find_attempt(scratch_directory: Path, attempt_id: str) -> Path | None:
     paths = [path / attempt_id for path in scratch_directory.glob(f"{SESSION_PREFIX}*")]
     paths.append(scratch_directory / f"{RETAINED_PREFIX}{attempt_id}")

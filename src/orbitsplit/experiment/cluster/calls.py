@@ -21,7 +21,6 @@ from orbitsplit.records.opened_files import read_input_digests
 from orbitsplit.scenario import Scenario
 from orbitsplit.user_code.task_workspace import read_plan
 
-TRANSFER_TIMEOUT_S = 600.0
 MIN_LOSS_TIMEOUT_S = 2 * LATE_TIMEOUT_S
 POLL_INTERVAL_S = 0.1
 JOB_POLL_INTERVAL_S = 0.05  # A single job's pools start and stop by these polls.
@@ -62,9 +61,8 @@ class WorkerCalls:
         relocated = relocate_inputs(scenario, inputs)
         if plan := read_plan(directory):
             relocated = add_snapshot(relocated, plan)
-        if plan and plan.destination:  # A sweep's job collects its outboxes itself.
-            interval_s = None if task.is_in_sweep else scenario.runtime.checkpoint_interval_s
-            self.outboxes.add_outbox(worker, directory, list(map(Path, plan.stores)), interval_s)
+        if plan and plan.destination:
+            self.outboxes.add_outbox(worker, directory, list(map(Path, plan.stores)))
         scenario_text, files, descriptions = relocated
         sources: dict[str, Any] = {}
         with self._scatter_locks.setdefault(worker, threading.Lock()):
@@ -93,9 +91,9 @@ class WorkerCalls:
         future.add_done_callback(lambda _: is_done.set())
         try:
             while not is_done.wait(self.poll_interval_s):
-                if not should_wait():
+                if not (should_wait() and self._client.is_connected()):
                     raise OSError("it has left the cluster, or is silent")
-            return future.result(timeout=TRANSFER_TIMEOUT_S)
+            return self._client.fetch_result(future)
         finally:
             future.release()
 

@@ -4,7 +4,7 @@ import contextlib
 import logging
 import threading
 from collections.abc import Callable
-from concurrent.futures import CancelledError
+from concurrent.futures import CancelledError, Future, wait
 from typing import Any
 
 import distributed
@@ -14,6 +14,9 @@ from orbitsplit.experiment.cluster.tasks import read_tls_settings
 
 RETRY_INTERVAL_S = 1.0
 CLOSE_TIMEOUT_S = 5.0
+REPLY_TIMEOUT_S = 10.0  # of the scheduler, after which its connection counts as lost
+TRANSFER_TIMEOUT_S = 600.0
+POLL_INTERVAL_S = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -22,13 +25,15 @@ class SchedulerConnection:
     """Has the methods of Dask's client, for any thread. They raise OSError while it is lost.
 
     A Dask client gives up after `distributed.comm.timeouts.connect`, and one that reconnects sooner
-    has lost its futures and subscriptions. So a background thread creates a new client in both cases.
+    has lost its futures and subscriptions. So a background thread creates a new client in both cases,
+    and if the scheduler stops answering. Dask would wait for a paused one without a timeout.
     """
 
     def __init__(self, address: str) -> None:
         self._address = address
         self._handlers: dict[str, Callable[[Any], None]] = {}  # by topic
         self._is_closed = threading.Event()
+        self._silent_id = ""  # of the last client whose scheduler has not answered in time
         self._reconnect_lock = threading.Lock()  # held while the background thread runs
         try:
             self._connect()
@@ -38,9 +43,10 @@ class SchedulerConnection:
             ) from error
         client = self._current[0]
         self.tls = read_tls_settings(client.security, "client", client.scheduler.address)
+        threading.Thread(target=self._watch_scheduler, daemon=True).start()
 
     def is_connected(self) -> bool:
-        return _is_intact(*self._current)
+        return self._is_intact(*self._current)
 
     def get_live_id(self) -> str | None:
         return self.get_client_id() if self.is_connected() else None
@@ -50,7 +56,7 @@ class SchedulerConnection:
         return str(self._current[0].id)
 
     def list_workers(self) -> list[str]:
-        return sorted(self._call_client(lambda client: client.nthreads()))
+        return sorted(self._await_client(lambda client: client.nthreads()))
 
     def submit(self, function: Any, *arguments: object, workers: list[str] | None) -> Any:
         return self._call_client(
@@ -58,15 +64,19 @@ class SchedulerConnection:
         )
 
     def scatter(self, content: bytes, worker: str) -> Any:
-        return self._call_client(
-            lambda client: client.scatter([content], workers=[worker], hash=False)[0]
+        return self._await_client(
+            lambda client: client.scatter([content], workers=[worker], hash=False)[0],
+            TRANSFER_TIMEOUT_S,
         )
 
+    def fetch_result(self, future: Any, timeout_s: float = TRANSFER_TIMEOUT_S) -> Any:
+        return self._await_client(lambda _: future.result(timeout_s), timeout_s)
+
     def get_metadata(self, keys: list[str], default: object) -> Any:
-        return self._call_client(lambda client: client.get_metadata(keys, default))
+        return self._await_client(lambda client: client.get_metadata(keys, default))
 
     def set_metadata(self, keys: list[str], value: object) -> None:
-        self._call_client(lambda client: client.set_metadata(keys, value))
+        self._await_client(lambda client: client.set_metadata(keys, value))
 
     def subscribe_topic(self, topic: str, handler: Callable[[Any], None]) -> None:
         """The subscription also applies to every later connection."""
@@ -78,13 +88,47 @@ class SchedulerConnection:
         self._is_closed.set()
         self._close_client()
 
+    def _is_intact(self, client: Any, stream: Any) -> bool:
+        is_open = client.status == "running" and client.scheduler_comm is stream
+        return bool(is_open and client.id != self._silent_id)
+
+    def _watch_scheduler(self) -> None:
+        while not self._is_closed.wait(RETRY_INTERVAL_S):
+            client_id = self.get_client_id()
+            try:
+                self.list_workers()
+            except TimeoutError:
+                self._silent_id = client_id
+            except OSError:  # `_call_client` has begun to reconnect.
+                continue
+
+    def _await_client(
+        self, function: Callable[[Any], Any], timeout_s: float = REPLY_TIMEOUT_S
+    ) -> Any:
+        """Like `_call_client`, for a `function` that blocks until the cluster has answered."""
+        current, reply = self._current, Future[Any]()
+
+        def call_function() -> None:
+            try:
+                reply.set_result(self._call_client(function))
+            except BaseException as error:
+                reply.set_exception(error)
+
+        threading.Thread(target=call_function, daemon=True).start()
+        for _ in range(round(timeout_s / POLL_INTERVAL_S)):  # The launcher's own pause is one poll.
+            if wait([reply], POLL_INTERVAL_S).done:
+                return reply.result()
+            if not self._is_intact(*current):
+                raise OSError(f"the Dask scheduler at {self._address} does not answer")
+        raise TimeoutError(f"the cluster at {self._address} has not answered for {timeout_s:g} s")
+
     def _call_client(self, function: Callable[[Any], Any]) -> Any:
         client, stream = self._current
-        if _is_intact(client, stream):
+        if self._is_intact(client, stream):
             try:
                 return function(client)
             except Exception:  # A closing client raises several types, plain `Exception` too.
-                if _is_intact(client, stream):
+                if self._is_intact(client, stream):
                     raise
         if not self._is_closed.is_set() and self._reconnect_lock.acquire(blocking=False):
             threading.Thread(target=self._reconnect, daemon=True).start()
@@ -117,7 +161,3 @@ class SchedulerConnection:
     def _close_client(self) -> None:
         with contextlib.suppress(OSError, CancelledError):
             self._current[0].close(CLOSE_TIMEOUT_S)
-
-
-def _is_intact(client: Any, stream: Any) -> bool:
-    return bool(client.status == "running" and client.scheduler_comm is stream)

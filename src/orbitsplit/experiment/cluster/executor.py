@@ -367,4 +367,4 @@ class ClusterExecutor:
             self._speeds.record_progress(
                 attempt.worker, attempt.progress.time_s, progress.time_s, progress.is_computed
             )
-            attempt.progress = progress
+            attempt.accept_progress(progress)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import hash_file, write_once
 from orbitsplit.records.layout import INPUTS_FILE, WORKSPACE_PLAN_FILE
+from orbitsplit.records.run_id import read_run_id
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.files import list_data_files, replace_files
 from orbitsplit.user_code.input_check import format_change
@@ -77,7 +78,7 @@ def add_snapshot(inputs: RelocatedInputs, plan: WorkspacePlan) -> RelocatedInput
 
 
 def get_outbox_name(run_directory: Path) -> str:
-    return hashlib.sha256(os.fsencode(run_directory.resolve())).hexdigest()[:32]
+    return f"run-{read_run_id(run_directory)}"
 
 
 def read_input(file: InputFile, cache_directory: Path) -> bytes:

@@ -13,16 +13,21 @@ from orbitsplit.experiment.inputs import format_conflicts
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.records.layout import INPUTS_FILE, REWIND_FILE, RUN_FILE, SNAPSHOT_INPUT_LOG
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
+from orbitsplit.records.run_id import claim_run_id, read_run_id
 from orbitsplit.user_code.snapshot import Snapshot, decode_inputs, read_snapshot
 
 
 class JobKey(msgspec.Struct, frozen=True):
-    """Attempts with equal keys compute the same result for the same directory."""
+    """Attempts whose keys match compute the same result for the same run."""
 
-    directory: str  # on the launcher's machine
+    directory: str  # at the attempt's start. Another run, on any machine, can have that path too.
     inputs: dict[str, str]  # without `[runtime]`
     start_digest: str  # of orbitsplit's source, the snapshot's id, and the job's earlier records
     instruction_set: str = ""
+    run_id: str = ""  # empty up to format 5
+
+    def matches_key(self, other: "JobKey") -> bool:
+        return msgspec.structs.replace(other, directory=self.directory) == self
 
 
 def create_job_key(task: Task) -> JobKey:
@@ -42,6 +47,7 @@ def create_job_key(task: Task) -> JobKey:
         {key: value for key, value in inputs.items() if not key.startswith("runtime.")},
         hashlib.sha256(msgspec.msgpack.encode(parts)).hexdigest(),
         task.expected_platform.instruction_set if task.expected_platform else "",
+        claim_run_id(directory),
     )
 
 
@@ -59,9 +65,10 @@ def has_read_other_content(run_directory: Path, snapshot: Snapshot) -> bool:
     )
 
 
-def is_superseded(key: JobKey) -> bool:
-    """Return whether this machine has the complete result of `key`, or of an extension of it."""
-    directory = Path(key.directory)
+def is_superseded(key: JobKey, directory: Path) -> bool:
+    """Return whether `directory` has the complete result of `key`, or of an extension of it."""
+    if not key.run_id or read_run_id(directory) != key.run_id:
+        return False
     with contextlib.suppress(InputError):
         return is_complete(directory) and not format_conflicts(
             key.inputs, read_json(directory / INPUTS_FILE, dict[str, str])

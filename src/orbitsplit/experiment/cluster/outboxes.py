@@ -1,7 +1,8 @@
 """Moves a job's artifacts and the names of its inputs from a worker's outbox to its run directory.
 
 A worker deletes a batch only after the launcher has synced it. An outbox outlives its session, so a
-later command for the same run directory collects the rest.
+later command for the same run collects the rest. The outbox of a pool or an agent is collected last:
+it adds only the files of rounds whose results never reached the root (`user_code/remote_changes.py`).
 """
 
 import contextlib
@@ -28,7 +29,6 @@ from orbitsplit.user_code import artifacts
 from orbitsplit.user_code.snapshot import decode_inputs, record_inputs
 
 MAX_REPLY_BYTE_COUNT = 32 << 20
-MIN_INTERVAL_S = 1.0
 POLL_INTERVAL_S = 0.1
 
 _logger = logging.getLogger(__name__)
@@ -85,24 +85,13 @@ class OutboxCollector:
     def __init__(self, workers: WorkerTable, call_function: Callable[..., Any]) -> None:
         self._workers, self._call_function = workers, call_function
         self._stores: dict[tuple[str, Path], list[Path]] = {}  # by worker and run directory
-        self._batch_names: dict[Path, str] = {}  # from which each artifact was last installed
+        # From which each artifact was last installed, by worker, because their clocks may differ.
+        self._batch_names: dict[tuple[str, Path], str] = {}
         self._lock = threading.Lock()
         self._is_closed = threading.Event()
 
-    def add_outbox(
-        self, worker: str, directory: Path, stores: list[Path], interval_s: float | None
-    ) -> None:
-        """With `interval_s`, a thread collects it periodically."""
-
-        def collect_periodically() -> None:
-            while not self._is_closed.wait(max(interval_s or 0, MIN_INTERVAL_S)):
-                with contextlib.suppress(JobError):  # `close` reports it.
-                    self.collect_if_timely(worker, directory)
-
-        with self._lock:
-            if (worker, directory) not in self._stores and interval_s is not None:
-                threading.Thread(target=collect_periodically, daemon=True).start()
-            self._stores[worker, directory] = stores
+    def add_outbox(self, worker: str, directory: Path, stores: list[Path]) -> None:
+        self._stores[worker, directory] = stores
 
     def collect_outbox(
         self, worker: str, directory: Path, should_wait: Callable[[], bool], is_last: bool = False
@@ -119,7 +108,7 @@ class OutboxCollector:
                 try:
                     for chunk in chunks:
                         batch_names.add(chunk.position.batch_name)
-                        self._store_chunk(chunk, stream, directory, stores)
+                        self._store_chunk(worker, chunk, stream, directory, stores)
                 except OSError as error:
                     raise JobError(f"the job's artifacts cannot be stored: {error}") from error
         if batch_names or is_last:
@@ -155,7 +144,7 @@ class OutboxCollector:
         return False
 
     def _store_chunk(
-        self, chunk: Chunk, stream: IO[bytes], directory: Path, stores: list[Path]
+        self, worker: str, chunk: Chunk, stream: IO[bytes], directory: Path, stores: list[Path]
     ) -> None:
         """`stream` has the earlier chunks of the file."""
         batch_name, name = chunk.position.batch_name, os.fsdecode(chunk.position.file_name)
@@ -173,6 +162,6 @@ class OutboxCollector:
                 raise JobError(
                     f"the artifact {name!r} lies outside {directory / ARTIFACT_DIRECTORY}"
                 )
-            elif batch_name > self._batch_names.get(directory / name, ""):
+            elif batch_name > self._batch_names.get((worker, directory / name), ""):
                 artifacts.install_file(stream, directory / name, Access(chunk.mode))
-                self._batch_names[directory / name] = batch_name
+                self._batch_names[worker, directory / name] = batch_name

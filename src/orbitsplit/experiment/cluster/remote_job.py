@@ -57,6 +57,17 @@ class Attempt:
     requested_checkpoint_name: str = ""
     has_inputs: bool = False
     pool_list: bytes = EMPTY_POOL_LIST  # the last one that its worker has stored
+    metrics: bytes = b""  # the worker's metrics.csv, as far as it has arrived
+
+    def accept_progress(self, progress: tasks.Progress) -> None:
+        """Complete its files, of which the launcher may not have stored the last ones."""
+        rows = progress.files.pop(METRICS_FILE, b"")
+        if rows and progress.metrics_offset in (0, len(self.metrics)):
+            self.metrics = progress.files[METRICS_FILE] = (
+                self.metrics[: progress.metrics_offset] + rows
+            )
+        progress.files = self.progress.files | progress.files
+        self.progress = progress
 
     def get_rank(self) -> tuple[bool, float]:
         return self.progress.is_computed, self.progress.time_s
@@ -226,7 +237,7 @@ class RemoteJob:
         parts = self._calls.call_function(worker, should_wait, tasks.collect_result, attempt_id)
         if plan := read_plan(self._directory):  # The outbox names the files that the attempt read.
             outboxes = self._calls.outboxes
-            outboxes.add_outbox(worker, self._directory, list(map(Path, plan.stores)), None)
+            outboxes.add_outbox(worker, self._directory, list(map(Path, plan.stores)))
             outboxes.collect_outbox(worker, self._directory, should_wait)
             if has_read_other_content(self._directory, plan.snapshot):
                 return False
@@ -360,10 +371,10 @@ class RemoteJob:
                 self._checkpoint.save_update(attempt_id, byte_counts, update)
 
     def _collect_outboxes(self, root: str, should_wait: Callable[[], bool], is_last: bool) -> None:
-        """The outboxes of a single job's pools are collected periodically instead."""
+        """The outboxes of a single job's pools are collected when the command ends."""
         outboxes = self._calls.outboxes
         outboxes.collect_outbox(root, self._directory, should_wait, is_last)
-        if self.pools and self.task.is_in_sweep:
+        if self.pools and is_last:
             for worker in self.pools.list_used_workers() - {root}:
                 outboxes.collect_if_timely(worker, self._directory)
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Container
+from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.experiment.cluster import tasks
@@ -24,23 +25,23 @@ class RetainedAttempts:
 
     def __init__(self, workers: WorkerTable) -> None:
         self._workers = workers
-        # By the job's directory, and then by id.
+        # By the run's id, and then by the attempt's.
         self._attempts: dict[str, dict[str, RetainedAttempt]] = defaultdict(dict)
         self._rejected_ids: set[str] = set()
 
     def add_attempt(self, worker: str, attempt_id: str, key: JobKey) -> None:
         """Record an attempt that this launcher starts."""
         state = AttemptState(AttemptRecord(attempt_id, key))
-        self._attempts[key.directory][attempt_id] = RetainedAttempt(worker, state)
+        self._attempts[key.run_id][attempt_id] = RetainedAttempt(worker, state)
 
     def list_attempts(self, key: JobKey, excluded_ids: Container[str]) -> list[RetainedAttempt]:
         """Return those of `key` whose workers answer, the most advanced first."""
         attempts = [
             attempt
-            for attempt in self._list_reachable(key.directory)
+            for attempt in self._list_reachable(key.run_id)
             if attempt.attempt_id not in excluded_ids
             and attempt.attempt_id not in self._rejected_ids
-            and attempt.state.record.job == key
+            and key.matches_key(attempt.state.record.job)
         ]
         attempts.sort(
             key=lambda attempt: (attempt.state.is_complete, attempt.state.checkpoint_name)
@@ -53,29 +54,32 @@ class RetainedAttempts:
 
     def release_result(self, key: JobKey, attempt_id: str) -> None:
         """Delete the attempt whose result has been synced here, and those that it supersedes."""
+        directory = Path(key.directory)
         self._release_attempts(
-            key.directory,
-            lambda record: record.attempt_id == attempt_id or is_superseded(record.job),
+            key.run_id,
+            lambda record: record.attempt_id == attempt_id or is_superseded(record.job, directory),
         )
 
     def release_superseded(self) -> None:
         """Delete the attempts of every job that is complete on this machine."""
         self._add_listed_attempts()
-        for directory in list(self._attempts):
-            self._release_attempts(directory, lambda record: is_superseded(record.job))
+        for run_id in list(self._attempts):
+            self._release_attempts(
+                run_id, lambda record: is_superseded(record.job, Path(record.job.directory))
+            )
 
-    def _release_attempts(self, directory: str, is_synced: Callable[[AttemptRecord], bool]) -> None:
-        for attempt in self._list_reachable(directory):
+    def _release_attempts(self, run_id: str, is_synced: Callable[[AttemptRecord], bool]) -> None:
+        for attempt in self._list_reachable(run_id):
             if is_synced(attempt.state.record):
-                del self._attempts[directory][attempt.attempt_id]
+                del self._attempts[run_id][attempt.attempt_id]
                 self._workers.start_call(attempt.worker, tasks.release_attempt, attempt.attempt_id)
 
-    def _list_reachable(self, directory: str) -> list[RetainedAttempt]:
+    def _list_reachable(self, run_id: str) -> list[RetainedAttempt]:
         self._add_listed_attempts()
-        attempts = self._attempts[directory].values()
+        attempts = self._attempts[run_id].values()
         return [attempt for attempt in attempts if self._workers.is_timely(attempt.worker)]
 
     def _add_listed_attempts(self) -> None:
         while self._workers.listed_attempts:
             attempt = RetainedAttempt(*self._workers.listed_attempts.popleft())
-            self._attempts[attempt.state.record.job.directory][attempt.attempt_id] = attempt
+            self._attempts[attempt.state.record.job.run_id][attempt.attempt_id] = attempt

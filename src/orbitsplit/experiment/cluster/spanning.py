@@ -15,7 +15,7 @@ import msgspec
 from orbitsplit.backends.cluster import wire
 from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.pool_list import POOL_LIST_NAME, PoolAccess
-from orbitsplit.backends.cluster.run_identity import claim_run_id
+from orbitsplit.backends.cluster.run_identity import claim_cluster_id
 from orbitsplit.errors import JobError
 from orbitsplit.experiment.capacity import can_fit, estimate_job_resources
 from orbitsplit.experiment.cluster import tasks
@@ -150,7 +150,7 @@ class SpanningJob:
         id_path = self._directory / layout.CLUSTER_ID_FILE
         is_complete = (Run(self._directory).summary or {}).get("status") in COMPLETE_STATUSES
         if is_complete and not (self._directory / layout.CLUSTER_AGENTS_FILE).exists():
-            run_id = claim_run_id(self._directory)
+            run_id = claim_cluster_id(self._directory)
             id_path.unlink()  # An extension gets a new one.
             with contextlib.suppress(JobError, OSError):  # A job can outlive the Dask scheduler.
                 self._workers.release_run(run_id)
@@ -167,7 +167,7 @@ class SpanningJob:
         secret = os.urandom(wire.TOKEN_BYTES)
         arguments = (
             self._workers.session_id,
-            claim_run_id(self._directory),
+            claim_cluster_id(self._directory),
             uuid.uuid4().hex,
             secret,
             task.instruction_set,

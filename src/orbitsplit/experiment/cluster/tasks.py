@@ -102,6 +102,7 @@ class MachineProfile(msgspec.Struct):
     loop_time_s: float  # of fixed Python code, which predicts the speed of a job's hosts
     attempts: list[AttemptState]  # of any launcher, whose files are on this machine
     location: tuple[str, bytes] = ("", b"")  # its host and directory, which outlast its address
+    former_entries: list[str] = []  # of its directory, from earlier releases
 
 
 class JobRequest(msgspec.Struct):
@@ -121,6 +122,7 @@ class Progress(msgspec.Struct):
     time_s: float = 0.0  # simulated
     checkpoint_name: str = ""
     files: dict[str, bytes] = {}
+    metrics_offset: int = 0  # Earlier events had that many bytes of metrics.csv.
 
 
 def get_machine_type() -> MachineType:
@@ -139,6 +141,7 @@ def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
     attempts = attempt_store.list_attempts(scratch_directory)
     location = socket.gethostname(), os.fsencode(scratch_directory)
     profile = MachineProfile(measure_machine(), get_machine_type(), loop_time_s, attempts, location)
+    profile.former_entries = attempt_store.list_former_entries(scratch_directory)
     is_unchanged = compute_source_digest() == SOURCE_DIGEST  # Jobs run in new interpreters.
     return SOURCE_DIGEST if is_unchanged else "", msgspec.msgpack.encode(profile)
 
@@ -260,7 +263,7 @@ def _run_attempt(
     directory = attempt_store.create_attempt(session.directory, record)
     is_in_sweep = request.lost_machine_count is None
     task = _relocate_task(request.task, session, directory, request.pool_secret, is_in_sweep)
-    publish_progress = partial(_publish_progress, request.attempt_id, directory)
+    publish_progress = _ProgressPublisher(session, request.attempt_id, directory).publish_progress
     part_names: list[bytes] = []
     try:
         with session.input_lock:
@@ -520,13 +523,29 @@ def _is_closing() -> bool:
     return bool(distributed.get_worker().status.name.startswith("clos"))
 
 
-def _publish_progress(attempt_id: str, directory: Path, is_computed: bool) -> None:
-    """`is_computed` tells the launcher that the machine has room for the next job."""
-    paths = [directory / name for name in PROGRESS_FILE_NAMES]
-    files = {path.name: path.read_bytes() for path in paths if path.exists()}
-    time_s = (Run(directory).status or {}).get("time_s", 0.0)
-    progress = Progress(attempt_id, is_computed, time_s, find_last_checkpoint(directory), files)
-    distributed.get_worker().log_event(PROGRESS_TOPIC, msgspec.msgpack.encode(progress))
+class _ProgressPublisher:
+    """The scheduler retains its events, so each has only the new rows of metrics.csv."""
+
+    def __init__(self, session: Session, attempt_id: str, directory: Path) -> None:
+        self._session, self._attempt_id, self._directory = session, attempt_id, directory
+        self._sent_metrics, self._caller_key = b"", None
+
+    def publish_progress(self, is_computed: bool) -> None:
+        """`is_computed` tells the launcher that the machine has room for the next job."""
+        directory = self._directory
+        paths = [directory / name for name in PROGRESS_FILE_NAMES]
+        files = {path.name: path.read_bytes() for path in paths if path.exists()}
+        metrics, caller_key = files.pop(METRICS_FILE, b""), _callers[self._session][0]
+        # A launcher that was cut off has missed events, and calls `serve_session` again.
+        is_appended = caller_key == self._caller_key and metrics.startswith(self._sent_metrics)
+        offset = len(self._sent_metrics) * is_appended
+        if metrics[offset:]:
+            files[METRICS_FILE] = metrics[offset:]
+        self._sent_metrics, self._caller_key = metrics, caller_key
+        time_s = (Run(directory).status or {}).get("time_s", 0.0)
+        name = find_last_checkpoint(directory)
+        progress = Progress(self._attempt_id, is_computed, time_s, name, files, offset)
+        distributed.get_worker().log_event(PROGRESS_TOPIC, msgspec.msgpack.encode(progress))
 
 
 def _get_scratch_directory() -> Path:

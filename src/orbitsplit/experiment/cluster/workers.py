@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import math
+import os
 import threading
 import time
 import uuid
@@ -99,6 +100,8 @@ class WorkerTable:
             elif not probe.done() or _get_scratch_error(probe):  # The next update excludes it.
                 probes[worker] = probe
             elif profile := _read_probe(worker, probe):
+                if profile.former_entries and worker not in self.profiles:
+                    _report_former_entries(worker, profile)
                 machines[worker], self.profiles[worker] = profile.size, profile
                 self.listed_attempts.extend((worker, state) for state in profile.attempts)
                 self._answered_s = min(self._answered_s, now_s)
@@ -235,6 +238,14 @@ class WorkerTable:
     def _receive_heartbeat(self, event: tuple[float, str]) -> None:
         if event[1] in self._heard_s:
             self._heard_s[event[1]] = self._clock_s
+
+
+def _report_former_entries(worker: str, profile: tasks.MachineProfile) -> None:
+    _logger.warning(
+        "worker %s keeps an earlier release's files in %s, which are neither used nor deleted: %s. "
+        "Collect them with that release, or delete them.",
+        *(worker, os.fsdecode(profile.location[1]), ", ".join(profile.former_entries)),
+    )
 
 
 def _wait_for_futures(futures: list[Any]) -> None:

@@ -116,6 +116,7 @@ from orbitsplit.simulation.checkpoint import restore_simulation
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World
+from orbitsplit.user_code.workspace import save_current_artifacts
 
 STATUS_INTERVAL_S = 0.25
 SWEEP_STATUS_INTERVAL_S = 1.0  # while there is no new version
@@ -343,6 +344,7 @@ class JobCoordinator:
         summary |= {"is_disk_full": True} if is_disk_full else {}
         self._state = str(summary["status"])
         self._write_status()
+        save_current_artifacts()
         self._syncer.sync_run()  # first: the summary marks the job as complete
         content = _encode_json(summary)
         if not failure:

@@ -1,0 +1,23 @@
+# A round's files travel ahead of its result
+
+## Problem
+
+A pool's results were merged at once, while the files that its rounds had read and written waited in an outbox for up to a checkpoint's interval.
+An independent test destroyed that machine, and the finished run lacked 200 of its 300 inputs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Collect every pool's outbox before the job is complete | A destroyed machine has none, and a root on a worker ends without the launcher. |
+| Count every file of the snapshot as an input once a pool is lost | It saves no artifact, and an edit of a notebook would then refuse a resume. |
+| No pools for jobs with the user's code | Those are the jobs with the longest rounds. |
+| Send the changes on the pool's own connection, before each result (chosen) | The root adds them to its workspace, so its next checkpoint or its summary follows them. |
+
+The pool must scan its workspace for that. It holds results so that scans take at most a quarter of its dispatcher's time, and sends only the end of a file that has grown.
+Forked workers share one queue of inotify events, so one could take another's event and log it after that one's result. A lock, taken only if there are events, closes that gap.
+
+A pool's outbox remains for rounds whose results never arrived, and is collected last. The threads that collected it periodically are gone.
+
+A spread job's agents send their changes with each probe's reply, once a second, and at the end. Their hosts' messages do not wait for that,
+so a machine that is destroyed can still lose its last second's files.

@@ -1,0 +1,42 @@
+"""A run's identity. It owns what lies outside the run directory: workspaces, and files on workers.
+
+The file also has its own inode and its directory's, which a rename keeps and a copy does not. It is
+created when a job first leaves files elsewhere, and enters no digest.
+"""
+
+import contextlib
+import os
+import uuid
+from pathlib import Path
+
+from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.layout import INPUTS_FILE, RUN_ID_FILE
+
+
+def read_run_id(run_directory: Path) -> str | None:
+    """Return None if there is no run, and an empty string if it has yet to claim an identity."""
+    if not os.path.exists(run_directory / INPUTS_FILE):
+        return None
+    with contextlib.suppress(OSError, ValueError):
+        run_id, _, inodes = (run_directory / RUN_ID_FILE).read_text().strip().partition(" ")
+        if inodes == _format_inodes(run_directory):
+            return uuid.UUID(run_id).hex
+    return ""
+
+
+def claim_run_id(run_directory: Path) -> str:
+    """Return the run's identity. A new run, a fork or a copy gets a new one. Hold the run's lock."""
+    if run_id := read_run_id(run_directory):
+        return run_id
+    path, run_id = run_directory / RUN_ID_FILE, uuid.uuid4().hex
+    write_atomically(path, b"")  # A copy from `cp -al` shares the former inode.
+    with path.open("w") as stream:
+        print(run_id, _format_inodes(run_directory), file=stream, flush=True)
+        os.fsync(stream.fileno())
+    sync_directory(run_directory)
+    return run_id
+
+
+def _format_inodes(run_directory: Path) -> str:
+    """The device's number is not in it, because that can change with a reboot or an NFS client."""
+    return f"{run_directory.stat().st_ino} {(run_directory / RUN_ID_FILE).stat().st_ino}"

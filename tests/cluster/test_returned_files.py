@@ -1,0 +1,85 @@
+"""What another machine's rounds have read and written is stored, even if that machine is lost."""
+
+import pytest
+from tests.cluster.loopback import WAIT_TIMEOUT_S, kill_tree, wait_for_version
+from tests.experiment.studies import list_input_names, read_artifact_words, write_study
+
+from orbitsplit import load_run
+from orbitsplit.user_code import artifacts, remote_changes
+from orbitsplit.user_code.snapshot import Snapshot
+from orbitsplit.user_code.workspace import Workspace, WorkspacePlan, use_workspace
+
+VERSION_COUNT = 12
+ALGORITHM = """
+    from pathlib import Path
+
+    class Algorithm:
+        def correct_change(self, change, context):
+            name = f"{context.base_version}-{context.relay}.txt"
+            scale = float(Path("scales", name).read_text())
+            for path in ("rounds.log", "../shared/rounds.log"):
+                with open(path, "a") as stream:
+                    print(name, file=stream)
+            return {key: value * scale for key, value in change.items()}
+    """
+
+
+def test_files_of_merged_rounds_outlast_their_pools(cluster, version_gate, tmp_path):
+    names = [f"{version}-{relay}.txt" for version in range(20) for relay in range(6)]
+    files = {f"scales/{name}": f"0.9{index:03d}" for index, name in enumerate(names)}
+    settings = 'training.algorithm_factory = "rule.py:Algorithm"\nfiles.external = ["../shared"]'
+    files |= {"rule.py": ALGORITHM, "../shared/rounds.log": ""}
+    study = write_study(tmp_path / "study", settings, files)
+    version_gate.allow_versions(VERSION_COUNT - 2)
+    launcher = cluster.start_command(
+        *("run", "scenario.toml", "--output=out", "--processes=3"),
+        f"--set=stop.max_versions={VERSION_COUNT}",
+        cwd=study,
+    )
+    wait_for_version(study / "out", VERSION_COUNT - 2)
+    for worker in cluster.workers:
+        kill_tree(worker.pid)
+    version_gate.allow_versions()
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+    run = load_run(study / "out")
+    assert any(count for name, count in run.summary["round_counts"].items() if name != "root")
+    expected = {
+        name
+        for name in (tmp_path / "shared/rounds.log").read_text().split()
+        if int(name.partition("-")[0]) < VERSION_COUNT - 6
+    }
+    assert expected and expected <= set(list_input_names(run))
+    assert expected <= set(read_artifact_words(run, "rounds.log"))
+
+
+@pytest.fixture
+def create_workspace(tmp_path, request):
+    def create(name):
+        snapshot = Snapshot(
+            directory="/study", directories=["/study"], import_directories=["/study"]
+        )
+        plan = WorkspacePlan(
+            snapshot=snapshot, stores=[], destination=str(tmp_path / name), is_outbox=True
+        )
+        request.addfinalizer((workspace := Workspace(plan)).close)
+        return workspace
+
+    return create
+
+
+def test_grown_shortened_and_rewritten_files_arrive(create_workspace, tmp_path, monkeypatch):
+    monkeypatch.setattr(remote_changes, "MAX_PART_BYTE_COUNT", 4)
+    root, pool = create_workspace("root"), create_workspace("pool")
+    with use_workspace(pool):
+        sender = remote_changes.create_change_sender()
+    for content, byte_count in ((b"01234567", 8), (b"0123456789", 2), (b"01", 2), (b"abc", 3)):
+        (pool.directory / "root/study/log").write_bytes(content)
+        scan = [sender.take_changes()]
+        while not scan[-1].is_last:
+            scan.append(sender.take_changes())
+        with use_workspace(root):
+            list(map(remote_changes.receive_changes, scan))
+        artifacts.save_artifacts(root.directory)
+        stored = max(tmp_path.glob("root/*/artifacts/0/*/log")).read_bytes()
+        assert stored == content
+        assert sum(len(part.content) for changes in scan for part in changes.parts) == byte_count
