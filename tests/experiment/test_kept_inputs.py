@@ -163,7 +163,7 @@ def test_own_scenario_of_format_4_is_refused_after_its_factory_reads_another_val
         run_job(root / "run/scenario.toml", tmp_path / "second", **OPTIONS)
 
 
-@pytest.mark.parametrize("format_version", [4, 5])
+@pytest.mark.parametrize("format_version", [2, 4, 5])
 def test_fork_from_a_checkpoint_has_its_sources_history_of_formats(format_version, tmp_path):
     directory = unpack_directory(format_version, "interrupted", tmp_path / "source")
     resume_run(directory, {LIMIT_KEY: 8, "runtime.checkpoint_interval_s": 0.001})

@@ -59,8 +59,11 @@ def _renumber_faults(source: Run, byte_count: int, original: Scenario, scenario:
     """Return the start of the source's events, with the indices that the fork's faults have."""
     pairs = zip(list_fault_spans(original), list_fault_spans(scenario), strict=False)
     indices = {former.row_index: span.row_index for former, span in pairs}
+    path = source.find_record_path(layout.EVENT_LOG)
+    if all(former == index for former, index in indices.items()):
+        return path.read_bytes()[:byte_count]  # An earlier format's rows would get another length.
     frames = []
-    batches = read_frame_range(source.find_record_path(layout.EVENT_LOG), 0, byte_count)
+    batches = read_frame_range(path, 0, byte_count)
     for rows in (rows for batch in batches for rows in batch.frames):
         renumbered = [
             replace(row, fault_index=indices.get(row.fault_index, row.fault_index))
