@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.inputs import describe_training
 from orbitsplit.records.run import Run
 
 Inputs = Mapping[str, str]  # from `describe_inputs`
@@ -15,13 +16,14 @@ _TASK_PREFIXES = (
     "data.synthetic.",
     "sha256(data.path)",
     "sha256(data.root_path)",
+    "data.factory",
     "sha256(data.factory",
     "data.arguments.",
     "sha256(data.arguments.",
     "model.",
     "sha256(model.",
 )
-_IGNORED_KEYS = ("model.cut",)
+_IGNORED_KEYS = ("model.cut", "model.local")  # Central training has neither.
 # A job is compared with the central jobs that also share these, or else with all of its task.
 _POOL_PREFIXES = (*_TASK_PREFIXES, "seed", "world_seed", "data.", "fleet.", "sha256(data.")
 
@@ -108,7 +110,7 @@ def _list_keys(inputs: Inputs) -> list[object]:
             prefixes,
             frozenset(
                 (key, value)
-                for key, value in inputs.items()
+                for key, value in describe_training(inputs).items()
                 if key.startswith(prefixes) and key not in _IGNORED_KEYS
             ),
         )
