@@ -2,6 +2,7 @@
 
 import itertools
 import multiprocessing
+import pickle
 import subprocess
 import sys
 
@@ -287,3 +288,14 @@ def test_central_logit_adjustment_counts_the_clips_of_each_step(create_learner):
     next(train_centrally(learner, 1, 0, start_file, record_loss=losses.append))
     added_count = learner.scenario.strategy.logit_smoothing / 5
     assert losses == pytest.approx([-np.log((1 + added_count) / (1 + 5 * added_count))], 1e-4)
+
+
+def test_copy_rebuilds_a_model_whose_initial_weights_have_spectrogram_settings(
+    create_learner, train_version, tmp_path
+):
+    (path := tmp_path / "weights.safetensors").write_bytes(create_learner().initial_version)
+    overrides = {"model.initial_weights_path": str(path), "training.optimizer": "adam"}
+    learner = create_learner(overrides | {"model.initial_origin.spectrogram": {"duration_s": 1}})
+    copy = pickle.loads(pickle.dumps(learner))
+    copy.attach_inputs(learner.dataset, learner.partition)
+    assert train_version(copy)[0] == train_version(learner)[0]

@@ -83,3 +83,29 @@ def test_buffer_that_changes_only_later_is_not_frozen_silently(run_tiny, write_p
     run = run_tiny("run", overrides | PRIVACY | {"training.steps_per_round": 3})
     assert run.summary["status"] == "failed"
     assert "training changes the buffer 1.late" in run.summary["reason"]
+
+
+TIED_MODEL = """
+import torch
+from torch import nn
+
+class Plugin(nn.Module):
+    def __init__(self, shape, class_count):
+        super().__init__()
+        self.norm = nn.BatchNorm2d(2)
+        self.stem = nn.Sequential(nn.Conv2d(1, 2, 1), self.norm)
+        self.register_buffer("window", torch.from_numpy(np.hanning(12)))
+        self.head = nn.Linear(288, class_count)
+
+    def forward(self, clips):
+        return self.head((self.stem(clips) * self.window.float()).flatten(1))
+"""
+
+
+def test_tied_buffers_share_their_noise_and_a_float64_constant_gets_none(run_tiny, write_plugin):
+    overrides = {"model.factory": write_plugin(TIED_MODEL), "model.cut": "stem"}
+    run = run_tiny("run", overrides | PRIVACY | {"stop.max_versions": 1})
+    tensors = run.load_version(1)
+    assert (tensors["norm.running_var"] != 1).all()
+    np.testing.assert_array_equal(tensors["norm.running_var"], tensors["stem.1.running_var"])
+    np.testing.assert_array_equal(tensors["window"], np.hanning(12))

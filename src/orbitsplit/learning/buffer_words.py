@@ -1,5 +1,7 @@
 """Selects the buffers that have high words or fraction words in a job's contributions."""
 
+import numpy as np
+
 from orbitsplit.learning.layout import Tensors
 from orbitsplit.learning.merge.buffers import list_channel_buffers
 from orbitsplit.learning.merge.sentinels import has_large_value
@@ -24,4 +26,11 @@ def select_buffer_words(
     ]
     # A constant matrix, such as a filter bank, can be larger than the rest of the model.
     coarse_names = {*model.constant_buffer_names} - {*list_channel_buffers(tensors, float_names)}
+    # The words of stored jobs depend on this exception for values that float32 does not hold.
+    with np.errstate(over="ignore"):
+        coarse_names = {
+            name
+            for name in coarse_names
+            if np.array_equal(tensors[name].astype(np.float32), tensors[name])
+        }
     return wide_names, [name for name in float_names if name not in coarse_names]

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbitsplit.data.clip_array import Images, list_batches
 from orbitsplit.data.datasets import Dataset, Split, has_private_moments
@@ -49,7 +50,6 @@ from orbitsplit.learning.training.plugin_sessions import (
 from orbitsplit.learning.training.privacy import (
     GaussianMechanism,
     describe_privacy_limits,
-    list_constant_buffers,
 )
 from orbitsplit.learning.training.schedules import compute_learning_rate
 from orbitsplit.learning.training.sessions import BackSession, FrontSession, TrainingSetup
@@ -260,6 +260,7 @@ class Learner:
         settings, dataset = self._scenario.model, self.dataset
         if not self.can_train:
             raise JobError(f"this process has no copy of model.factory = {settings.factory!r}")
+        settings = replace(settings, initial_origin=None)  # It cannot be a cache's key.
         model: SplitModel = (
             _rebuild_shared_model(settings, dataset.input_shape, dataset.class_count)
             if self._pickled_model is None
@@ -324,12 +325,10 @@ class Learner:
             images,
             labels,
             self.local_tensors,
-            self._create_mechanism() if self._scenario.privacy.clip_norm else None,
+            GaussianMechanism(self._scenario, self._model, self.merger)
+            if self._scenario.privacy.clip_norm
+            else None,
         )
-
-    def _create_mechanism(self) -> GaussianMechanism:
-        names = list_constant_buffers(self._scenario, self._model)
-        return GaussianMechanism(self._scenario.privacy, self.merger, names)
 
     @property
     def strategy_settings(self) -> Strategy:

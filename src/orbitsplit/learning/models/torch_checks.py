@@ -185,7 +185,7 @@ class _ModelCheck:
         return _Findings(
             division._replace(exact_names=tuple(exact_names)),
             reference.flop_counts,
-            [name for name in names if reference.is_constant(name)],
+            list(filter(reference.keeps_value, names)),
             momenta,
             roles,
             self._has_constant_front(reference, division),

@@ -367,6 +367,17 @@ class Reference:
         except (Exception, SystemExit) as error:
             raise self._describe_failure(error) from error
 
+    @np.errstate(over="ignore")
+    def keeps_value(self, name: str) -> bool:
+        """Like `is_constant`, also for NaN and for a floating-point value that a node rounds."""
+        return self.is_constant(name) or all(
+            step.tensors[name].dtype.kind == "f"
+            and np.array_equal(
+                outputs[f"the value of {name}"], step.tensors[name].astype(np.float32), True
+            )
+            for step, outputs in zip(self._steps, self._expected, strict=True)
+        )
+
     def is_constant(self, name: str) -> bool:
         """Return whether no step changed the tensor `name`."""
         return all(

@@ -13,14 +13,20 @@ from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer
 from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.sections.privacy import Privacy
 
 
 class GaussianMechanism:
     """Integers and the replacement of a sentinel are *discrete*: they can be neither scaled nor noised."""
 
-    def __init__(self, settings: Privacy, merger: Merger, constant_names: Collection[str]) -> None:
-        """Noise would only damage the buffers `constant_names`, such as a filter bank."""
+    def __init__(self, scenario: Scenario, model: SplitModel, merger: Merger) -> None:
+        """Noise would only damage a constant buffer, such as a filter bank."""
+        settings, constant_names = scenario.privacy, _list_constant_buffers(scenario, model)
+        self._aliases = {
+            alias: name
+            for name, *aliases in model.tied_names
+            for alias in aliases
+            if name in merger.layout.shapes
+        }
         assert settings.clip_norm is not None
         assert settings.noise_multiplier is not None
         self._clip_norm, self._merger = settings.clip_norm, merger
@@ -29,7 +35,7 @@ class GaussianMechanism:
         names = [name for name in merger.float_names if name not in constant_names]
         names += [name for name in merger.layout.shapes if name.startswith(EXTRAS_PREFIX)]
         self._layout = merger.layout.select_tensors(
-            [name for name in names if name not in merger.aliases]
+            [name for name in names if name not in self._aliases]
         )
         self._is_real = np.ones(self._layout.value_count, np.bool_)
         for name in self._layout.shapes.keys() & merger.large_buffers.keys():
@@ -66,11 +72,12 @@ class GaussianMechanism:
         if self._noise_std:
             noise = self._create_generator(values, seed).normal(0, self._noise_std, len(values))
             values += noise * self._is_real
-        return merger.add_aliases(fixed | self._layout.view_tensors(values))
+        tensors = fixed | self._layout.view_tensors(values)
+        return tensors | {alias: tensors[name] for alias, name in self._aliases.items()}
 
     def _measure_distance(self, changes: Tensors, fixed: Tensors) -> float:
         """Return the norm of the whole change, with its discrete values."""
-        names = [name for name in self._merger.layout.shapes if name not in self._merger.aliases]
+        names = [name for name in self._merger.layout.shapes if name not in self._aliases]
         parts = (np.subtract(changes[name], fixed[name], dtype=np.float64) for name in names)
         return math.sqrt(sum(np.square(part).sum() for part in parts))
 
@@ -81,7 +88,7 @@ class GaussianMechanism:
         return np.random.default_rng([*seed, int.from_bytes(digest.digest())])
 
 
-def list_constant_buffers(scenario: Scenario, model: SplitModel) -> Sequence[str]:
+def _list_constant_buffers(scenario: Scenario, model: SplitModel) -> Sequence[str]:
     """No layer of the built-in model changes a buffer."""
     return model.constant_buffer_names if scenario.model.factory else model.buffer_names
 
@@ -90,7 +97,7 @@ def describe_privacy_limits(
     scenario: Scenario, model: SplitModel, tensors: Tensors, local_names: Collection[str]
 ) -> str | None:
     """Return a message about what the mechanism cannot cover. `tensors` are those of version 0."""
-    omitted_names = {*list_constant_buffers(scenario, model), *local_names} | {
+    omitted_names = {*_list_constant_buffers(scenario, model), *local_names} | {
         f"{prefix}.num_batches_tracked"  # With a momentum, no result depends on it.
         for prefix, momentum in model.batch_norm_momenta.items()
         if momentum is not None
