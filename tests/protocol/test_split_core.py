@@ -177,8 +177,5 @@ def test_ring_that_two_losses_split_elects_when_a_quorum_is_connected_again():
     assert 0 < term.time_us - crash.end_us < trial.world.timing.pass_window_us // 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="a former holder is always out of reach"
-)
 def test_relay_gets_an_outcome_from_a_destroyed_version():
     Trial(3510000103).run()

@@ -24,6 +24,8 @@ class Search:
     merged: Outcome | None  # under the contribution's id, with any payload
     unsearched: dict[int, set[int]] = field(default_factory=dict)  # with the awaited sources
     missing: set[int] = field(default_factory=set)  # on none of the sources
+    # A drifting core never has all sources in reach at once, so their replies accumulate.
+    answered: set[int] = field(default_factory=set)
     expires_us: int = NEVER_US  # of the query to every satellite, once it is sent
 
     def is_finished(self) -> bool:
@@ -58,10 +60,9 @@ class OutcomeLookup:
             has_lost_version = bool(search.missing or search.unsearched)
             return ledger.derive_outcome(header, search.merged, has_lost_version)
         elif not is_broadcast:
-            search.unsearched = {
-                number: set(list_sources(self._index.archive, number))
-                for number in search.unsearched
-            }
+            for number in search.unsearched:
+                sources = set(list_sources(self._index.archive, number))
+                search.unsearched[number] = sources - search.answered or sources
         search.gateway = gateway
         query = ManifestQuery(header.relay, header.base_version, tuple(search.unsearched))
         self._network.multicast(set().union(*search.unsearched.values()), query)
@@ -73,6 +74,7 @@ class OutcomeLookup:
         if not search or search.header.base_version != reply.base_version or search.is_finished():
             return None
         search.merged = reply.merged
+        search.answered.add(source)
         for number, sources in list(search.unsearched.items()):
             sources.discard(source)
             if number in reply.searched_numbers or not sources:
