@@ -26,7 +26,8 @@ from orbitsplit import load_scenario
 from orbitsplit.experiment.job import coordinator
 
 directory, script = Path(sys.argv[1]), ast.literal_eval(sys.argv[2])
-process_limit, kill_s, kill_pattern, crash_s, checkpoint_times_s = script
+process_limit, kill_s, kill_pattern, crash_s, checkpoint_times_s, unsaved_version = script
+publish_version = coordinator.JobCoordinator.publish_version
 finish_slot = coordinator.JobCoordinator._finish_slot
 
 def finish_scripted_slot(self, simulation):
@@ -48,6 +49,12 @@ def finish_scripted_slot(self, simulation):
         assert not any(tokens), "a host was saved before it had collected its envelopes"
     del checkpoint_times_s[: self._checkpointer.checkpoint_count - count]
 
+def publish_or_kill(self, published):
+    if published.version.info.number == unsaved_version:
+        os.killpg(0, signal.SIGKILL)
+    return publish_version(self, published)
+
+coordinator.JobCoordinator.publish_version = publish_or_kill
 coordinator.JobCoordinator._finish_slot = finish_scripted_slot
 coordinator.execute_job(
     load_scenario(directory / "scenario.toml"), directory, choose_process_limit=lambda _: process_limit,
@@ -64,17 +71,21 @@ def run_until_killed(
     process_limit=1,
     crash_s=None,
     kill_pattern=None,
+    unsaved_version=None,
     overrides=(),
 ):
     """Start or resume the job, and kill it at `kill_s` or once a file matches `kill_pattern`.
 
-    At `crash_s`, its aggregator has an unplanned fault.
+    At `crash_s`, its aggregator has an unplanned fault. It is also killed before it saves
+    `unsaved_version`.
     """
     if not directory.exists():
         directory.mkdir(parents=True)
         scenario = load_scenario(SCENARIO_PATH, overrides)
         initialize_run_directory(directory, scenario, describe_inputs(scenario))
-    script = repr((process_limit, kill_s, kill_pattern, crash_s, list(checkpoint_times_s)))
+    script = repr(
+        (process_limit, kill_s, kill_pattern, crash_s, list(checkpoint_times_s), unsaved_version)
+    )
     process = subprocess.run(
         [sys.executable, "-c", KILLED_JOB, directory, script], start_new_session=True, check=False
     )

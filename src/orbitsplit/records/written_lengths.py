@@ -3,9 +3,12 @@
 A resume can so tell a log that has lost rows from a client that never wrote them. The record is a
 nonce, which the watermark has too, and a little-endian uint64 for each log. A length is updated
 after its log, so it is never too high. The record is never synced: a disk that drops unsynced
-writes without a reboot drops it too, unless the kernel has written it back.
+writes without a reboot drops it too, unless the kernel has written it back. So the synced clock
+(`clock.py`) has the lengths' sum as well.
 """
 
+import contextlib
+import itertools
 import os
 import re
 import struct
@@ -62,10 +65,26 @@ def delete_written_lengths(run_directory: Path) -> None:
     (run_directory / WRITTEN_LENGTHS_FILE).unlink(missing_ok=True)
 
 
+def sum_written_lengths(run_directory: Path) -> int:
+    data = _read_record(run_directory)[_NONCE_BYTE_COUNT:]
+    return sum(struct.unpack_from(f"<{len(data) // _LENGTH.size}Q", data))
+
+
+def sum_log_lengths(run_directory: Path) -> int:
+    """Return what `sum_written_lengths` can have reached, unless a log has lost rows."""
+    paths = (run_directory.glob(f"{HISTORY_DIRECTORY}/{name}-*.log") for name in _LOG_PREFIXES)
+    return sum(path.stat().st_size for path in itertools.chain(*paths))
+
+
+def _read_record(run_directory: Path) -> bytes:
+    with contextlib.suppress(OSError):
+        return (run_directory / WRITTEN_LENGTHS_FILE).read_bytes()
+    return b""
+
+
 def may_have_shortened_log(run_directory: Path, record_id: str) -> bool:
     """Return False only if the record `record_id` shows that no history log has lost a row."""
-    record_path = run_directory / WRITTEN_LENGTHS_FILE
-    data = record_path.read_bytes() if record_path.exists() else b""
+    data = _read_record(run_directory)
     if data[:_NONCE_BYTE_COUNT].hex() != record_id or len(data) % _LENGTH.size:
         return True
     for index, (byte_count,) in enumerate(_LENGTH.iter_unpack(data[_NONCE_BYTE_COUNT:])):

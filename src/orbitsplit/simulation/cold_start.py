@@ -4,7 +4,7 @@ Nodes never do this themselves, because a retired replica set that did would for
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from orbitsplit.protocol.aggregation.ledger import (
     create_first_round,
     get_closed_base,
 )
+from orbitsplit.protocol.archive.chain import find_chain
 from orbitsplit.protocol.consensus.record import (
     NO_ARCHIVE,
     NO_TERM,
@@ -29,7 +30,7 @@ from orbitsplit.protocol.consensus.record import (
 )
 from orbitsplit.protocol.consensus.succession import NO_REGION, rank_passes
 from orbitsplit.protocol.messages import Write
-from orbitsplit.protocol.stored import Reader, StoredVersion, read_blob, read_record
+from orbitsplit.protocol.stored import Reader, StoredVersion, read_blob
 from orbitsplit.records.events import (
     DEFECTS,
     ContributionAcknowledged,
@@ -44,18 +45,42 @@ from orbitsplit.simulation.world import World
 UNRECORDED_MESSAGE = "a client saw {}, which no surviving satellite's disk records"
 
 
-def find_highest_record(disks: list[Reader]) -> Write | None:
-    """Return the highest record on `disks` whose blobs all survive, with those blobs."""
-    records = [(record, disk) for disk in disks if (record := read_record(disk))]
-    for record, disk in sorted(records, key=lambda entry: entry[0].get_position(), reverse=True):
-        blobs = {}
-        for digest in record.list_blob_digests():
-            copies = (read_blob(source, digest) for source in (disk, *disks))
-            if (blob := next((copy for copy in copies if copy is not None), None)) is not None:
-                blobs[digest] = blob
-        if len(blobs) == len(record.list_blob_digests()):
-            return Write(record, blobs)
+def find_highest_record(disks: list[Reader], history: Iterable[Row] = ()) -> Write | None:
+    """Return the highest record of the current chain whose blobs all survive, with those blobs.
+
+    It need not be known to be committed: two losses can leave a committed one on a single disk.
+    """
+    seen_digests = {row.version: row.digest for row in history if isinstance(row, ReaderAdopted)}
+    records = find_chain(disks, seen_digests).records
+    for record, disk in records:
+        variants = [record]
+        if record.round.versions[-1].number not in seen_digests:
+            variants[:0] = _restore_merged_payloads(record, (other for other, _ in records))
+        for variant in variants:
+            if write := _read_write(variant, (disk, *disks)):
+                return write
     return None
+
+
+def _restore_merged_payloads(record: Record, others: Iterable[Record]) -> Iterator[Record]:
+    """Yield `record` with the payloads of its latest version, if it has dropped them and `others` not.
+
+    An aggregator drops them in the slot of the commit, before the reader has saved them.
+    """
+    for other in () if record.round.merged_payload_blobs else others:
+        digests = other.round.merged_payload_blobs
+        if digests and other.round.versions[-1] == record.round.versions[-1]:
+            yield replace(record, round=replace(record.round, merged_payload_blobs=digests))
+
+
+def _read_write(record: Record, disks: Sequence[Reader]) -> Write | None:
+    blobs = {}
+    for digest in record.list_blob_digests():
+        copies = (read_blob(disk, digest) for disk in disks)
+        if (blob := next((copy for copy in copies if copy is not None), None)) is None:
+            return None
+        blobs[digest] = blob
+    return Write(record, blobs)
 
 
 def create_first_write(world: World) -> Write:

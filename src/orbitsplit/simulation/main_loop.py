@@ -69,6 +69,9 @@ class JobObserver(Protocol):
     def list_disks(self) -> list[Reader]:
         """Return the satellites' disks. No node is running."""
 
+    def prepare_disks(self, satellites: list[int], latest_version: int | None) -> None:
+        """Clear the disks of `satellites`, which are about to boot, of any discarded history."""
+
     def read_history(self) -> Iterable[Row]:
         """Return the rows of the relays and the reader."""
 
@@ -262,7 +265,7 @@ class Simulation:
                 self._occurrence_counts[row.fault_index] = count + 1
                 self._await_fault_end(row)
         if now_us >= self.supervisor.get_next_us():
-            self.supervisor.end_due_faults(now_us)
+            self._end_due_faults([])
         if now_us >= self._cold_start_us:
             self._cold_start_us = NEVER_US
             if self.progress.started is None or self._is_quorum_lost():
@@ -430,7 +433,9 @@ class Simulation:
     def _install_record(self, reason: str | None, ground_boot_us: int) -> None:
         world, node_table, now_us = self.world, self.world.node_table, self.now_us
         write = (
-            find_highest_record(self.observer.list_disks()) if reason else None
+            find_highest_record(self.observer.list_disks(), self.observer.read_history())
+            if reason
+            else None
         ) or create_first_write(world)
         if reason:
             self.observer.record_event(events.ColdStarted(now_us, reason))
@@ -464,7 +469,17 @@ class Simulation:
         replicas = [member.satellite for member in write.record.members]
         self.observer.record_event(events.ReplicasChanged(now_us, replicas))
         self.progress.start_epoch(now_us, write.record)
-        supervisor.end_due_faults(now_us, [control.InstallRecord(write)])
+        self._end_due_faults([control.InstallRecord(write)])
+
+    def _end_due_faults(self, first_commands: list[control.Command]) -> None:
+        now_us, version = self.now_us, self.progress.version
+        satellites = [
+            node
+            for node, boot_us in self.supervisor.down_until_us.items()
+            if 0 < boot_us <= now_us and self.world.node_table.is_core_node(node)
+        ]
+        self.observer.prepare_disks(satellites, version if version >= 0 else None)
+        self.supervisor.end_due_faults(now_us, first_commands)
 
     def _schedule_check(self) -> None:
         self._check_us = round_up(self.now_us + self._timing.round_us // 2, self._timing.slot_us)

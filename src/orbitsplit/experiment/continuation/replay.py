@@ -23,6 +23,10 @@ from orbitsplit.experiment.continuation.backup import (
     restore_backup,
 )
 from orbitsplit.experiment.continuation.damaged_manifests import repair_manifests
+from orbitsplit.experiment.continuation.mixed_records import (
+    check_cold_start,
+    discard_foreign_availability,
+)
 from orbitsplit.experiment.continuation.rewind import (
     Rewind,
     find_stop,
@@ -37,6 +41,7 @@ from orbitsplit.experiment.job.durability import (
 )
 from orbitsplit.experiment.job.summary import is_unplanned_fault
 from orbitsplit.records import events, layout
+from orbitsplit.records.clock import find_clock
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import (
     format_version_stem,
@@ -170,9 +175,10 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     restore_backup(run_directory)
     restore_absent_versions(run_directory)
     repair_manifests(run_directory)
+    discard_foreign_availability(run_directory, requires_length=False)
     store.load_checkpoints()
     store.retain_checkpoints(store.checkpoints)
-    reserved_us = _read_reserved_us(run_directory)
+    reserved_us = find_clock(run_directory).resume_us
     frame_ends = store.checkpoints[-1].log_byte_counts if store.checkpoints else {}
     mark_logs_synced(run_directory, reserved_us, frame_ends)
     rewind, fault_us = find_replay_rewind(run_directory, is_in_sweep)
@@ -189,6 +195,8 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
         divergence = f"the job began in format {history.initial_format}, which cannot be replayed"
         write_atomically(run_directory / layout.REPLAY_FAILURE_FILE, divergence.encode(), sync=True)
     if divergence:
+        check_cold_start(run_directory)
+        discard_foreign_availability(run_directory, requires_length=True)
         unshare_files(  # A replay writes new files, but a cold start continues these.
             run_directory / name
             for name in list_entries(run_directory).own
@@ -238,14 +246,6 @@ def _find_unplanned_fault_us(run_directory: Path) -> int | None:
 
 def _select_outcomes(rows: Iterable[Row]) -> list[Outcome]:
     return [row for row in rows if isinstance(row, Outcome)]
-
-
-def _read_reserved_us(run_directory: Path) -> int:
-    path = run_directory / layout.CLOCK_FILE
-    try:
-        return int(msgspec.json.decode(path.read_bytes())["resume_us"]) if path.exists() else 0
-    except msgspec.DecodeError as error:
-        raise JobError(f"{path}: {error}") from error
 
 
 def _cancel_stop(run_directory: Path, store: CheckpointStore) -> None:

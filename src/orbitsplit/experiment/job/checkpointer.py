@@ -85,7 +85,7 @@ class Checkpointer:
                 contact_position=self._contacts.position,
                 manifest_chain=self._results.manifest_chain,
                 evaluation_digests=store.write_evaluations(self._results.evaluations),
-                log_byte_counts=self._syncer.check_logs(),
+                log_byte_counts=self._syncer.measure_frames(),
                 blob_digests=digests,
             )
             child = fork_child(partial(self._commit_checkpoint, checkpoint))

@@ -17,6 +17,7 @@ from orbitsplit.backends.cluster.agent_pool import AgentGroup
 from orbitsplit.backends.cluster.machines import ClusterSpawner
 from orbitsplit.backends.cluster.pool_list import PoolAccess
 from orbitsplit.backends.cluster.remote_pools import RemotePools, prepare_remote_pools
+from orbitsplit.backends.discarded_versions import delete_discarded_versions
 from orbitsplit.backends.forking import map_in_children
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
@@ -81,9 +82,9 @@ from orbitsplit.records.checksums import (
     write_checksums,
     write_record,
 )
+from orbitsplit.records.clock import ClockWriter
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
 from orbitsplit.records.files import (
-    overwrite_sector,
     sync_directory,
     sync_parent,
     write_atomically,
@@ -210,13 +211,13 @@ class JobCoordinator:
         self._pools: RemotePools | None = None
         self._speculator: Speculator | None = None
         self._process_count = 0
-        self._clock_content = b""
         checkpoint = start.checkpoint
         self._start_us = checkpoint.time_us if checkpoint else start.cold_start_us
         frame_ends = checkpoint.log_byte_counts if checkpoint else {}
         self._syncer = LogSyncer(run_directory, self._start_us, frame_ends)
         self._event_log = LogWriter(run_directory / EVENT_LOG)
         self._availability_log = LogWriter(run_directory / AVAILABILITY_LOG, is_compressed=True)
+        self._clock = ClockWriter(run_directory)
         self._events = list(read_rows(self._event_log.path))
         self._has_unplanned_faults = any(map(is_unplanned_fault, self._events))
         self._needs_checkpoint = self._is_checkpoint_requested = self._has_lost_disks = False
@@ -361,6 +362,7 @@ class JobCoordinator:
         if isinstance(row, SYNCED_EVENTS):
             with self._syncer.record_failure():
                 self._event_log.sync()
+            self._clock.record_event_sync()
         if is_unplanned_fault(row):
             self._has_unplanned_faults = True
             # No replay repeats the fault, and a cold start needs disks that are on other machines.
@@ -405,8 +407,7 @@ class JobCoordinator:
         return self._results.has_conflicting_version(version)
 
     def reserve_time(self, until_us: int) -> None:
-        self._clock_content = b'{"resume_us": %20d}\n' % until_us
-        overwrite_sector(self._directory / CLOCK_FILE, self._clock_content)
+        self._clock.write_clock(until_us)
         if self._simulation:  # a cell can lag behind the clock by a round of training
             timing = self._world.timing
             lag_us = timing.max_training_us + timing.slot_us
@@ -434,13 +435,18 @@ class JobCoordinator:
                 raise JobError(failure)
         return list_satellite_disks(self._directory)
 
+    def prepare_disks(self, satellites: list[int], latest_version: int | None) -> None:
+        if not self._cluster:
+            names = map(self._world.node_table.format_name, satellites)
+            delete_discarded_versions(self._directory, names, latest_version)
+
     def read_history(self) -> Iterator[Row]:
         for path in sorted(self._directory.glob(f"{HISTORY_DIRECTORY}/re*.log")):
             yield from read_rows(path)
 
     def _check_records(self) -> dict[str, str]:
         directory, checksums = self._directory, self._results.get_table_checksums()
-        checksums |= {CLOCK_FILE: hash_bytes(self._clock_content)} if self._clock_content else {}
+        checksums |= {CLOCK_FILE: hash_bytes(self._clock.content)} if self._clock.content else {}
         append_checksums(directory, checksums)
         has_earlier_part = Run(directory).format_history.has_earlier_part()
         is_replayable = not (self._has_unplanned_faults or has_earlier_part)

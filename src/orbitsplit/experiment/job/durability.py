@@ -11,6 +11,7 @@ import msgspec
 
 from orbitsplit.errors import JobError
 from orbitsplit.records.checksums import write_record
+from orbitsplit.records.clock import detach_clock, find_clock
 from orbitsplit.records.files import (
     FORMAT_VERSION,
     sync_directory,
@@ -36,12 +37,14 @@ from orbitsplit.records.watermark import (
     Watermark,
     fit_watermark,
     read_boot_id,
+    read_final_watermark,
     read_watermark,
 )
 from orbitsplit.records.written_lengths import (
     delete_written_lengths,
     may_have_shortened_log,
     reset_written_lengths,
+    sum_log_lengths,
 )
 
 MIN_SYNC_INTERVAL_S = 10.0
@@ -139,6 +142,11 @@ class LogSyncer:
             raise JobError(f"{names[0]} was deleted or truncated while the job ran")
         return byte_counts
 
+    def measure_frames(self) -> dict[str, int]:
+        """Like `check_logs`, but without the incomplete frame that a killed writer can have left."""
+        byte_counts = self.check_logs()
+        return byte_counts | self._measure_grown_logs(byte_counts)
+
     def _get_expected_counts(self) -> dict[str, int]:
         return dict.fromkeys(sorted(self._seen_log_names), 0) | self._watermark.byte_counts
 
@@ -175,6 +183,8 @@ def mark_logs_synced(
 ) -> None:
     """Give a job that ended at `end_us` a watermark again, which covers all of its logs."""
     if read_watermark(run_directory) is None:
+        if read_final_watermark(run_directory) is None:  # A checkpoint's copy has a later clock.
+            detach_clock(run_directory)
         LogSyncer(run_directory, end_us, frame_ends)
         record_shortened_logs(run_directory)  # It releases the unused record of lengths.
 
@@ -198,6 +208,7 @@ def record_shortened_logs(run_directory: Path) -> None:
     root = find_record_root(run_directory, WATERMARK_FILE)
     # Format 4 kept its record outside the run directory.
     is_shortened = current.format_version >= 5 and may_have_shortened_log(run_directory, record_id)
+    is_shortened |= sum_log_lengths(run_directory) < find_clock(run_directory).history_byte_count
     if is_shortened and (watermark := read_watermark(root)):
         watermark.boot_id = current.boot_id = UNKNOWN_BOOT_ID
         _write_watermark(root, watermark)
@@ -207,6 +218,7 @@ def record_shortened_logs(run_directory: Path) -> None:
 
 def replace_log(run_directory: Path, name: str, content: bytes) -> None:
     """Rewrite the log `name`, whose synced length in the watermark then no longer applies."""
+    detach_clock(run_directory)
     if watermark := read_watermark(run_directory):
         watermark.byte_counts.pop(name, None)
         _write_watermark(run_directory, watermark)

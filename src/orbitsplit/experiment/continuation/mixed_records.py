@@ -1,0 +1,70 @@
+"""Finds records that do not belong with the others: another job's, or those of a copy of a live run.
+
+A replay writes all of them again. A cold start continues them as they are, so they must be of one time.
+"""
+
+import contextlib
+import glob
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+
+from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.errors import InputError, JobError
+from orbitsplit.experiment.job.durability import replace_log
+from orbitsplit.records import layout
+from orbitsplit.records.clock import find_clock, read_clock
+from orbitsplit.records.log import chain_rows, read_frame_range
+from orbitsplit.records.watermark import read_boot_id, read_watermark
+from orbitsplit.simulation.cold_start import find_highest_record
+
+
+def discard_foreign_availability(run_directory: Path, requires_length: bool) -> None:
+    """Empty the availability log unless it has the bytes that the job wrote. Nothing else confirms it.
+
+    A shorter one cannot be compared. It stays unless `requires_length` and no power loss explains it.
+    """
+    clock, path = find_clock(run_directory), run_directory / layout.AVAILABILITY_LOG
+    content = path.read_bytes()[: clock.availability_byte_count] if path.exists() else b""
+    if len(content) == clock.availability_byte_count:
+        is_foreign = zlib.crc32(content) != clock.availability_checksum
+    else:
+        watermark = read_watermark(run_directory)
+        is_foreign = requires_length and not (watermark and watermark.boot_id != read_boot_id())
+    if is_foreign and content:
+        replace_log(run_directory, layout.AVAILABILITY_LOG, b"")
+
+
+def check_cold_start(run_directory: Path) -> None:
+    """Raise JobError, with the cause, if the records are of different times."""
+    if conflict := next(_iterate_conflicts(run_directory), None):
+        raise JobError(
+            f"the job needs a cold start, but {conflict}, as in a copy of a running job; "
+            "continue the original, or copy it again while it is stopped"
+        )
+
+
+def _iterate_conflicts(run_directory: Path) -> Iterator[str]:
+    """The cold start itself finds disks that are older than the clients' logs."""
+    watermark = read_watermark(run_directory)
+    if not (watermark and (write := find_highest_record(list_satellite_disks(run_directory)))):
+        return
+    clock, latest = read_clock(run_directory), write.record.round.versions[-1]
+    event_path = run_directory / layout.EVENT_LOG
+    if (event_path.stat().st_size if event_path.exists() else 0) < clock.synced_event_byte_count:
+        yield f"{layout.EVENT_LOG} is older than {layout.CLOCK_FILE}"
+    if watermark.time_us > clock.resume_us:
+        yield f"{layout.CLOCK_FILE} is older than {layout.WATERMARK_FILE}"
+    if latest.closed_us > clock.resume_us:
+        yield f"{layout.CLOCK_FILE} is older than {layout.NODE_DIRECTORY}/"
+    for pattern in layout.LOG_PATTERNS if watermark.has_frame_ends() else ():
+        for name in sorted(glob.glob(pattern, root_dir=run_directory)):
+            start = watermark.byte_counts.get(name, 0)
+            if _has_later_row(run_directory / name, start, clock.resume_us):
+                yield f"{layout.CLOCK_FILE} is older than {name}"
+
+
+def _has_later_row(path: Path, start: int, time_us: int) -> bool:
+    with contextlib.suppress(InputError):  # The job ends the log at a power loss's damage.
+        return any(row.time_us > time_us for row in chain_rows(read_frame_range(path, start)))
+    return False

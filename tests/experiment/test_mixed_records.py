@@ -1,0 +1,183 @@
+"""A resume of records that are of different times or jobs gives the job's own result, or the cause."""
+
+import os
+import shutil
+
+import pytest
+from msgspec.structs import replace
+from tests.disk_damage import flip_bit
+from tests.experiment.interruptions import (
+    SCENARIO_PATH,
+    assert_same_record,
+    read_versions,
+    run_until_killed,
+)
+
+from orbitsplit import run_job
+from orbitsplit.backends.node_disk import NodeDisk
+from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.errors import JobError
+from orbitsplit.experiment.continuation.replay import prepare_resume
+from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
+from orbitsplit.experiment.job.durability import LogSyncer
+from orbitsplit.protocol.consensus.record import encode, prefix_digest
+from orbitsplit.protocol.stored import format_blob_key
+from orbitsplit.records.events import ReaderAdopted, SensorAvailability
+from orbitsplit.records.log import encode_frame
+from orbitsplit.records.watermark import UNKNOWN_BOOT_ID, read_watermark
+from orbitsplit.simulation.cold_start import find_highest_record
+
+OVERRIDES = {"model.conv_channels": [4, 8], "model.local": ["3"], "faults": []}
+# Another job's, in which no relay could ever train. It is longer than this job's log.
+FOREIGN_LOG = encode_frame([SensorAvailability(0, 10**9, [], [], [], [])]) * 1000
+
+
+def resume_job(directory):
+    options = {"process_limit": 1, "report": False}
+    return run_job(SCENARIO_PATH, directory, overrides=OVERRIDES, resume=True, **options)
+
+
+@pytest.fixture(scope="module")
+def stages(tmp_path_factory):
+    """Return a directory with one job as it was `early` and `late`, and when it was `complete`."""
+    root = tmp_path_factory.mktemp("stages")
+    run_until_killed(root / "early", 900, [500], overrides=OVERRIDES)
+    run_until_killed(root / "late", 1700, [500, 1300], overrides=OVERRIDES)
+    resume_job(root / "complete")
+    return root
+
+
+def mix_stages(stages, directory, early_names=()):
+    shutil.copytree(stages / "late", directory)
+    for name in early_names:
+        if (directory / name).is_dir():
+            shutil.rmtree(directory / name)
+            shutil.copytree(stages / "early" / name, directory / name)
+        else:
+            shutil.copy(stages / "early" / name, directory / name)
+    return directory
+
+
+def prepare_cold_start(directory):
+    (directory / "before-replay").mkdir()
+    (directory / "before-replay/divergence.txt").write_text("the replay differs")
+    return prepare_resume(directory, CheckpointStore(directory), is_in_sweep=False)
+
+
+@pytest.mark.parametrize(
+    "early_names",
+    [
+        ["audit"],
+        ["audit", "checksums.sha256", "clock.json", "events.log", "history", "links"],
+        ["links", "nodes", "versions", "watermark.json", "written-lengths"],
+    ],
+    ids=["audit", "ascending", "descending"],
+)
+def test_copy_of_a_live_run_resumes_to_the_jobs_result(stages, tmp_path, early_names):
+    directory = mix_stages(stages, tmp_path / "run", early_names)
+    assert resume_job(directory).verdict.passed
+    assert_same_record(directory, stages / "complete")
+
+
+@pytest.mark.parametrize(
+    ("early_names", "cause"),
+    [
+        (["clock.json"], "clock.json is older than nodes/"),
+        (["clock.json", "nodes"], "clock.json is older than events.log"),
+    ],
+)
+def test_cold_start_refuses_records_of_different_times(stages, tmp_path, early_names, cause):
+    directory = mix_stages(stages, tmp_path / "run", early_names)
+    with pytest.raises(JobError, match=cause):
+        prepare_cold_start(directory)
+    assert read_versions(directory) == read_versions(stages / "late")
+
+
+def test_cold_start_refuses_an_event_log_that_lacks_a_synced_fault(tmp_path):
+    run_until_killed(directory := tmp_path / "run", 700, crash_s=200, overrides=OVERRIDES)
+    (directory / "events.log").write_bytes(b"")
+    with pytest.raises(JobError, match=r"events\.log is older than clock\.json"):
+        prepare_cold_start(directory)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_only_a_cold_start_needs_an_intact_clock(stages, tmp_path, is_deleted):
+    path = mix_stages(stages, tmp_path / "run") / "clock.json"
+    if is_deleted:
+        path.unlink()
+    else:
+        flip_bit(path, len('{"resume_us":1'))
+    with pytest.raises(JobError, match=r"clock\.json"):
+        prepare_cold_start(shutil.copytree(path.parent, tmp_path / "cold"))
+    resume_job(path.parent)
+    assert_same_record(path.parent, stages / "complete")
+
+
+@pytest.mark.parametrize(
+    "content", [FOREIGN_LOG, FOREIGN_LOG[:20], None], ids=["long", "short", "own"]
+)
+def test_cold_start_keeps_only_the_jobs_own_availability_log(stages, tmp_path, content):
+    path = mix_stages(stages, tmp_path / "run") / "links/availability.log"
+    expected = b"" if content else path.read_bytes()
+    path.write_bytes(content or expected)
+    assert prepare_cold_start(tmp_path / "run").cold_start_us
+    assert path.read_bytes() == expected
+
+
+def test_no_checkpoint_continues_another_jobs_availability_log(stages, tmp_path):
+    """The foreign log has a frame that ends where the checkpoint's prefix does."""
+    directory = mix_stages(stages, tmp_path / "run")
+    (store := CheckpointStore(directory)).load_checkpoints()
+    byte_count = store.checkpoints[-1].log_byte_counts["links/availability.log"]
+    rows = ([ReaderAdopted(0, 0, bytes(size))] for size in range(byte_count))
+    prefix = next(frame for frame in map(encode_frame, rows) if len(frame) == byte_count)
+    (directory / "links/availability.log").write_bytes(prefix + FOREIGN_LOG)
+    resume_job(directory)
+    assert_same_record(directory, stages / "complete")
+
+
+@pytest.mark.parametrize("has_lost_writes", [False, True])
+def test_clock_shows_rows_that_were_lost_with_the_written_lengths(
+    stages, tmp_path, has_lost_writes
+):
+    directory = mix_stages(stages, tmp_path / "run")
+    if has_lost_writes:
+        os.truncate(directory / "written-lengths", 16)
+        os.truncate(directory / "history/relay-0.log", 0)
+    prepare_cold_start(directory)
+    assert (read_watermark(directory).boot_id == UNKNOWN_BOOT_ID) == has_lost_writes
+
+
+def test_checkpoint_covers_no_torn_frame(tmp_path):
+    (path := tmp_path / "history/relay-0.log").parent.mkdir()
+    syncer, frame = LogSyncer(tmp_path, 0), encode_frame([ReaderAdopted(0, 0, bytes(32))])
+    path.write_bytes(frame + frame[:-1])
+    assert syncer.measure_frames() == {"history/relay-0.log": len(frame)}
+
+
+def drop_payloads_on_aggregator(directory):
+    """Store the next record on its disk alone, as when a write begins in the slot of the commit."""
+    record = find_highest_record(list_satellite_disks(directory)).record
+    stores = dict.fromkeys(map(format_blob_key, record.round.merged_payload_blobs))
+    state = replace(record.round, merged_payload_blobs=())
+    stores["record"] = prefix_digest(
+        encode(replace(record, sequence=record.sequence + 1, round=state))
+    )
+    node_disk = NodeDisk(directory / f"nodes/satellite-{record.term.satellite}")
+    node_disk.commit(stores, needs_sync=True)
+    node_disk.release_descriptors()
+
+
+def test_robust_version_that_was_not_saved_keeps_its_payloads_in_a_cold_start(tmp_path):
+    overrides = OVERRIDES | {"strategy.aggregation": "median", "model.local": []}
+    directory = tmp_path / "run"
+    run_until_killed(directory, 9999, overrides=overrides, unsaved_version=2)
+    drop_payloads_on_aggregator(directory)
+    (directory / "before-replay").mkdir()
+    (directory / "before-replay/divergence.txt").write_text("the replay differs")
+    run = run_job(
+        SCENARIO_PATH, directory, overrides=overrides, resume=True, process_limit=1, report=False
+    )
+    assert run.summary["cold_start_count"] == 1
+    check = run.verdict.get_check("P2")
+    assert check.passed and not [text for text in check.omissions if "payloads" in text]
