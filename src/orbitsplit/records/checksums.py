@@ -216,7 +216,8 @@ class RecordChecker:
             yield from glob.glob(pattern, root_dir=layout.find_record_root(run.path, pattern))
         root = layout.find_record_root(run.path, layout.NODE_DIRECTORY)
         for name in list_entries(root, layout.NODE_DIRECTORY).own:
-            yield from glob.glob(f"{name}/*", root_dir=root)
+            paths = glob.glob(f"{name}/*", root_dir=root)
+            yield from (path for path in paths if not path.endswith(".damaged"))  # It is replaced.
         for parent in (layout.PAYLOAD_DIRECTORY, layout.TENSORBOARD_DIRECTORY):
             yield from (name for name in list_entries(run.path, parent).own if "/." not in name)
         for name in (layout.RUN_FILE, layout.ARRIVALS_FILE, layout.MIGRATED_SUM_FILE):

@@ -6,6 +6,7 @@ sees the interrupted job at every step, even if the process is killed between tw
 
 import os
 import shutil
+import uuid
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -40,7 +41,8 @@ def restore_backup(run_directory: Path) -> None:
     for name in REPLAYED_ENTRIES:
         if (backup / name).is_dir():
             _move_user_files(run_directory, backup, name)
-            shutil.rmtree(run_directory / name, ignore_errors=True)
+            if (run_directory / name).is_dir() and not (run_directory / name).is_symlink():
+                _delete_directory(run_directory / name)
         if (backup / name).exists():
             (backup / name).replace(run_directory / name)
     drain = backup / DRAIN_DIRECTORY
@@ -110,9 +112,11 @@ def _move_files(source: Path, target: Path, names: Iterable[Path]) -> None:
 
 
 def _delete_directory(directory: Path) -> None:
-    """Delete an entry of the run directory atomically."""
-    trash = directory.with_name(TRASH_DIRECTORY)
-    shutil.rmtree(trash, ignore_errors=True)
-    directory.rename(trash)
+    """Delete an entry of the run directory atomically.
+
+    On NFS, a file that another program has open stays in the trash, until the next deletion.
+    """
+    (trash := directory.with_name(TRASH_DIRECTORY)).mkdir(exist_ok=True)
+    directory.rename(trash / uuid.uuid4().hex)
     sync_directory(directory.parent)
-    shutil.rmtree(trash)
+    shutil.rmtree(trash, ignore_errors=True)
