@@ -1,17 +1,20 @@
 """A result is installed once, wherever an installer is killed or paused."""
 
+import contextlib
 import itertools
 import os
+import shutil
 from pathlib import Path
 
 import pytest
 from tests.experiment.studies import write_files
 
-from orbitsplit.experiment.joining import results
+from orbitsplit.experiment.joining import replacement, results
 from orbitsplit.experiment.joining.journal import Lease, Published
 from orbitsplit.records.layout import CHECKPOINT_REQUEST_FILE
 
 USER_FILES = {"notes.txt": "mine", "versions/plot.png": "mine", "artifacts/2/vm/later.txt": "mine"}
+RENAME = os.rename
 
 
 class KillError(Exception):
@@ -41,7 +44,7 @@ def read_files(directory):
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_installer_may_stop_before_any_rename(tmp_path, monkeypatch, has_former_job, is_killed):
     """Meanwhile another completes its installation, and that of a later result."""
-    rename, user_files = os.rename, USER_FILES if has_former_job else {}
+    user_files = USER_FILES if has_former_job else {}
 
     def stop_at_rename(directory, index):
         for name in (".orbitsplit-leases", "jobs"):
@@ -60,19 +63,58 @@ def test_installer_may_stop_before_any_rename(tmp_path, monkeypatch, has_former_
                 expected.append(second_files)
                 if is_killed:
                     raise KillError
-            rename(source, target)
+            RENAME(source, target)
 
-        monkeypatch.setattr(os, "rename", rename_late)
+        for name in ("rename", "replace"):
+            monkeypatch.setattr(os, name, rename_late)
         try:
             finish_installation(directory, first)
         except KillError:
             finish_installation(directory, first)
         assert read_files(directory / "jobs/job") == [first_files, *expected][-1] | user_files
-        assert set(read_files(directory / ".orbitsplit-leases").values()) == {""}
+        assert read_files(directory / ".orbitsplit-leases") == {}
+        assert not list(directory.glob("installing.*"))
         return bool(expected)
 
     is_stopped = (stop_at_rename(tmp_path / str(index), index) for index in itertools.count())
-    assert sum(itertools.takewhile(bool, is_stopped)) == 2 + len(user_files)
+    assert sum(itertools.takewhile(bool, is_stopped)) >= (8 if has_former_job else 2)
+
+
+def test_leases_can_be_deleted_after_a_kill_at_any_rename(tmp_path, monkeypatch):
+    def kill_at_rename(directory, index):
+        former_files = {"summary.json": "old", "versions/000009.json": "old"}
+        write_files(directory / "jobs/job", former_files | USER_FILES)
+        (directory / ".orbitsplit-leases").mkdir()
+        result, files = stage_result(directory, 1, "new")
+        counter = itertools.count()
+
+        def rename_or_kill(source, target):
+            if next(counter) == index:
+                raise KillError
+            RENAME(source, target)
+
+        with monkeypatch.context() as patch, contextlib.suppress(KillError):
+            for name in ("rename", "replace"):
+                patch.setattr(os, name, rename_or_kill)
+            finish_installation(directory, result)
+        shutil.rmtree(directory / ".orbitsplit-leases")
+        replacement.finish_replacements(directory)
+        assert read_files(directory / "jobs/job") in (former_files | USER_FILES, files | USER_FILES)
+        return next(counter) > index
+
+    is_killed = (kill_at_rename(tmp_path / str(index), index) for index in itertools.count())
+    assert sum(itertools.takewhile(bool, is_killed)) >= 8
+
+
+def test_installation_that_format_5_began_is_completed(tmp_path):
+    for name in (".orbitsplit-leases", "jobs"):
+        (tmp_path / name).mkdir()
+    result, files = stage_result(tmp_path, 1, "new")
+    directory = results.get_epoch_directory(tmp_path, result)
+    write_files(directory / "previous", {".replaced": "", "summary.json": "old", "a.txt": "mine"})
+    write_files(directory / "result", {"b.txt": "mine"})
+    finish_installation(tmp_path, result)
+    assert read_files(tmp_path / "jobs/job") == files | {"a.txt": "mine", "b.txt": "mine"}
 
 
 def test_target_of_a_linked_job_is_not_deleted(tmp_path):

@@ -78,6 +78,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     resume: bool = False
     stored_directory: str = ""  # For a check: the job that the scenario would continue.
     archive_directory: str = ""  # For `unpack`: the parts of a run, from a cluster's worker.
+    draft_directory: str = ""  # For a sweep's report: it gets the files in place of `directory`.
     simulated_s: float | None = None  # For a plan: how long its protocol runs.
     is_in_sweep: bool = False
     is_verified: bool = False  # For a job: a long one is verified as it runs.

@@ -50,6 +50,7 @@ class InputMonitor:
         if reason := self.find_change():
             return AttemptOutcome(create_failure_summary(reason))
         # A new hard link or mode changes only the change time, but so does `cp -p` of a backup.
+        # A new mount can change the device's number.
         has_failed = outcome.summary.get("status") == "failed"
         if self._stamps == start_stamps or (
             not has_failed and _omit_change_times(self._stamps) == _omit_change_times(start_stamps)
@@ -60,7 +61,7 @@ class InputMonitor:
 
 
 def _omit_change_times(stamps: dict[Path, FileStamp]) -> dict[Path, FileStamp]:
-    return {path: stamp._replace(change_time_ns=0) for path, stamp in stamps.items()}
+    return {path: stamp._replace(change_time_ns=0, device=0) for path, stamp in stamps.items()}
 
 
 def _format_reason(differences: str) -> str:

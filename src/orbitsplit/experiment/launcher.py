@@ -17,6 +17,7 @@ from orbitsplit.experiment.continuation.fork import (
 from orbitsplit.experiment.continuation.repetition import find_repeated_run, require_repeated_inputs
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.job_snapshot import SnapshotStore
+from orbitsplit.experiment.joining.replacement import finish_replacements
 from orbitsplit.experiment.local_executor import LocalExecutor
 from orbitsplit.experiment.migration.settings import (
     apply_kept_defaults,
@@ -25,6 +26,7 @@ from orbitsplit.experiment.migration.settings import (
 )
 from orbitsplit.experiment.output_directory import (
     is_run_directory,
+    list_sweep_directories,
     open_output_directory,
     read_json,
     require_unlocked_sweep,
@@ -34,7 +36,7 @@ from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.experiment.task_runner import require_completion, run_tasks
-from orbitsplit.records.layout import PLAN_FILE, RUN_FILE
+from orbitsplit.records.layout import LEASE_DIRECTORY, PLAN_FILE, RUN_FILE
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Overrides, Scenario
 from orbitsplit.scenario.exclusions import restore_ignored_keys
@@ -119,6 +121,8 @@ def run_job(
         if resume:
             scenario = inherit_forks(scenario, directory, has_source=source is not None)
         executor = stack.enter_context(contextlib.closing(create_executor(cluster, verify)))
+        for sweep_directory in {path.resolve() for path in list_sweep_directories(directory)}:
+            _enter_sweep(stack, sweep_directory)
         output = stack.enter_context(
             open_output_directory(directory, lambda path: resume and is_run_directory(path), hint)
         )
@@ -150,6 +154,19 @@ def run_job(
         has_report = report and (directory / RUN_FILE).exists()
         report_path = scheduler.write_report(directory) if has_report else None
     return RunResult(directory, job.verdict, report_path)
+
+
+def _enter_sweep(stack: contextlib.ExitStack, sweep_directory: Path) -> None:
+    """Keep the commands of `--join` out of the sweep of a job that runs by itself."""
+    if (sweep_directory / LEASE_DIRECTORY).exists():
+        from orbitsplit.experiment.joining.exclusive_use import exclude_joined_commands
+
+        try:
+            stack.enter_context(exclude_joined_commands(sweep_directory, waits_for_expiry=False))
+        except OSError as error:
+            raise InputError(f"cannot use the sweep {sweep_directory}: {error}") from error
+    else:
+        finish_replacements(sweep_directory)
 
 
 def plan_job(

@@ -151,8 +151,10 @@ def open_output_directory(
     directory: Path, can_reopen: Callable[[Path], bool], hint: str
 ) -> Iterator[OutputDirectory]:
     """Create and lock `directory`. One with content is accepted only if `can_reopen` it."""
-
-    with lock_output_directory(directory, can_reopen, hint) as created_paths:
+    with (
+        contextlib.ExitStack() as after_unlock,
+        lock_output_directory(directory, can_reopen, hint) as created_paths,
+    ):
         # Another launcher may have run before the lock was taken.
         is_reopened = _check_content(directory, can_reopen, hint)
         cache_directory = directory / CACHE_DIRECTORY
@@ -166,7 +168,8 @@ def open_output_directory(
                 _clear_run_directory(directory)
                 remove_entries(directory, _FACTORY_NAMES)
                 remove_entries(directory, (*_LAUNCHER_NAMES, CACHE_DIRECTORY, LOCK_FILE))
-                remove_empty_directories(created_paths)
+                # On NFS, the deleted lock file has a hidden name until it is closed.
+                after_unlock.callback(remove_empty_directories, created_paths)
             raise
         finally:
             shutil.rmtree(cache_directory, ignore_errors=True)
@@ -253,10 +256,17 @@ def remove_temporary_files(directory: Path) -> None:
 
 def remove_report(directory: Path) -> None:
     """Delete the report of a run or sweep whose results change. The user's own figures stay."""
-    for name in (MEASURES_FILE, REPORT_FILE):
+    for name in list_report_names():
         (directory / name).unlink(missing_ok=True)
-    for name, suffix in itertools.product(FIGURE_NAMES, FIGURE_FORMATS):
-        (directory / FIGURE_DIRECTORY / f"{name}.{suffix}").unlink(missing_ok=True)
+
+
+def list_report_names() -> list[str]:
+    figures = itertools.product(FIGURE_NAMES, FIGURE_FORMATS)
+    return [
+        MEASURES_FILE,
+        REPORT_FILE,
+        *(f"{FIGURE_DIRECTORY}/{'.'.join(item)}" for item in figures),
+    ]
 
 
 def write_scenario(directory: Path, scenario: Scenario, sync: bool = True) -> None:

@@ -172,7 +172,7 @@ class Scheduler:
                     if self._verification_error:
                         raise JobError(self._verification_error)
                     return
-                for result in self.executor.wait_for_results(POLL_INTERVAL_S):
+                for result in self._wait_for_results():
                     if checks and result.task.kind == "check":
                         self._accept_check(checks, result)
                         continue
@@ -191,9 +191,10 @@ class Scheduler:
             for lock in self._locks.values():
                 lock.close()
 
-    def write_report(self, directory: Path) -> Path:
+    def write_report(self, directory: Path, draft_directory: Path | None = None) -> Path:
         """Write the report of a run or sweep in a separate process, and return its path."""
         task = self.create_task("report", directory, self.jobs[0])
+        task = msgspec.structs.replace(task, draft_directory=str(draft_directory or ""))
         try:
             return Path(str(run_task(self.executor, task).report_path))
         except (InputError, JobError) as error:  # Neither may be mistaken for invalid settings.
@@ -268,6 +269,9 @@ class Scheduler:
     def _acquire_job(self, job: ScheduledJob, task: Task) -> Task | None:
         """Return the task to start for `job` in place of `task`, or None if it may not start."""
         return task if task.kind != "job" or self._lock_job(job) else None
+
+    def _wait_for_results(self) -> list[TaskResult]:
+        return self.executor.wait_for_results(POLL_INTERVAL_S)
 
     def _is_available(self, job: ScheduledJob) -> bool:
         return True

@@ -2,6 +2,8 @@
 
 import contextlib
 import dataclasses
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -10,6 +12,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import MIN_STANDING_HOST_COUNT, measure_machine
 from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
 from orbitsplit.experiment.job_snapshot import SnapshotStore
+from orbitsplit.experiment.joining.replacement import finish_replacements
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
@@ -31,7 +34,13 @@ from orbitsplit.experiment.sweep_record import (
     read_sweep_record,
     require_recorded_jobs,
 )
-from orbitsplit.records.layout import LEASE_DIRECTORY, RESULTS_FILE, SWEEP_FILE
+from orbitsplit.records.layout import (
+    EPOCH_CHECKPOINT_NAME,
+    EPOCH_DIRECTORY,
+    LEASE_DIRECTORY,
+    RESULTS_FILE,
+    SWEEP_FILE,
+)
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
@@ -94,10 +103,15 @@ def run_sweep(
             open_output_directory(directory, has_sweep_record, "; it is not a sweep")
         )
         cache_directory = output.cache_directory
-        if has_leases := (directory / LEASE_DIRECTORY).exists():
-            from orbitsplit.experiment.joining import exclusive_use
+        finish_replacements(directory)
+        create_scheduler: Callable[..., Scheduler] = Scheduler
+        has_checkpoints = False
+        if (directory / LEASE_DIRECTORY).exists():
+            from orbitsplit.experiment.joining import exclusive_use  # It imports NumPy.
 
-            exclusive_use.end_generation(directory)
+            journal = stack.enter_context(exclusive_use.exclude_joined_commands(directory, True))
+            create_scheduler = partial(exclusive_use.AdoptingScheduler, journal=journal)
+            has_checkpoints = any(directory.glob(f"{EPOCH_DIRECTORY}/*/*/{EPOCH_CHECKPOINT_NAME}"))
         store = SnapshotStore(record.list_stored_directories(directory) if use_snapshot else None)
         stack.callback(store.close)
         for job in jobs:
@@ -106,7 +120,7 @@ def run_sweep(
         originals = find_duplicates(jobs)
         record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}
         process_count = MAX_PROCESS_COUNT if cluster else measure_machine().process_count
-        scheduler = Scheduler(
+        scheduler = create_scheduler(
             executor,
             [job for job in jobs if job.name not in originals],
             cache_directory,
@@ -119,9 +133,7 @@ def run_sweep(
             has_room_for_pool=process_count >= MIN_STANDING_HOST_COUNT,
         )
         require_recorded_jobs(directory, jobs)
-        if has_leases:
-            exclusive_use.adopt_checkpoints(directory, scheduler)
-        platform_choice = PlatformChoice(jobs, record.platform)
+        platform_choice = PlatformChoice(jobs, record.platform, has_checkpoints)
         pending_jobs = [job for job in jobs if job.state == "pending"]
         checks = SweepChecks(
             executor, scheduler.create_scenario_task, pending_jobs, not cluster, directory

@@ -228,6 +228,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
                     directory,
                     has_current_verdicts=task.has_current_verdicts,
                     figure_list_path=list_path if task.has_current_figures else None,
+                    draft_directory=Path(task.draft_directory) if task.draft_directory else None,
                 )
             )
     return TaskResult(

@@ -16,7 +16,8 @@ from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy, h
 from orbitsplit.experiment.continuation.decision import Continuation, Request, decide_continuation
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.joining.journal import Journal
-from orbitsplit.experiment.joining.results import has_entry, list_epoch_directories
+from orbitsplit.experiment.joining.replacement import has_entry
+from orbitsplit.experiment.joining.results import list_epoch_directories
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records import layout
@@ -72,8 +73,17 @@ def can_continue_from(job: ScheduledJob, directory: Path) -> bool:
 def copy_checkpoint(source: Path, run_directory: Path) -> None:
     """`source` has no writer. The side files are first, so that no checkpoint lacks its inputs."""
     remove_entries(run_directory, [layout.CODE_SNAPSHOT_DIRECTORY])
-    _copy_changed_files(source, run_directory, _SIDE_NAMES, {})
+    names = (layout.CODE_SNAPSHOT_DIRECTORY, layout.MACHINE_FILE)
+    _copy_changed_files(source, run_directory, names, {})
+    _copy_absent_artifacts(source, run_directory)
     CheckpointCopy(run_directory).import_copy(source)
+
+
+def collect_artifacts(sweep_directory: Path, job_name: str, run_directory: Path) -> None:
+    """Add those that the job's attempts have published, whether or not their checkpoints are usable."""
+    for _, path in sorted(list_epoch_directories(sweep_directory, job_name).items(), reverse=True):
+        with contextlib.suppress(FileNotFoundError):  # A result has superseded that epoch.
+            _copy_absent_artifacts(path / layout.EPOCH_CHECKPOINT_NAME, run_directory)
 
 
 class CheckpointPublisher:
@@ -112,6 +122,11 @@ class CheckpointPublisher:
         """Call it when the job's directory has just got the records that every successor fetches."""
         self._copy.start_from_records(self._job_directory)
 
+    def publish_artifacts(self) -> None:
+        self.directory.mkdir(exist_ok=True)
+        names = (layout.ARTIFACT_DIRECTORY,)
+        _copy_changed_files(self._job_directory, self.directory, names, self._stamps)
+
     def publish_checkpoint(self, attempt_id: str, is_current: Callable[[], bool]) -> None:
         """Add what the job has saved since the last call, if that attempt `is_current` once it is read."""
 
@@ -124,6 +139,13 @@ class CheckpointPublisher:
             return is_current()
 
         self._copy.copy_last_checkpoint(attempt_id, self._job_directory, copy_side_files)
+
+
+def _copy_absent_artifacts(source: Path, target: Path) -> None:
+    """One that `target` has is its attempt's last, or the user's edit."""
+    names = _list_files(source, (layout.ARTIFACT_DIRECTORY,))
+    absent_names = tuple(name for name in names if not os.path.lexists(target / name))
+    _copy_changed_files(source, target, absent_names, {})
 
 
 def _copy_changed_files(

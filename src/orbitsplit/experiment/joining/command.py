@@ -1,6 +1,7 @@
 """One `sweep --join` command, from its first look at the output directory to its departure."""
 
 import contextlib
+import errno
 import json
 import logging
 import shutil
@@ -21,14 +22,20 @@ from orbitsplit.experiment.joining import generation as generations
 from orbitsplit.experiment.joining.checkpoints import list_checkpoints
 from orbitsplit.experiment.joining.checks import JoinedChecks
 from orbitsplit.experiment.joining.commands import describe_command
+from orbitsplit.experiment.joining.exclusive_use import EXCLUSIVE_ID
 from orbitsplit.experiment.joining.generation import Generation
 from orbitsplit.experiment.joining.journal import Departure
 from orbitsplit.experiment.joining.membership import Membership, RejoinError
 from orbitsplit.experiment.joining.pool_exchange import PoolExchange
+from orbitsplit.experiment.joining.results import require_one_file_system
 from orbitsplit.experiment.joining.scheduler import JoinedScheduler
 from orbitsplit.experiment.launcher import PathLike
 from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.output_directory import lock_output_directory, read_json, remove_report
+from orbitsplit.experiment.output_directory import (
+    list_report_names,
+    lock_output_directory,
+    read_json,
+)
 from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.pooling.executor import PoolingExecutor
 from orbitsplit.experiment.result_table import ResultTable
@@ -73,9 +80,17 @@ class JoinedCommand:
     host: str | None = None
     _lease_timeout_s: float = Runtime().lease_timeout_s
     _restart_count: int = 0
+    _store: SnapshotStore | None = None  # It outlasts the restarts, so no edit reaches a job.
     _has_begun: bool = False  # Once sweep.json has had its jobs, it may not change the sweep again.
 
     def run_sweep(self) -> SweepResult:
+        try:
+            return self._restart_after_errors()
+        finally:
+            if self._store:
+                self._store.close()
+
+    def _restart_after_errors(self) -> SweepResult:
         """After a disk's error it gives up its jobs and its files, and starts again."""
         while True:
             try:
@@ -87,7 +102,11 @@ class JoinedCommand:
                 raise
             except (OSError, InputError, JobError) as error:
                 # A first attempt has accepted the paths, so their absence is no invalid input.
-                cause = error.__cause__ if self._restart_count else None
+                # Nor is a sweep that has become read-only, as a file system does after an error.
+                cause = error.__cause__
+                is_read_only = isinstance(cause, OSError) and cause.errno == errno.EROFS
+                if not (self._restart_count or (is_read_only and has_sweep_record(self.directory))):
+                    cause = None
                 is_transient = any(
                     isinstance(item, OSError) and not isinstance(item, PermissionError)
                     for item in (error, cause)
@@ -123,16 +142,16 @@ class JoinedCommand:
             raise InputError(f"{self.directory} is in use by another launcher")
         # A killed launcher leaves its cache behind.
         shutil.rmtree(self.directory / layout.CACHE_DIRECTORY, ignore_errors=True)
-        store = SnapshotStore(
+        store = self._store = self._store or SnapshotStore(
             record.list_stored_directories(self.directory) if self.use_snapshot else None
         )
-        stack.callback(store.close)
         for job in jobs:
             job.attach_snapshot(store.create_job_snapshot(job.scenario))
         membership = Membership(self.directory, measure_machine().core_count, self._lease_timeout_s)
         departure: Departure = "failed"
         scheduler, deadline_s = None, None
         try:
+            require_one_file_system(self.directory)
             scheduler = self._join_generation(membership, executor, local_directory, jobs)
             self._run_jobs(scheduler, local_directory)
             departure = "finished"
@@ -205,7 +224,13 @@ class JoinedCommand:
             monitor.expire_commands()
             if not journal.state.commands:
                 return None
-            generation_id = journal.state.generation_id
+            if (generation_id := journal.state.generation_id) == EXCLUSIVE_ID:
+                command = monitor.wait_for_live_command()
+                if command and command.generation_id == EXCLUSIVE_ID:
+                    raise InputError(
+                        f"{self.directory} is in use by another launcher, {describe_command(command)}"
+                    )
+                continue
             try:
                 generation = generations.read_generation(self.directory, generation_id)
             except InputError:
@@ -284,9 +309,10 @@ class JoinedCommand:
         while not (
             path.exists() and read_json(path, Generation).generation_id == generation.generation_id
         ):
-            scheduler.membership.update_state()
+            (membership := scheduler.membership).update_state()
+            membership.remove_drafts(kept_ids=membership.journal.state.commands)
             if has_open_jobs:
-                remove_report(self.directory)
-            scheduler.membership.publish_file(layout.SWEEP_FILE, content + b"\n")
+                membership.remove_files(list_report_names())
+            membership.publish_file(layout.SWEEP_FILE, content + b"\n")
         (self.directory / layout.JOB_DIRECTORY).mkdir(exist_ok=True)
         sync_directory(self.directory)

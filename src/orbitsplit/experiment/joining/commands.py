@@ -3,6 +3,8 @@
 import contextlib
 import functools
 import itertools
+import math
+import os
 import shutil
 import socket
 import threading
@@ -162,6 +164,20 @@ class CommandMonitor:
             if is_other and self._has_been_silent(command, command.lease_timeout_s):
                 self._journal.append_entry(Left(command.command_id, "lost"))
                 shutil.rmtree(self._get_directory(command), ignore_errors=True)
+
+    def expire_old_commands(self, own_directory: Path) -> None:
+        """Like `expire_commands`, without a wait. The file server's clock gives the counters' ages."""
+        now_s = (own_directory / COUNTER_FILE).stat().st_mtime
+        self.observe_commands()
+        for command_id, observation in self.observations.items():
+            with contextlib.suppress(KeyError, FileNotFoundError):
+                directory = self._get_directory(self._journal.state.commands[command_id])
+                observation.silence_s = math.inf
+                with (directory / COUNTER_FILE).open(
+                    "rb"
+                ) as stream:  # NFS then reads the time anew.
+                    observation.silence_s = now_s - os.fstat(stream.fileno()).st_mtime
+        self.expire_commands()
 
     def wait_for_live_command(self) -> Joined | None:
         """Return a command whose counter advances, or None once all have left or are expired."""

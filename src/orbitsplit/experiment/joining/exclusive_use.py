@@ -1,55 +1,92 @@
-"""Lets a sweep without `--join` continue in a directory that joined commands have used."""
+"""Lets a command without `--join` write in a sweep that joined commands have used.
 
-import uuid
+It enters the journal, because some file systems show a lock only on its own machine. All such commands
+share one generation, which no joined command takes part in. Their locks exclude each other.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.joining.checkpoints import can_continue_from, list_checkpoints
-from orbitsplit.experiment.joining.commands import CommandMonitor, describe_command
-from orbitsplit.experiment.joining.generation import get_generation_path
-from orbitsplit.experiment.joining.journal import Joined, Journal, Left
-from orbitsplit.experiment.joining.results import (
-    clear_epoch_directory,
-    install_result,
-    list_epoch_directories,
-    remove_superseded_files,
+from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.joining.checkpoints import (
+    can_continue_from,
+    collect_artifacts,
+    list_checkpoints,
 )
+from orbitsplit.experiment.joining.commands import describe_command
+from orbitsplit.experiment.joining.generation import get_generation_path
+from orbitsplit.experiment.joining.journal import Joined, Journal
+from orbitsplit.experiment.joining.membership import Membership
+from orbitsplit.experiment.joining.results import clear_epoch_directory, list_epoch_directories
+from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.scenario.sections.control import Runtime
+
+EXCLUSIVE_ID = "exclusive"  # of that generation
 
 
-def end_generation(sweep_directory: Path) -> None:
-    """Raise InputError if a joined command is live. Some file systems do not show its lock here.
+@contextlib.contextmanager
+def exclude_joined_commands(sweep_directory: Path, waits_for_expiry: bool) -> Iterator[Journal]:
+    """Raise InputError if one is live, or, without `waits_for_expiry`, if its lease still lasts."""
+    membership = Membership(sweep_directory, 1, Runtime().lease_timeout_s)
+    try:
+        while True:
+            if command := _find_joined_command(membership, waits_for_expiry):
+                remedy = "add --join to take part" if waits_for_expiry else "end it first"
+                raise InputError(
+                    f"{sweep_directory} is in use by {describe_command(command)}; {remedy}. A command "
+                    f"that was killed counts for runtime.lease_timeout_s = {command.lease_timeout_s:g}."
+                )
+            previous_id = membership.journal.state.generation_id
+            if membership.join_generation(
+                EXCLUSIVE_ID, None if previous_id == EXCLUSIVE_ID else previous_id
+            ):
+                break
+        get_generation_path(sweep_directory, previous_id).unlink(missing_ok=True)
+        membership.remove_drafts()
+        membership.install_results()
+        membership.remove_superseded_files()
+        yield membership.journal
+    finally:
+        membership.leave_generation("finished")
 
-    Otherwise, no command of the last generation can write afterwards.
-    """
-    journal = Journal(sweep_directory)
-    journal.create_directory()
-    own_id = uuid.uuid4().hex
-    while True:
-        if command := CommandMonitor(journal).wait_for_live_command():
-            raise InputError(
-                f"{sweep_directory} is in use by {describe_command(command)}; add --join to take part"
-            )
-        previous_id = journal.state.generation_id
-        if not get_generation_path(sweep_directory, previous_id).exists():
-            break
-        if journal.append_entry(Joined(own_id, own_id, "", 0, 1, 0, previous_id)):
-            journal.append_entry(Left(own_id, "finished"))
-            get_generation_path(sweep_directory, previous_id).unlink(missing_ok=True)
-            break
-    for result in journal.state.results.values():
-        install_result(sweep_directory, result)
-        remove_superseded_files(sweep_directory, result)
 
-
-def adopt_checkpoints(sweep_directory: Path, scheduler: Scheduler) -> None:
-    """Move each job's published checkpoint into its directory."""
-    journal = Journal(sweep_directory)
+def _find_joined_command(membership: Membership, waits_for_expiry: bool) -> Joined | None:
+    journal, monitor = membership.journal, membership.monitor
     journal.read_entries()
-    for job in scheduler.jobs:
-        paths = list_checkpoints(journal, job.name) if job.state == "pending" else []
+    if journal.state.generation_id == EXCLUSIVE_ID:
+        return None
+    if waits_for_expiry:
+        command = monitor.wait_for_live_command()
+    else:
+        monitor.expire_old_commands(membership.heartbeat.directory)
+        command = next(iter(journal.state.commands.values()), None)
+    return command if command and command.generation_id != EXCLUSIVE_ID else None
+
+
+@dataclass(kw_only=True)
+class AdoptingScheduler(Scheduler):
+    """Moves a job's published checkpoint into its directory, once nothing can refuse the job."""
+
+    journal: Journal
+    _started_names: set[str] = field(default_factory=set)
+
+    def _acquire_job(self, job: ScheduledJob, task: Task) -> Task | None:
+        if super()._acquire_job(job, task) is None:
+            return None
+        if task.kind != "job" or job.name in self._started_names:
+            return task
+        if job.refusal or self._input_monitors[job.name].find_change():
+            return task
+        self._started_names.add(job.name)
+        sweep_directory = self.journal.sweep_directory
+        collect_artifacts(sweep_directory, job.name, job.directory)
+        paths = list_checkpoints(self.journal, job.name)
         if source := next((path for path in paths if can_continue_from(job, path)), None):
-            job.directory.mkdir(parents=True, exist_ok=True)
-            scheduler.adopt_checkpoint(job, source)
+            self.adopt_checkpoint(job, source)
             for directory in list_epoch_directories(sweep_directory, job.name).values():
                 clear_epoch_directory(directory)
+        return self.create_task("job", job.directory, job)

@@ -3,8 +3,9 @@
 import contextlib
 import logging
 import os
+import shutil
 import socket
-from collections.abc import Iterator
+from collections.abc import Container, Iterable, Iterator
 from pathlib import Path
 
 from orbitsplit.errors import InputError, JobError
@@ -25,16 +26,15 @@ from orbitsplit.experiment.joining.journal import (
     Left,
     Published,
 )
-from orbitsplit.experiment.joining.results import (
-    install_result,
-    remove_superseded_files,
-    require_one_file_system,
-)
+from orbitsplit.experiment.joining.replacement import finish_replacements, rename_once
+from orbitsplit.experiment.joining.results import install_result, remove_superseded_files
 from orbitsplit.experiment.joining.shares import Load
-from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.files import move_entry, sync_directory, write_atomically
 from orbitsplit.records.layout import JOB_DIRECTORY
 
 _logger = logging.getLogger(__name__)
+
+DRAFT_NAME, TRASH_NAME = "drafts", "trash"  # in a command's directory
 
 
 class RejoinError(Exception):
@@ -52,7 +52,7 @@ class Membership:
         self._generation_id = ""
         self._installed_results: dict[str, Published] = {}
         self.journal.create_directory()
-        require_one_file_system(sweep_directory)
+        finish_replacements(sweep_directory)
         self.heartbeat = Heartbeat(sweep_directory, lease_timeout_s)
 
     @property
@@ -149,46 +149,55 @@ class Membership:
         return any(failure.command_id == self.command_id for failure in failures)
 
     def has_untried_command(self, job_name: str) -> bool:
-        """Return whether another command, which is not silent, has yet to fail at the job."""
+        """Return whether another command, even a silent one that has not expired, has yet to try the job."""
         state = self.journal.state
         tried_ids = {failure.command_id for failure in state.failures.get(job_name, ())}
-        return any(
-            command_id not in {*tried_ids, self.command_id} and not self.monitor.is_silent(command)
-            for command_id, command in state.commands.items()
-        )
+        return bool(state.commands.keys() - tried_ids - {self.command_id})
 
     def is_failure_final(self, job_name: str) -> bool:
-        """The first never is. Nor may a machine that fails at everything fail the others' jobs."""
-        state = self.journal.state
-        has_succeeded = any(
-            result.command_id == self.command_id and not result.failure
-            for result in state.results.values()
-        )
-        return job_name in state.failures and (
-            has_succeeded or not self.has_untried_command(job_name)
-        )
+        """The first never is. A machine can break at any time, so its earlier results prove nothing."""
+        return job_name in self.journal.state.failures and not self.has_untried_command(job_name)
+
+    def get_draft_directory(self) -> Path:
+        """Its files have the paths that they will have in the sweep."""
+        return self.heartbeat.directory / DRAFT_NAME
 
     def publish_file(self, name: str, content: bytes, sync: bool = True) -> bool:
-        """Replace a file of the sweep, unless the journal has grown since `content` was derived.
+        """Replace a file of the sweep, unless the journal has grown since `content` was derived."""
+        (directory := self.get_draft_directory()).mkdir(exist_ok=True)
+        write_atomically(directory / name, content, sync)
+        if (is_published := self.publish_drafts([name])) and sync:
+            sync_directory(self._directory)
+        return is_published
 
-        A command that pauses after that check has its draft deleted by `remove_drafts`.
+    def publish_drafts(self, names: Iterable[str]) -> bool:
+        """Move them into the sweep, unless the journal has grown since this command last read it.
+
+        A command that pauses after that check has its drafts deleted by `remove_drafts`.
         """
-        entry_count, draft = self.journal.entry_count, self.heartbeat.directory / name
-        write_atomically(draft, content, sync)
+        entry_count, directory = self.journal.entry_count, self.get_draft_directory()
         self.journal.read_entries()
         if self.journal.entry_count != entry_count:
             return False
         try:
-            draft.replace(self._directory / name)
+            for name in names:
+                move_entry(directory / name, self._directory / name)
         except FileNotFoundError:
             return False
-        if sync:
-            sync_directory(self._directory)
         return True
 
-    def remove_drafts(self, name: str) -> None:
+    def remove_files(self, names: Iterable[str]) -> None:
+        """Delete files of the sweep, unless this command's directory has been deleted with its leases."""
+        trash_path = self.heartbeat.directory / TRASH_NAME
+        for name in names:
+            rename_once(self._directory / name, trash_path)
+        trash_path.unlink(missing_ok=True)
+
+    def remove_drafts(self, kept_ids: Container[str] = ()) -> None:
+        """Delete those of all commands except `kept_ids`."""
         for directory in (self._directory / COMMAND_DIRECTORY).iterdir():
-            (directory / name).unlink(missing_ok=True)
+            if directory.name not in kept_ids:
+                shutil.rmtree(directory / DRAFT_NAME, ignore_errors=True)
 
     def _join_again(self) -> None:
         """Under a new id. The journal is read again, because the user may have replaced it."""

@@ -4,8 +4,9 @@ import contextlib
 import errno
 import logging
 import math
+import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 from orbitsplit.errors import InputError, StorageUnavailableError, is_caused_by_storage
@@ -43,8 +44,32 @@ class OutageMonitor:
                 ) from error
             handle_error()
 
+    def has_recent_error(self) -> bool:
+        return time.monotonic() - self._last_error_s < self._runtime.lease_timeout_s
+
     def _is_outage(self, error: Exception) -> bool:
         """A file system that is no longer mounted has no files. A damaged one becomes read-only."""
-        if isinstance(error, OSError) and error.errno in (errno.ENOENT, errno.EROFS):
-            return not Path(error.filename or "").is_relative_to(self._local_directory)
-        return is_caused_by_storage(error)
+        cause = error if isinstance(error, OSError) else error.__cause__
+        if not isinstance(cause, OSError):
+            return is_caused_by_storage(error)
+        if Path(cause.filename2 or cause.filename or "").is_relative_to(self._local_directory):
+            return False
+        return cause.errno in (errno.ENOENT, errno.EROFS) or is_caused_by_storage(error)
+
+
+class InputWaiter:
+    """Tells when to wait for the data files, which are often on the output directory's file system."""
+
+    def __init__(self, paths: Collection[Path], outages: OutageMonitor, timeout_s: float) -> None:
+        """If the output directory is in reach, it waits `timeout_s`, since another machine may have them."""
+        self._paths, self._outages, self._timeout_s = paths, outages, timeout_s
+        self._deadline_s = math.inf
+
+    def is_waiting(self) -> bool:
+        if all(map(os.path.exists, self._paths)):
+            self._deadline_s = math.inf
+            return False
+        deadline_s = time.monotonic() + self._timeout_s
+        is_extended = self._outages.has_recent_error()
+        self._deadline_s = deadline_s if is_extended else min(self._deadline_s, deadline_s)
+        return time.monotonic() < self._deadline_s

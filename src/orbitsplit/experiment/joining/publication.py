@@ -1,19 +1,17 @@
 """Publishes the checkpoints, results and failures of held jobs, and ends their leases."""
 
-import contextlib
 import hashlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
-from orbitsplit.experiment.continuation.received_records import find_result_defect
 from orbitsplit.experiment.joining.generation import Generation, require_pinned_files
 from orbitsplit.experiment.joining.held_job import HeldJob
 from orbitsplit.experiment.joining.journal import Published, Released
 from orbitsplit.experiment.joining.membership import Membership
-from orbitsplit.experiment.joining.results import has_entry
-from orbitsplit.records import layout
+from orbitsplit.experiment.joining.replacement import has_entry
+from orbitsplit.experiment.saved_verdict import read_intact_verdict
 from orbitsplit.records.run import COMPLETE_STATUSES
 
 
@@ -28,11 +26,15 @@ class JobPublisher:
         """Start the job's next transfer, or end its lease. No transfer may be in progress."""
         job = held.job
         has_ended = not has_task and (job.state == "ended" or held.is_stopping)
-        if has_ended and is_complete(job.summary):
+        if has_ended and is_complete(job.summary) and not held.defect:
             self._publish_result(held)
         elif job.state != "verifying" and held.has_new_checkpoint():
             require_pinned_files(self.generation, job)
             held.start_checkpoint_transfer()
+        elif has_ended and held.has_new_artifacts():
+            held.start_artifact_transfer()
+        elif has_ended and is_complete(job.summary):
+            self._publish_failure(held, f"its result {held.defect}")
         elif has_ended and job.summary and job.state == "ended":
             self._publish_failure(held, str(job.summary.get("reason")))
         elif has_ended:
@@ -52,33 +54,26 @@ class JobPublisher:
 
     def _publish_result(self, held: HeldJob) -> None:
         job = held.job
-        if held.is_local and not held.has_result:
-            require_pinned_files(self.generation, job)
-            if not (job.verdict and job.verdict.passed) and (
-                defect := find_result_defect(held.shared_directory, job.directory)
-            ):
-                self._publish_failure(held, f"its result {defect}", has_records=False)
-                return
-            held.has_result = True
         if held.is_local and not held.is_staged:
+            require_pinned_files(self.generation, job)
             held.start_result_transfer()
             return
         self._append_result(held, has_verdict=job.verdict is not None)
 
-    def _publish_failure(self, held: HeldJob, reason: str, has_records: bool = True) -> None:
+    def _publish_failure(self, held: HeldJob, reason: str) -> None:
         """No failure replaces a job's directory."""
         job = held.job
         if not self.membership.is_failure_final(job.name):
             job.restart_reasons.append(f"it failed: {reason}")
             self._release_lease(held, reason)
-        elif has_records and not held.is_staged and not has_entry(held.shared_directory):
+        elif not (held.defect or held.is_staged or has_entry(held.shared_directory)):
             held.start_result_transfer()
         else:
             self._append_result(held, held.is_staged and job.verdict is not None, reason)
 
     def _append_result(self, held: HeldJob, has_verdict: bool, failure: str = "") -> None:
         job, lease = held.job, held.lease
-        digest = hash_verdict(job.directory) if has_verdict else ""
+        digest = hash_verdict(held.get_result_directory()) if has_verdict else ""
         result = Published(lease.command_id, job.name, lease.epoch, digest, failure)
         if self.membership.journal.append_entry(result):
             self.end_lease(held, result)
@@ -95,8 +90,6 @@ def is_complete(summary: dict[str, object] | None) -> bool:
 
 
 def hash_verdict(directory: Path) -> str:
-    """Return no text if the job has none. Another build may judge it differently."""
-    with contextlib.suppress(FileNotFoundError):
-        content = (directory / layout.VERDICT_FILE).read_bytes()
-        return hashlib.sha256(SOURCE_DIGEST.encode() + content).hexdigest()
-    return ""
+    """Return no text if the job has no intact one. Another build may judge it differently."""
+    verdict = read_intact_verdict(directory)
+    return hashlib.sha256(f"{SOURCE_DIGEST}{verdict}".encode()).hexdigest() if verdict else ""

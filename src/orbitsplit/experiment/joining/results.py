@@ -1,31 +1,33 @@
 """Moves a job's directory between the output directory and a command's local disk.
 
 A result is staged under its epoch, and counts once the journal has its entry. Any command then
-installs it. Each step is a `rename` that fails if it is repeated, however much later.
+installs it (`replacement.py`).
 """
 
 import contextlib
 import errno
+import json
 import os
 import shutil
 from pathlib import Path
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.joining.journal import Lease, Published
+from orbitsplit.experiment.joining.replacement import (
+    SETTING_NAMES,
+    merge_tree,
+    rename_once,
+    replace_job,
+)
+from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records import layout
-from orbitsplit.records.files import link_or_copy_file, sync_directory, sync_tree
+from orbitsplit.records.checksums import hash_bytes
+from orbitsplit.records.files import hash_file, link_or_copy_file, sync_directory, sync_tree
 from orbitsplit.records.ownership import list_entries, remove_entries
+from orbitsplit.scenario import format_scenario
 
 RESULT_NAME = "result"
-# The job's former directory. It is never empty again, so that no later one can be renamed to it.
-PREVIOUS_NAME = "previous"
-_TOMBSTONE_NAME = ".replaced"
-_RENAME_REFUSALS = (errno.ENOENT, errno.EEXIST, errno.ENOTEMPTY, errno.EISDIR, errno.ENOTDIR)
-# Entries that the launcher writes. A result has the current ones.
-_SETTING_NAMES = (
-    *(layout.INPUTS_FILE, layout.SCENARIO_FILE, layout.KEPT_DEFAULTS_FILE, layout.LOCK_FILE),
-    *(layout.CODE_SNAPSHOT_DIRECTORY, layout.STAGING_DIRECTORY, layout.WORKSPACE_PLAN_FILE),
-)
+_FORMER_JOB_NAME = "previous"  # where format 5 kept the job's directory during an installation
 _NUMBERED_NAMES = (layout.ARTIFACT_DIRECTORY, layout.SUPERSEDED_DIRECTORY)  # An attempt adds one.
 
 
@@ -56,11 +58,6 @@ def list_epoch_directories(sweep_directory: Path, job_name: str) -> dict[int, Pa
     return {}
 
 
-def has_entry(path: Path) -> bool:
-    """An NFS client may have cached the absence of a name, but it lists a directory anew."""
-    return path.name in os.listdir(path.parent)
-
-
 def require_one_file_system(sweep_directory: Path) -> None:
     """Raise InputError if no result could be installed. Linux compares the mounts before the names."""
     job_directory = sweep_directory / layout.JOB_DIRECTORY
@@ -82,43 +79,62 @@ def fetch_job(source: Path, target: Path) -> None:
     entries = list_entries(source)
     for name in ("", *entries.shared_directories):
         (target / name).mkdir(parents=True, exist_ok=True)
-    names = set(entries.foreign).intersection([*_SETTING_NAMES, *_NUMBERED_NAMES])
+    names = set(entries.foreign).intersection([*SETTING_NAMES, *_NUMBERED_NAMES])
     for name in names.union(entries.own) - {layout.LOCK_FILE}:
         copy_tree(source / name, target / name)
 
 
-def stage_result(job_directory: Path, epoch_directory: Path) -> None:
-    """No process of the job is running. After an error, nothing of the copy is left."""
+def stage_result(job_directory: Path, epoch_directory: Path) -> Path:
+    """Return the copy. No process of the job is running. After an error, nothing of the copy is left."""
     target = epoch_directory / RESULT_NAME
     try:
         remove_entries(epoch_directory, [RESULT_NAME])
         remove_entries(job_directory, [layout.CHECKPOINT_REQUEST_FILE])  # of a late handover
         copy_tree(job_directory, target)
+        remove_entries(target, [layout.RUN_ID_FILE])  # The job's directory keeps its own.
         sync_tree(target)
         sync_directory(epoch_directory)
     except OSError:
         shutil.rmtree(target, ignore_errors=True)
         raise
+    return target
+
+
+def find_setting_defect(job: ScheduledJob, source: Path, directory: Path) -> str | None:
+    """Compare the files that this command has written for `job` with what it has in memory.
+
+    A stored input that is already damaged in `source`, from which the job was fetched, is no defect.
+    """
+    if job.continuation.action == "keep":
+        return None
+    expected = {
+        layout.SCENARIO_FILE: hash_bytes(format_scenario(job.scenario).encode()),
+        layout.INPUTS_FILE: hash_bytes(json.dumps(job.inputs, indent=2).encode() + b"\n"),
+    }
+    for name, digest in expected.items():
+        if not (directory / name).is_file() or hash_file(directory / name) != digest:
+            return f"lacks an intact {name}"
+    for path in directory.glob(f"{layout.SNAPSHOT_STORE}/{'[0-9a-f]' * 64}"):
+        stored = source / (name := f"{layout.SNAPSHOT_STORE}/{path.name}")
+        if hash_file(path) != path.name and not (
+            stored.exists() and hash_file(stored) != path.name
+        ):
+            return f"lacks an intact {name}"
+    return None
 
 
 def install_result(sweep_directory: Path, result: Published) -> None:
     """Do what is left of it. Other commands may be doing the same."""
     directory = get_epoch_directory(sweep_directory, result)
-    staged, previous = directory / RESULT_NAME, directory / PREVIOUS_NAME
     target = sweep_directory / layout.JOB_DIRECTORY / result.job_name
     if not list_epoch_directories(sweep_directory, result.job_name).get(result.epoch):
         return
-    if has_entry(staged):
-        _rename_once(target, previous)
-        if not previous.is_symlink():  # A link's target is on another disk, and stays as it is.
-            previous.mkdir(exist_ok=True)
-            (previous / _TOMBSTONE_NAME).touch()
-            _stage_user_files(previous, staged)
-        _rename_once(staged, target)
-        if has_entry(staged):
-            raise OSError(errno.EEXIST, f"cannot replace it by {staged}", str(target))
-        sync_directory(target.parent)
-        sync_directory(directory)
+    if (directory / RESULT_NAME).exists() and (directory / _FORMER_JOB_NAME).exists():
+        rename_once(directory / _FORMER_JOB_NAME, target)
+    replace_job(sweep_directory, result.job_name, directory / RESULT_NAME)
+    if result.failure:  # It replaces no records, but its artifacts are added.
+        source = directory / layout.EPOCH_CHECKPOINT_NAME / layout.ARTIFACT_DIRECTORY
+        merge_tree(source, target / layout.ARTIFACT_DIRECTORY)
 
 
 def remove_superseded_files(sweep_directory: Path, result: Published) -> None:
@@ -133,12 +149,7 @@ def remove_superseded_files(sweep_directory: Path, result: Published) -> None:
 
 def clear_epoch_directory(directory: Path) -> None:
     """Its lease has ended, and its result is installed or was never published."""
-    previous = directory / PREVIOUS_NAME
-    with contextlib.suppress(OSError):  # Another command deletes it too, or a later one will.
-        if previous.is_dir() and not previous.is_symlink():
-            remove_entries(previous, set(os.listdir(previous)) - {_TOMBSTONE_NAME})
-        remove_entries(directory, set(os.listdir(directory)) - {PREVIOUS_NAME})
-        directory.rmdir()
+    shutil.rmtree(directory, ignore_errors=True)  # Another command deletes it too, or a later one.
 
 
 def copy_tree(source: Path, target: Path) -> None:
@@ -148,34 +159,5 @@ def copy_tree(source: Path, target: Path) -> None:
         return
     target.mkdir(exist_ok=True)
     for path in source.iterdir():
-        if path.exists() or not path.is_symlink():  # The installation moves a dangling link.
+        if path.exists() or not path.is_symlink():  # A dangling link stays in the job's directory.
             copy_tree(path, target / path.name)
-
-
-def _rename_once(source: Path, target: Path) -> None:
-    try:
-        source.rename(target)
-    except OSError as error:
-        if error.errno not in _RENAME_REFUSALS:
-            raise
-
-
-def _stage_user_files(previous: Path, staged: Path) -> None:
-    """Those in the target of a symbolic link stay there."""
-    for name in set(list_entries(previous).foreign) - {*_SETTING_NAMES, _TOMBSTONE_NAME}:
-        parents = Path(name).parents[:-1]
-        if not any((previous / parent).is_symlink() for parent in parents):
-            with contextlib.suppress(FileNotFoundError):  # Another command has installed `staged`.
-                for parent in reversed(parents):
-                    (staged / parent).mkdir(exist_ok=True)
-            _move_newer_entries(previous / name, staged / name)
-
-
-def _move_newer_entries(source: Path, target: Path) -> None:
-    """`target` may be the copy that `fetch_job` made, with its time, before the user edited `source`."""
-    with contextlib.suppress(FileNotFoundError):  # Another command has moved it.
-        if source.is_dir() and target.is_dir() and not source.is_symlink():
-            for name in os.listdir(source):
-                _move_newer_entries(source / name, target / name)
-        elif not os.path.lexists(target) or source.lstat().st_mtime_ns > target.lstat().st_mtime_ns:
-            _rename_once(source, target)

@@ -12,20 +12,24 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from orbitsplit.errors import DiskFullError, InputError, JobError
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
 from orbitsplit.experiment.joining.balancer import JobBalancer
+from orbitsplit.experiment.joining.checkpoints import collect_artifacts
 from orbitsplit.experiment.joining.commands import Activity
 from orbitsplit.experiment.joining.final_report import has_final_report, publish_final_report
 from orbitsplit.experiment.joining.generation import Generation
 from orbitsplit.experiment.joining.held_job import HeldJob
 from orbitsplit.experiment.joining.journal import REPORT_LEASE, Published, Released
 from orbitsplit.experiment.joining.membership import Membership
-from orbitsplit.experiment.joining.outages import OutageMonitor
+from orbitsplit.experiment.joining.outages import InputWaiter, OutageMonitor
 from orbitsplit.experiment.joining.pool_exchange import PoolExchange
 from orbitsplit.experiment.joining.publication import JobPublisher, hash_verdict, is_complete
-from orbitsplit.experiment.joining.results import fetch_job, has_entry, remove_superseded_files
+from orbitsplit.experiment.joining.replacement import has_entry
+from orbitsplit.experiment.joining.results import fetch_job, remove_superseded_files
 from orbitsplit.experiment.result_table import format_rows
 from orbitsplit.experiment.retries import create_failure_summary
 from orbitsplit.experiment.scheduled_job import ScheduledJob
@@ -33,6 +37,7 @@ from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.experiment.sweep_checks import SweepChecks
 from orbitsplit.records import layout
 from orbitsplit.records.run import Run
+from orbitsplit.scenario.files import list_data_files
 from orbitsplit.tables.writer import encode_table
 
 if TYPE_CHECKING:
@@ -60,6 +65,7 @@ class JoinedScheduler(Scheduler):
     generation: Generation = field(init=False)
     has_published: bool = False  # anything that the output directory did not have
     _held: dict[str, HeldJob] = field(default_factory=dict)
+    _ended_tasks: list[TaskResult] = field(default_factory=list)  # that are yet to be judged
     _accepted_results: dict[str, Published] = field(default_factory=dict)
     _unsaved_verdicts: dict[str, "Verdict"] = field(default_factory=dict)  # of failed verifications
     _applied_position: object = None  # in the journal, at which the jobs' states were derived
@@ -72,6 +78,8 @@ class JoinedScheduler(Scheduler):
         self._delay_s = self.membership.lease_timeout_s / DELAYS_PER_TIMEOUT
         runtime = self.jobs[0].scenario.runtime
         self._outages = OutageMonitor(self._sweep_directory, self.local_directory, runtime)
+        paths = {path for job in self.jobs for path in list_data_files(job.scenario).values()}
+        self._inputs = InputWaiter(paths, self._outages, runtime.lease_timeout_s)
         super().__post_init__()
 
     def begin_generation(self, generation: Generation, is_first: bool) -> None:
@@ -169,7 +177,7 @@ class JoinedScheduler(Scheduler):
 
     def _is_available(self, job: ScheduledJob) -> bool:
         if held := self._held.get(job.name):
-            return not held.is_stopping
+            return not held.is_stopping and (held.is_fetched or held.can_transfer())
         return self._claimable_count > 0 and self.is_claimable(job)
 
     def is_claimable(self, job: ScheduledJob) -> bool:
@@ -190,21 +198,32 @@ class JoinedScheduler(Scheduler):
                 self._claimable_count = claimable_count - bool(lease)
             if lease is None:
                 return None
-            held = HeldJob(job, self._get_local_directory(job), self._journal, lease)
-            try:
-                self._held[job.name] = held
+            self._held[job.name] = HeldJob(
+                job, self._get_local_directory(job), self._journal, lease
+            )
+        held, is_ready = self._held[job.name], False
+        with self._outages.tolerate_errors(partial(held.delay_transfer, self._delay_s)):
+            if not held.is_fetched:
                 self._fetch_job(held)
-            except BaseException:
-                self._held.pop(job.name, None)  # Nothing of it may be published.
-                raise
-        if job.state != state:
+            if job.state == state and task.kind == "job" and not self._inputs.is_waiting():
+                self._require_same_data(job)
+                held.attempt_id = uuid.uuid4().hex
+                is_ready = True
+        if not (is_ready or (held.is_fetched and job.state == state == "verifying")):
             return None
-        if task.kind == "job":
-            self._require_same_data(job)
-            self._held[job.name].attempt_id = uuid.uuid4().hex
         return super()._acquire_job(job, self.create_task(task.kind, job.directory, job))
 
     def _fetch_job(self, held: HeldJob) -> None:
+        """After an error the job is still held, and nothing of its local copy is published."""
+        try:
+            self._copy_shared_job(held)
+        except BaseException:
+            held.assign_lease(held.lease)
+            _reset_job(held.job, held.shared_directory)
+            raise
+        held.is_fetched = True
+
+    def _copy_shared_job(self, held: HeldJob) -> None:
         job = held.job
         sources = [job, *filter(None, [self.originals.get(job.name)])]
         source = next(filter(has_entry, map(self._get_shared_directory, sources)), None)
@@ -216,6 +235,8 @@ class JoinedScheduler(Scheduler):
         job.directory.mkdir(parents=True)
         if source:
             fetch_job(source, job.directory)
+            held.source_directory = source
+        collect_artifacts(self._sweep_directory, job.name, job.directory)
         super()._open_job(job)
         if job.state != "pending":
             self._accept_complete_job(job)
@@ -224,7 +245,20 @@ class JoinedScheduler(Scheduler):
             held.publisher.skip_inherited_files()
         elif job.continuation.is_replayed:
             held.publisher.skip_stored_records()
+        has_entry(held.shared_directory)  # It raises if an unmount has hidden some of those files.
         held.is_local = True
+
+    def _wait_for_results(self) -> list[TaskResult]:
+        """No task is judged while the data files are out of reach, and none fails because they were."""
+        self._ended_tasks += super()._wait_for_results()
+        if self._ended_tasks and self._inputs.is_waiting():
+            self._ended_tasks = [
+                result if result.outcome == "completed" else replace(result, outcome="lost")
+                for result in self._ended_tasks
+            ]
+            return []
+        results, self._ended_tasks = self._ended_tasks, []
+        return results
 
     def _accept_check(self, checks: SweepChecks, result: TaskResult) -> None:
         if result.is_disk_full:
@@ -283,7 +317,7 @@ class JoinedScheduler(Scheduler):
             return
         is_conclusive = bool(result.verdict_digest or result.failure)
         self.has_published |= held.is_staged or is_conclusive
-        if job.verdict and not is_conclusive:
+        if job.verdict and not (is_conclusive or (held.is_staged and job.verdict.passed)):
             self._unsaved_verdicts[job.name] = job.verdict
         self._drop_job(held)
         self.membership.install_results()

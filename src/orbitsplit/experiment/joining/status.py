@@ -15,6 +15,7 @@ from orbitsplit.experiment.joining.commands import (
 )
 from orbitsplit.experiment.joining.generation import get_generation_path
 from orbitsplit.experiment.joining.journal import JOURNAL_DIRECTORY, REPORT_LEASE, Joined, Journal
+from orbitsplit.experiment.joining.replacement import is_being_replaced
 from orbitsplit.experiment.joining.results import RESULT_NAME, get_epoch_directory
 from orbitsplit.records.layout import JOB_DIRECTORY, PROGRESS_DIRECTORY
 from orbitsplit.records.run import Run
@@ -29,6 +30,8 @@ class JoinedStatus:
         while journal.state.commands.keys() - self._states.keys():
             monitor.observe_commands()
             for command_id, observation in monitor.observations.items():
+                if command_id not in journal.state.commands:  # It has left since it was observed.
+                    continue
                 if observation.has_advanced:
                     self._states[command_id] = "running"
                 elif observation.has_exited:
@@ -92,7 +95,8 @@ class JoinedStatus:
         if failure := state.results[name].failure:
             return self._read_progress(name) | {"state": "failed", "reason": failure}
         staged_path = get_epoch_directory(self._directory, state.results[name]) / RESULT_NAME
-        if self.is_live() and staged_path.exists():  # A command is about to move it to jobs/.
+        is_installed = not (staged_path.exists() or is_being_replaced(self._directory, name))
+        if self.is_live() and not is_installed:  # A command is about to move it to jobs/.
             return (Run(staged_path).status or {}) | {"state": "publishing", "processes": []}
         summary = Run(self._directory / JOB_DIRECTORY / name).summary
         status = Run(self._directory / JOB_DIRECTORY / name).status or {}

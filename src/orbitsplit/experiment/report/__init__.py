@@ -38,12 +38,14 @@ def write_report(
     *,
     has_current_verdicts: bool = False,
     figure_list_path: Path | None = None,
+    draft_directory: Path | None = None,
 ) -> Path:
     """Write `report.html` and `figures/` into the run or sweep at `path`, and return the former.
 
     A run without a current `verdict.json` is verified here. With `has_current_verdicts`, the caller
     has just checked that of the run or of every job, so no record is hashed again. With
-    `figure_list_path`, it has just called `save_sweep_figures`.
+    `figure_list_path`, it has just called `save_sweep_figures`. A sweep's files go to any
+    `draft_directory` instead, with the same relative paths.
     """
     directory = Path(os.path.abspath(path))
     check_directory_format(directory)
@@ -54,7 +56,9 @@ def write_report(
                     return _write_job_report(directory, has_current_verdicts)
                 return _write_job_report(directory, False)
             charts = read_json(figure_list_path, list[SavedChart]) if figure_list_path else None
-            return write_page(build_sweep_page(directory, has_current_verdicts, charts), directory)
+            output = draft_directory or directory
+            page = build_sweep_page(directory, has_current_verdicts, charts, output)
+            return write_page(page, output)
     except OSError as error:
         raise InputError(f"cannot write the report of {directory}: {error}") from error
 

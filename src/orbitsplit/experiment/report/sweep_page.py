@@ -75,9 +75,12 @@ def save_sweep_charts(jobs: list[JobResult], directory: Path) -> list[SavedChart
 
 
 def build_sweep_page(
-    directory: Path, has_current_verdicts: bool, saved_charts: list[SavedChart] | None
+    directory: Path,
+    has_current_verdicts: bool,
+    saved_charts: list[SavedChart] | None,
+    output_directory: Path,
 ) -> Page:
-    """Return the sweep's page. Without `saved_charts`, save its figures too."""
+    """Return the sweep's page. Without `saved_charts`, save its figures too, in `output_directory`."""
     jobs = load_jobs(directory)
     groups = group_jobs(jobs)
     verdicts = obtain_verdicts(
@@ -98,8 +101,8 @@ def build_sweep_page(
         (job.inputs, add_class_recalls(job.summary, job.directory)) for job in jobs
     )
     steps: list[Callable[[], Any]] = [
-        partial(_write_job_pages, jobs, verdicts, reference),
-        lambda: save_sweep_charts(jobs, directory) if saved_charts is None else saved_charts,
+        partial(_write_job_pages, jobs, verdicts, reference, output_directory / JOB_DIRECTORY),
+        lambda: save_sweep_charts(jobs, output_directory) if saved_charts is None else saved_charts,
         lambda: [
             build_result_table(groups, has_target),
             *([build_difference_table(groups, has_target)] if len(groups) > 1 else []),
@@ -125,7 +128,10 @@ def build_sweep_page(
 
 
 def _write_job_pages(
-    jobs: list[JobResult], verdicts: Mapping[str, Verdict], reference: CentralReference
+    jobs: list[JobResult],
+    verdicts: Mapping[str, Verdict],
+    reference: CentralReference,
+    parent: Path,
 ) -> set[str]:
     """Write a page for each ended job without a full report. Return the jobs that have either."""
 
@@ -135,7 +141,9 @@ def _write_job_pages(
             recalls = reference.get_recalls(job.inputs)
             with contextlib.suppress(InputError):  # Its verdict names the damaged record.
                 page = build_overview_page(job, job.run, verdicts.get(job.name), recalls)
-                write_page(page, job.directory)
+                for directory in (parent, parent / job.name):
+                    directory.mkdir(exist_ok=True)
+                write_page(page, parent / job.name)
                 has_report = True
         return has_report
 

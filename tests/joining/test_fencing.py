@@ -1,0 +1,164 @@
+"""Every writer of a joined sweep goes through its journal, even where locks are local to a machine."""
+
+import errno
+import os
+import signal
+
+import pytest
+from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_files
+from tests.joining.test_restarts import SHORT_LEASE, fail_once
+
+from orbitsplit import InputError, run_job
+from orbitsplit.errors import StorageUnavailableError
+from orbitsplit.experiment.joining import command, commands
+from orbitsplit.experiment.joining.final_report import publish_final_report
+from orbitsplit.experiment.joining.journal import Joined, Journal, Left, Published, Released
+from orbitsplit.experiment.joining.membership import Membership
+from orbitsplit.experiment.joining.status import JoinedStatus
+
+
+def extend_job(study, **options):
+    directory, options = study.output / "jobs/seed-1", {"report": False} | options
+    overrides = ["stop.max_versions=3"]
+    return run_job(
+        directory / "scenario.toml",
+        directory,
+        overrides=overrides,
+        resume=True,
+        process_limit=1,
+        **options,
+    )
+
+
+@pytest.fixture
+def join_members(tmp_path):
+    members = []
+
+    def join_members(count):
+        for _ in range(count):
+            members.append(Membership(tmp_path, 1, 60))
+            assert members[-1].join_generation("first", "" if len(members) == 1 else None)
+        return members
+
+    (tmp_path / "jobs").mkdir()
+    yield join_members
+    for member in members:
+        member.heartbeat.close()
+
+
+def test_run_is_refused_until_the_lease_of_another_machine_has_expired(study):
+    study.write_sweep([1], 1)
+    study.run_sweep()
+    (journal := Journal(study.output)).read_entries()
+    assert journal.append_entry(Joined("other", journal.state.generation_id, "node2", 7, 1, 1000))
+    directory = commands.get_command_directory(study.output, "other")
+    path = write_files(directory, {commands.COUNTER_FILE: "1"}) / commands.COUNTER_FILE
+    with pytest.raises(InputError, match="in use by process 7 on node2"):
+        extend_job(study)
+    os.utime(path, (0, path.stat().st_mtime - 1001))
+    assert extend_job(study).summary["version_count"] == 3
+
+
+def test_joined_command_is_refused_while_a_job_runs_by_itself(study, version_gate):
+    study.write_sweep([1], 1)
+    study.run_sweep()
+    directory = study.output / "jobs/seed-1"
+    run = study._start(
+        *("run", directory / "scenario.toml", "--output", directory, "--resume", "--processes=1"),
+        *("--no-report", "--set=stop.max_versions=3"),
+        environment=version_gate.environment,
+    )
+    run.wait_until(version_gate.blocked_path.exists)
+    (directory / ".orbitsplit-lock").unlink()  # Another machine would not see the lock.
+    with pytest.raises(InputError, match=f"another launcher, process {run.process.pid}"):
+        study.run_sweep(overrides=["stop.max_versions=3"])
+    run.process.send_signal(signal.SIGTERM)
+    run.expect_exit(130)
+    assert study.run_sweep(overrides=["stop.max_versions=3"]).verdict.passed
+
+
+@pytest.mark.parametrize("is_checked", [False, True], ids=["while_drawing", "after_its_check"])
+def test_expired_command_replaces_no_report(tmp_path, join_members, monkeypatch, is_checked):
+    stale, current = join_members(2)
+    stale.journal.read_entries()
+    names = ("report.html", "figures/map.csv")
+
+    def publish_current_report():
+        monkeypatch.undo()
+        assert current.journal.append_entry(Left(stale.command_id, "lost"))
+        files = dict.fromkeys(names, "current")
+        publish_final_report(current, b"current", lambda directory: write_files(directory, files))
+
+    def replace_late(source, target, replace=os.replace):
+        publish_current_report()
+        replace(source, target)
+
+    def write_stale_page(directory):
+        if is_checked:
+            monkeypatch.setattr(os, "replace", replace_late)
+        else:
+            publish_current_report()
+        write_files(directory, dict.fromkeys(names, "stale"))
+
+    publish_final_report(stale, b"stale", write_stale_page)
+    assert {(tmp_path / name).read_text() for name in (*names, "results.csv")} == {"current"}
+
+
+def test_command_that_joins_again_keeps_its_snapshot(study):
+    source = format_strategy('GAIN = float(Path("gain.txt").read_text())')
+    write_files(study.directory, {"strategy.py": source, "gain.txt": "1"})
+    study.write_sweep([1], 2, STRATEGY_SETTINGS + SHORT_LEASE)
+    edit = fail_once(lambda: write_files(study.directory, {"gain.txt": "0.01"}))
+    assert study.run_sweep(progress_callback=edit).verdict.passed
+    write_files(study.directory, {"gain.txt": "1"})
+    study.assert_undisturbed_result()
+
+
+def test_failure_is_final_only_once_every_command_has_tried(join_members, monkeypatch):
+    """Two have succeeded before their machine broke, and the third is silent."""
+    first, second, third = members = join_members(3)
+    monkeypatch.setattr(commands.CommandMonitor, "is_silent", lambda *_: True)
+    for member in (first, second):
+        lease = member.claim_lease(member.command_id)
+        assert member.journal.append_entry(
+            Published(member.command_id, lease.job_name, lease.epoch)
+        )
+    for member in members:
+        lease = member.claim_lease("job")
+        assert member.is_failure_final("job") == (member is third)
+        assert member.journal.append_entry(
+            Released(member.command_id, "job", lease.epoch, "broken")
+        )
+
+
+def test_status_survives_a_departure_between_two_observations(tmp_path, join_members, monkeypatch):
+    _, leaving = members = join_members(2)
+    (journal := Journal(tmp_path)).read_entries()
+    observe_commands = commands.CommandMonitor.observe_commands
+
+    def observe_once(monitor):
+        if leaving.command_id in monitor.observations and leaving.journal.append_entry(
+            Left(leaving.command_id, "interrupted")
+        ):
+            journal.read_entries()
+            return False  # The next observation is not due.
+        return observe_commands(monitor)
+
+    monkeypatch.setattr(commands.CommandMonitor, "observe_commands", observe_once)
+    assert JoinedStatus(journal).describe_commands()
+    assert list(journal.state.commands) == [members[0].command_id]
+
+
+def test_sweep_that_is_read_only_at_the_start_is_retryable(study, monkeypatch):
+    study.write_sweep([1], 1, SHORT_LEASE)
+
+    def fail_to_lock(*_):
+        raise InputError("cannot use output directory") from OSError(errno.EROFS, "read-only")
+
+    with monkeypatch.context() as patch, pytest.raises(InputError):  # It is no sweep yet.
+        patch.setattr(command, "lock_output_directory", fail_to_lock)
+        study.run_sweep()
+    study.run_sweep()
+    monkeypatch.setattr(command, "lock_output_directory", fail_to_lock)
+    with pytest.raises(StorageUnavailableError):
+        study.run_sweep()

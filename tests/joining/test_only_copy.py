@@ -1,0 +1,151 @@
+"""No outage, failure or refusal of a joined sweep costs a result or a user's file."""
+
+import errno
+import os
+import signal
+
+import numpy as np
+import pytest
+from tests.experiment.studies import (
+    STRATEGY_SETTINGS,
+    format_strategy,
+    list_artifacts,
+    read_artifact_words,
+    write_files,
+)
+from tests.experiment.test_checksums import flip_bit
+from tests.experiment.test_deletion import read_files
+from tests.experiment.test_former_inputs import ARRAYS, write_data_scenario
+from tests.joining.test_commands import FREQUENT_CHECKPOINTS, wait_for_version
+from tests.joining.test_restarts import SHORT_LEASE
+
+from orbitsplit import InputError, load_run
+from orbitsplit.experiment.joining import checkpoints, held_job, results, scheduler
+from orbitsplit.records.checksums import RecordChecker
+
+FAILING_STRATEGY = format_strategy(
+    """
+    import os
+
+    def log_version(version):
+        with open("versions.log", "a") as stream:
+            print(version, file=stream)
+        return 1 / (version != int(os.environ.get("FAILING_VERSION", -1)))
+    """,
+    "log_version(summary.version)",
+)
+
+
+def test_extension_keeps_read_only_directories(study):
+    study.write_sweep([1], 1)
+    study.run_sweep()
+    files = {"submitted/table.csv": "0.85", "versions/plot.png": "mine"}
+    directory = write_files(study.output / "jobs/seed-1", files)
+    for name in ("submitted", "versions", "audit"):
+        (directory / name).chmod(0o555)
+    prefix = "exec setpriv --bounding-set=-dac_override" if os.geteuid() == 0 else "exec"
+    study.start_command("--set=stop.max_versions=3", shell_prefix=prefix).expect_exit(0)
+    assert load_run(directory).summary["version_count"] == 3
+    assert {name: (directory / name).read_text() for name in files} == files
+    assert (directory / "submitted").stat().st_mode & 0o777 == 0o555
+
+
+def test_refused_sweep_adopts_no_checkpoint(study):
+    study.write_sweep([1], 1, FREQUENT_CHECKPOINTS)
+    study.run_sweep()
+    study.write_sweep([1], 5000, FREQUENT_CHECKPOINTS)
+    command = study.start_command()
+    wait_for_version(study, command, 4)
+    command.process.send_signal(signal.SIGTERM)
+    command.expect_exit(130)
+    assert study.list_checkpoints()
+    files = read_files(study.output / "jobs")
+    write_files(study.directory, {"strategy.py": "def Strategy():\n    raise ValueError('typo')"})
+    variants = f"[variants.first]\n[variants.second]\n{STRATEGY_SETTINGS}"
+    study.write_sweep([1], 5000, FREQUENT_CHECKPOINTS + variants)
+    with pytest.raises(InputError, match="typo"):
+        study.run_sweep(join=False)
+    assert read_files(study.output / "jobs") == files
+
+
+def test_every_attempt_of_a_failed_extension_leaves_its_artifacts(study):
+    write_files(study.directory, {"strategy.py": FAILING_STRATEGY})
+    study.write_sweep([1], 2, STRATEGY_SETTINGS)
+    study.run_sweep()
+    study.write_sweep([1], 8, STRATEGY_SETTINGS)
+    study.start_command(environment={"FAILING_VERSION": "6"}).expect_exit(1)
+    assert load_run(study.output / "jobs/seed-1").summary["version_count"] == 2
+    assert read_artifact_words(study.output, "versions.log").count("6") == 2
+    study.run_sweep()
+    paths = list_artifacts(study.output, "versions.log")
+    assert ["6" in path.read_text() for path in paths] == [False, True, True, True]
+
+
+def test_checkpoint_does_not_revert_an_artifact(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints.CheckpointCopy, "import_copy", lambda *_: None)
+    names = ("artifacts/1/vm/steps.csv", "artifacts/1/vm/other.csv")
+    source = write_files(tmp_path / "checkpoint", dict.fromkeys(names, "1"))
+    directory = write_files(tmp_path / "job", {names[0]: "1 2"})
+    checkpoints.copy_checkpoint(source, directory)
+    assert [(directory / name).read_text() for name in names] == ["1 2", "1"]
+
+
+def test_result_waits_for_its_data_file(study):
+    scenario_path, data_path = write_data_scenario(study.directory), study.directory / "data.npz"
+    np.savez(data_path, **ARRAYS)
+    study.path.write_text(f'base = "{scenario_path}"\nstop.max_versions = 1\ngrid.seed = [1]\n')
+    hidden_path, ended_counts = data_path.with_name("unmounted"), []
+
+    def hide_data_at_the_end(self):
+        results = wait_for_results(self)
+        if any(result.task.kind == "job" for result in results) and not ended_counts:
+            ended_counts.append(0)
+            data_path.rename(hidden_path)
+        elif hidden_path.exists():
+            ended_counts.append(0)
+            if len(ended_counts) > 3:
+                hidden_path.rename(data_path)
+        return results
+
+    wait_for_results = scheduler.Scheduler._wait_for_results
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(scheduler.Scheduler, "_wait_for_results", hide_data_at_the_end)
+        assert study.run_sweep().verdict.passed
+    assert len(ended_counts) > 3 and len(study.read_entries("claimed")) == 1
+
+
+def test_full_output_directory_only_delays_a_fetch(study, monkeypatch):
+    study.write_sweep([1, 2], 1, "runtime.lease_timeout_s = 10\n")
+    inherit_checkpoint, failures = held_job.HeldJob.inherit_checkpoint, [1, 2]
+
+    def fail_twice(held):
+        if held.job.name == "seed-2" and failures and failures.pop():
+            raise OSError(errno.ENOSPC, "full", str(study.output / "file"))
+        return inherit_checkpoint(held)
+
+    monkeypatch.setattr(held_job.HeldJob, "inherit_checkpoint", fail_twice)
+    assert study.run_sweep().verdict.passed
+    assert not failures and len(study.read_entries("claimed")) == 2
+
+
+@pytest.mark.parametrize("name", ["metrics.csv", "inputs.json", "history/relay-0.log"])
+@pytest.mark.parametrize("is_copy_damaged", [False, True], ids=["local", "copy"])
+def test_damaged_result_is_not_published(study, monkeypatch, name, is_copy_damaged):
+    """Damage on the local disk costs an attempt, and damage to the copy only another copy."""
+    study.write_sweep([1], 2, SHORT_LEASE.replace("1", "10"))
+    names = [name]
+
+    def stage_damaged_result(job_directory, epoch_directory):
+        if names and not is_copy_damaged:
+            flip_bit(job_directory / names.pop())
+        staged = results.stage_result(job_directory, epoch_directory)
+        if names:
+            (path := staged / names.pop()).unlink()  # It may be a hard link.
+            path.write_bytes((job_directory / name).read_bytes()[:-1])
+        return staged
+
+    monkeypatch.setattr(held_job, "stage_result", stage_damaged_result)
+    assert study.run_sweep().verdict.passed
+    assert len(study.read_entries("claimed")) == 2 - is_copy_damaged
+    assert RecordChecker(study.output / "jobs/seed-1").list_defects() == set()
+    study.assert_undisturbed_result()
