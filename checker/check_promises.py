@@ -28,6 +28,8 @@ from timeliness import (
 )
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
+# The value of "auto" without carriers, which run.json can omit before format 6.
+CONNECTED_AUTO_STALENESS = 4
 LOCAL_KBIT_S = 1e8  # between a satellite and its relay on board
 DEADLINE_CHECKS = (
     check_commit_gaps,
@@ -101,7 +103,8 @@ class RunRecords:
                 {"tier": tier, "loss_fraction": 0, "latency_s": 0} for tier in ("sensor", "relay")
             ]
         if self.scenario["round"]["max_staleness_versions"] == "auto":
-            self.scenario["round"]["max_staleness_versions"] = self.info["max_staleness_versions"]
+            limit = self.info.get("max_staleness_versions", CONNECTED_AUTO_STALENESS)
+            self.scenario["round"]["max_staleness_versions"] = limit
         self.window_s = self.summary["pass_window_s"]
         core_mode = self.info.get("core_mode", "connected")
         self.has_carriers = core_mode != "connected"

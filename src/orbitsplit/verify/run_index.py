@@ -82,7 +82,8 @@ class RunFacts(msgspec.Struct):
     planned_pass_counts: dict[Annotated[str, msgspec.Meta(pattern=r"^\d+\.\d+$")], Count] = {}
     region_names: list[str] = []
     station_antenna_counts: list[int | None] = []
-    max_staleness_versions: Annotated[int, msgspec.Meta(ge=0)] = 0  # the value of "auto"
+    # The value of "auto". Before format 6, a job without stations and carriers omits it.
+    max_staleness_versions: Annotated[int, msgspec.Meta(ge=0)] | None = None
     sensor_clip_counts: list[Annotated[int, msgspec.Meta(ge=0)]] = []  # only with local epochs
     sensor_battery_wh: list[Annotated[float, msgspec.Meta(gt=0)] | None] = []  # of `sensors.path`
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
@@ -97,7 +98,7 @@ class RunIndex:
         # Not `load_scenario`: the job's input files need not exist where it is verified.
         settings = resolve_files((), run.settings, run.path.absolute())
         scenario = _convert_file(run, SCENARIO_FILE, settings, Scenario)
-        scenario = scenario.resolve_staleness(self.facts.max_staleness_versions)
+        scenario = scenario.resolve_staleness(self._find_max_staleness(scenario))
         scenario = scenario.resolve_onboard_fleet(self.node_table.satellite_count)
         if scenario.has_local_epochs():
             if len(
@@ -313,6 +314,14 @@ class RunIndex:
             with contextlib.suppress(FileNotFoundError):
                 return self.run.get_version_path(version).read_bytes()
         return None
+
+    def _find_max_staleness(self, scenario: Scenario) -> int:
+        """Only with carriers does "auto" depend on the plan, so that it cannot be derived."""
+        if self.facts.max_staleness_versions is not None:
+            return self.facts.max_staleness_versions
+        if self.node_table.has_carriers and scenario.round.max_staleness_versions == "auto":
+            raise InputError(f"{self.run.path / RUN_FILE} lacks max_staleness_versions")
+        return scenario.round.get_max_staleness()
 
     def _read_state(self) -> RunState:
         if (summary := self.run.summary) is None:

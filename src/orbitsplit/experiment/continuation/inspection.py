@@ -88,7 +88,7 @@ def _has_record(run_directory: Path) -> bool:
         run = Run(run_directory)
         history = itertools.chain(run.read_relay_history(), read_rows(run_directory / READER_LOG))
         try:
-            limit = run.info.get("max_staleness_versions", math.inf)  # It is there with carriers.
+            limit = run.info["max_staleness_versions"] if run.node_table.has_carriers else math.inf
             check_against_history(write.record, history, limit)
         except JobError:
             return False

@@ -110,6 +110,7 @@ def describe_run(world: World) -> dict[str, Any]:
             for duration_us, count in sorted(_count_passes(world).items())
         },
         "round_duration_s": to_seconds(world.timing.round_us),
+        "max_staleness_versions": world.scenario.round.get_max_staleness(),
         "buffer_names": list(learner.buffer_names),
         "wide_buffer_names": learner.wide_buffer_names,
         "fine_buffer_names": learner.fine_buffer_names,
@@ -155,7 +156,6 @@ def describe_stations(world: World) -> dict[str, Any]:
         "station_latitudes_deg": [station.latitude_deg for station in stations],
         "station_longitudes_deg": [station.longitude_deg for station in stations],
         "station_antenna_counts": [station.antenna_count for station in stations],
-        "max_staleness_versions": world.scenario.round.get_max_staleness(),
     }
 
 
