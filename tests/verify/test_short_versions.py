@@ -41,3 +41,14 @@ def test_full_version_or_a_rotation_needs_no_long_round(short, settings):
 def test_drain_needs_no_long_round(short):
     short.events[3].time_us = 300 * 10**6
     assert short.verify_files().get_check("P2").passed
+
+
+@pytest.mark.parametrize(
+    ("gap_s", "is_kept"), [((330, 380), True), ((260, 270), True), ((400, 450), False)]
+)
+def test_only_a_nearby_quorum_gap_of_a_split_core_needs_a_short_version(short, gap_s, is_kept):
+    short.facts |= {"core_mode": "split", "region_names": ["r0"]}
+    for row in [row for row in short.contacts if row[4] == 10000]:
+        short.contacts.remove(row)
+        short.contacts += [(*row[:3], gap_s[0], row[4]), (*row[:2], gap_s[1], *row[3:])]
+    assert short.verify_files().get_check("P2").passed == is_kept

@@ -128,6 +128,26 @@ def list_components(
     return _split_satellites(crosslinks, time_us, remaining)
 
 
+def iterate_quorum_sides(
+    records: RunRecords,
+    contacts: ContactTable,
+    start_us: int,
+    end_us: int,
+    omitted: Collection[int] = (),
+) -> Iterator[set[int]]:
+    """Yield `find_quorum_side` at `start_us`, and whenever it can shrink in the closed range."""
+    crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(records.node_table)
+    edges_us = {
+        end_us,
+        *(row.time_us for row in records.faults.faults),
+        *crosslinks.end_us.tolist(),
+    }
+    for time_us in {start_us, *(edge_us for edge_us in edges_us if start_us < edge_us <= end_us)}:
+        yield find_quorum_side(
+            records, list_components(records, crosslinks, time_us, omitted), time_us
+        )
+
+
 def _split_satellites(crosslinks: Contacts, time_us: int, satellites: set[int]) -> list[set[int]]:
     remaining = set(satellites)
     neighbors, components = crosslinks.list_neighbors(time_us, remaining), []

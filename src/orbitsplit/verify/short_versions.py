@@ -1,6 +1,7 @@
 """P2: under `buffer` and `all`, a version holds too few contributions only if a deadline needs it.
 
 Such a round lasts at least W, unless a gap in coverage, a rotation or the drain closes it earlier.
+In a split constellation, so does a gap in the replicas' quorum.
 A gap needs no early close if enough relays can complete a cycle within W/2 from any time despite it.
 Where a longer gap may follow, the version is only counted.
 Without a deadline, only a rotation, the drain or a refused contribution can leave a version short.
@@ -12,6 +13,7 @@ from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us, to_microseconds
 from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.deadlines import measure_cycle_costs
+from orbitsplit.verify.exemptions import iterate_quorum_sides
 from orbitsplit.verify.intervals import measure_overlap_us, merge_intervals, unite_intervals
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
@@ -72,6 +74,7 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
                 measure_overlap_us(covered, open_us, open_us + horizon_us) == horizon_us
                 or _has_only_brief_gaps(records, contacts, open_us, open_us + horizon_us)
             )
+            and not _has_quorum_gap(records, contacts, open_us, close_us)
         ):
             check.add_finding(
                 f"version {number} holds {count} contributions, but round.commit_rule = "
@@ -81,6 +84,21 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
             )
     if short_count:
         check.notes.append(f"{short_count} versions hold fewer than {required_count} contributions")
+
+
+def _has_quorum_gap(
+    records: RunRecords, contacts: ContactTable, open_us: int, close_us: int
+) -> bool:
+    """Return whether a split core's replicas had no quorum in the round, or just around it.
+
+    The plan has the gaps in steps of at most W/8, and a close precedes one by a tick and a write.
+    """
+    if records.node_table.core_mode != "split":
+        return False
+    step_us = records.pass_window_us // 8
+    write_us = measure_cycle_costs(records, records.facts.update_byte_count).quorum_write_us
+    period = max(open_us - step_us, 0), close_us + 2 * step_us + write_us
+    return not all(iterate_quorum_sides(records, contacts, *period))
 
 
 def _has_only_brief_gaps(
