@@ -70,3 +70,14 @@ def advance_clock(exemptions, time_s, duration_s):
 
 def is_in_contact(spans, start_s, end_s):
     return any(span[0] <= end_s and start_s < span[1] for span in spans)
+
+
+def list_two_way_spans(contacts, link):
+    """Return the contacts of `link`. A relay's count only while the reverse direction is open too."""
+    spans, reverse = contacts.get(link, []), contacts.get(link[::-1], [])
+    is_symmetric = [span[:2] for span in spans] == [span[:2] for span in reverse]
+    if is_symmetric or not any(node.startswith("relay") for node in link):
+        return spans
+    edges_s = [0, *(edge_s for span in sorted(reverse) for edge_s in span[:2]), math.inf]
+    gaps = [(a, b, 0) for a, b in zip(edges_s[::2], edges_s[1::2], strict=True) if a < b]
+    return [span[:3] for span in apply_faults([(*span, None) for span in spans], gaps)]

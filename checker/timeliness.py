@@ -11,7 +11,15 @@ from itertools import pairwise
 import numpy as np
 from partitions import list_partitions
 from sensors import Sensors
-from spans import advance_clock, apply_faults, count_bytes, is_in_contact, select_spans, send_bytes
+from spans import (
+    advance_clock,
+    apply_faults,
+    count_bytes,
+    is_in_contact,
+    list_two_way_spans,
+    select_spans,
+    send_bytes,
+)
 
 WINDOW_TOLERANCE = 0.15
 ROUND_TRIP_BYTE_COUNT = 256
@@ -145,7 +153,7 @@ class Coverage:
             default=run.info["update_byte_count"],
         )
         self.planned, self.uplinks, self.downlinks = (defaultdict(list) for _ in range(3))
-        for (source, destination), spans in run.contacts.items():
+        for source, destination in run.contacts:
             is_uplink = source.startswith("relay")
             relay, satellite = (source, destination) if is_uplink else (destination, source)
             if relay.startswith("relay"):
@@ -154,7 +162,9 @@ class Coverage:
                 ]
                 limited = [
                     (start_s, end_s, min(kbit_s, budget), satellite)
-                    for start_s, end_s, kbit_s in spans
+                    for start_s, end_s, kbit_s in list_two_way_spans(
+                        run.contacts, (source, destination)
+                    )
                 ]
                 cuts = [(a, b, 0) for a, b, nodes, _ in partitions if satellite in nodes]
                 live = apply_faults(

@@ -96,7 +96,7 @@ def test_fetch_is_not_charged_the_losses_of_an_upload(timeliness, kind, expected
 @pytest.mark.parametrize(("rise_s", "expected_s"), [(0, 21), (15, 31)])
 def test_losses_add_up_over_successive_links_but_not_parallel_ones(timeliness, rise_s, expected_s):
     run = create_run([(0, rise_s or 640)])
-    run.contacts["satellite-1", "relay-0"] = [[rise_s, 640, 8]]
+    run.contacts |= {link: [[rise_s, 640, 8]] for link in permutations(["relay-0", "satellite-1"])}
     add_losses(run, 1)
     rows = run.fleet_events["transmission_lost"]
     rows.append(rows[0] | {"source": "satellite-1", "time_s": rise_s})

@@ -3,7 +3,9 @@
 import bisect
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from functools import cached_property
 from operator import attrgetter
 from typing import NamedTuple
@@ -15,7 +17,7 @@ from orbitsplit.records.node_table import NodeTable
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import Interval, intersect_majority, merge_intervals
-from orbitsplit.verify.links import Contacts, IntArray
+from orbitsplit.verify.links import Contacts, IntArray, concatenate_contacts
 from orbitsplit.verify.run_records import RunRecords
 
 
@@ -104,6 +106,34 @@ def _sort_by_relay(contacts: Contacts, node_table: NodeTable) -> _RelayContacts:
     return _RelayContacts(contacts, np.append(0, np.bincount(relays[is_ground]).cumsum()))
 
 
+def select_two_way(contacts: Contacts, node_table: NodeTable) -> Contacts:
+    """Return `contacts` without the parts of the relays' links whose reverse direction is closed.
+
+    A relay's transfer includes a round trip. The result is unsorted.
+    """
+    is_ground = node_table.is_relay(contacts.source) | node_table.is_relay(contacts.destination)
+    columns = contacts.source, contacts.destination, contacts.start_us, contacts.end_us
+    rows = np.stack(columns, axis=1)[is_ground]
+    reversed_rows = rows[:, [1, 0, 2, 3]]
+    if np.array_equal(rows[np.lexsort(rows.T)], reversed_rows[np.lexsort(reversed_rows.T)]):
+        return contacts
+    periods = defaultdict(list)  # by link, those of its reverse direction
+    for source, destination, start_us, end_us in reversed_rows.tolist():
+        periods[source, destination].append((start_us, end_us))
+    merged = {link: merge_intervals(items) for link, items in periods.items()}
+    parts = [
+        (index, max(start_us, first_us), min(end_us, last_us))
+        for index, (source, destination, start_us, end_us) in zip(
+            np.flatnonzero(is_ground).tolist(), rows.tolist(), strict=True
+        )
+        for first_us, last_us in merged.get((source, destination), ())
+        if first_us < end_us and start_us < last_us
+    ]
+    indices, starts_us, ends_us = np.array(parts, np.int64).reshape(-1, 3).T
+    trimmed = replace(contacts.select_rows(indices), start_us=starts_us, end_us=ends_us)
+    return concatenate_contacts([contacts.select_rows(~is_ground), trimmed])
+
+
 class GroundLinks:
     """`partitions` close the contacts of satellites that cannot reach the replicas' quorum."""
 
@@ -116,7 +146,8 @@ class GroundLinks:
         self._records = records
         self._node_table = records.node_table
         limits = [limit for fault in records.faults.faults for limit in self._list_limits(fault)]
-        self._opened = _sort_by_relay(contacts, self._node_table).contacts
+        two_way = select_two_way(contacts, self._node_table)
+        self._opened = _sort_by_relay(two_way, self._node_table).contacts
         self._limits = [*limits, *partitions]
         self._usable = _sort_by_relay(_apply_limits(self._opened, self._limits), self._node_table)
         self._links: dict[int, tuple[Link, Link]] = {}

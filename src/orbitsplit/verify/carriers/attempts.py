@@ -11,6 +11,7 @@ from orbitsplit.verify.carriers.core import Core
 from orbitsplit.verify.carriers.disturbances import Attempt, Disturbance, Disturbances
 from orbitsplit.verify.carriers.remaining_links import LinkLosses, RemainingLinks
 from orbitsplit.verify.carriers.route_table import create_grid
+from orbitsplit.verify.ground_links import select_two_way
 from orbitsplit.verify.links import Contacts, FloatArray
 from orbitsplit.verify.run_records import RunRecords
 
@@ -18,6 +19,7 @@ from orbitsplit.verify.run_records import RunRecords
 class Attempts:
     def __init__(self, records: RunRecords, contacts: Contacts) -> None:
         step_us = create_grid(records).step_us
+        contacts = select_two_way(contacts, records.node_table)
         links, self.core = RemainingLinks(records, contacts, 2 * step_us), Core(records)
         create_bounds = partial(DeliveryBounds, records, self.core, LinkLosses(records, step_us))
         self.bounds = create_bounds(links.remaining, True)
