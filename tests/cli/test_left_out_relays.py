@@ -77,6 +77,11 @@ def test_accepted_omission_is_named(start_job, tmp_path):
     assert load_run(tmp_path / "run").summary["unmerged_relays"] == LEFT_OUT_RELAYS
 
 
+def test_job_without_any_merge_names_every_relay(start_job, tmp_path):
+    assert "lists 4 unmerged_relays" in start_job("stop.max_time_s=10").expect_exit(0).stdout
+    assert load_run(tmp_path / "run").summary["version_count"] == 0
+
+
 def test_sweep_names_short_and_refused_jobs(start_command, scenario_path, tmp_path):
     path, directory = tmp_path / "sweep.toml", tmp_path / "sweep"
     grid = '"stop.max_versions" = [4, 20]'

@@ -220,7 +220,7 @@ class Results:
     def list_unmerged_relays(self) -> list[str]:
         """Return those that are in no version up to the final one. Central training uses no relay."""
         node_table, final_version = self._world.node_table, self.final_version
-        if not final_version or self._world.scenario.training.scheme == "central":
+        if final_version is None or self._world.scenario.training.scheme == "central":
             return []
         names = map(node_table.format_name, node_table.relays)
         return [name for name in names if self._first_versions.get(name, math.inf) > final_version]
