@@ -9,6 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import read_json, write_json
 from orbitsplit.records.layout import (
@@ -33,7 +34,6 @@ DIGEST_KEY = "evidence_sha256"
 CHECKSUM_KEY = "content_sha256"  # of the file's other keys
 
 _FILES_PER_THREAD = 1024  # A small run is hashed in one.
-_CHECKER_DIRECTORY = Path(__file__).parent.parent / "verify"
 # The checker reads none of these entries of a run directory, nor any hidden one.
 _IGNORED_NAMES = frozenset(
     (
@@ -97,10 +97,11 @@ def load_or_compute_verdict(run: os.PathLike[str]) -> dict[str, Any]:
 
 
 def compute_evidence_digest(run_directory: Path) -> str:
-    """Return one SHA-256 of the checker's source and of the names and bytes of the run's records."""
-    digest = hashlib.sha256()
-    for path in sorted(_CHECKER_DIRECTORY.rglob("*.py")):
-        digest.update(path.read_bytes())
+    """Return one SHA-256 of the package's source and of the names and bytes of the run's records.
+
+    A verdict also depends on the code that decodes the records and repeats the merges.
+    """
+    digest = hashlib.sha256(SOURCE_DIGEST.encode())
     names = sorted(_list_record_names(run_directory))
     count = len(names) // _FILES_PER_THREAD + 1
 

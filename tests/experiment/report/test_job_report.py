@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 
+from orbitsplit.backends import build_identity
 from orbitsplit.errors import InputError
 from orbitsplit.experiment import saved_verdict
 from orbitsplit.experiment.output_directory import lock_directory
@@ -103,8 +104,10 @@ def test_one_changed_byte_invalidates_the_saved_verdict(copy_job, pattern):
     assert load_saved_verdict(directory) is None
 
 
-def test_other_checker_invalidates_the_saved_verdict(job_report, monkeypatch, tmp_path):
-    monkeypatch.setattr(saved_verdict, "_CHECKER_DIRECTORY", tmp_path)
+def test_other_source_of_the_package_invalidates_the_saved_verdict(job_report, monkeypatch):
+    assert build_identity.compute_source_digest() == saved_verdict.SOURCE_DIGEST
+    assert load_saved_verdict(job_report.parent)
+    monkeypatch.setattr(saved_verdict, "SOURCE_DIGEST", "0" * 64)
     assert load_saved_verdict(job_report.parent) is None
 
 
