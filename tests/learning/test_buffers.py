@@ -25,12 +25,19 @@ class BufferChain:
         """Merge (base version, weight, the buffer's change) triples, and return the new buffer."""
         merger, entries = self.merger, []
         merged_sum = merger.create_sum()
-        for base_version, weight, change in contributions:
+        for index, (base_version, weight, change) in enumerate(contributions):
             changes = {self.name: np.asarray(change), "weight": np.ones(1)}
             update = merger.encode_change(merger.layout.flatten_tensors(changes))
             assert (update.defect, merger.check_payload(update.payload)) == (None, None)
             merger.add_payload(merged_sum, update.payload, weight)
-            entries.append(SimpleNamespace(base_version=base_version, clip_count=1, weight=weight))
+            entries.append(
+                SimpleNamespace(
+                    relay=(len(self.values) + index) % 4,
+                    base_version=base_version,
+                    clip_count=1,
+                    weight=weight,
+                )
+            )
         self.file, self.state = merger.commit(
             self.file, self.state, merged_sum, entries, len(self.values)
         )
@@ -137,3 +144,13 @@ def test_default_strategy_has_the_statistics_of_the_last_round(
     for prefix in ("0.1", "3"):
         assert tensors[f"{prefix}.running_mean"].mean() == pytest.approx(5, abs=0.05)
         assert tensors[f"{prefix}.running_var"].mean() == pytest.approx(0.01, abs=0.005)
+
+
+def test_history_ends_at_the_oldest_base_of_any_relay():
+    """Four relays take turns, each on the version that its last contribution made."""
+    chain = BufferChain(np.zeros(3, np.float32), {"round.max_staleness_versions": 1000})
+    for version in range(1, 60):
+        base = max(version - 4, 0)
+        value = chain.commit_changes([(base, 1, version - chain.values[base])])
+        assert (value == version).all()
+    assert sum(name.startswith("buffer_history/") for name in parse_tensors(chain.state)) == 7

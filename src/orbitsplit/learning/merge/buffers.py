@@ -4,13 +4,14 @@ A buffer is a value, not a sum of steps. A stale contribution's change is relati
 version, so the aggregator keeps the earlier values of the buffers in the strategy's state file.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import numpy as np
 
 from orbitsplit.learning.layout import Array, Tensors
 
 HISTORY_PREFIX = "buffer_history/"  # then VERSION/NAME, if NAME differs in the next version
+LAST_BASES_KEY = "buffer_history_bases"  # by relay, the base of its last merged contribution
 NEGATIVE_VARIANCE_DIVISOR = 256
 STATISTIC_SUFFIXES = ("running_mean", "running_var")
 # The total weight of each base version. A robust aggregation has one for each element of a buffer.
@@ -23,6 +24,7 @@ class BufferHistory:
     def __init__(self, state: Tensors) -> None:
         """Move the history's tensors out of `state`."""
         self._values: dict[str, dict[int, Array]] = {}
+        self._last_bases = state.pop(LAST_BASES_KEY, None)
         for key in [key for key in state if key.startswith(HISTORY_PREFIX)]:
             _, version, name = key.split("/", 2)
             self._values.setdefault(name, {})[int(version)] = state.pop(key)
@@ -49,9 +51,20 @@ class BufferHistory:
         if parent.tobytes() != updated.tobytes():
             self._values.setdefault(name, {})[parent_version] = parent
 
+    def record_bases(self, relay_count: int, bases: Iterable[tuple[int, int]]) -> None:
+        """Take a version's (relay, base version) pairs. The ledger merges no earlier base later."""
+        known = self._last_bases
+        self._last_bases = np.zeros(relay_count, np.int32) if known is None else known.copy()
+        for relay, base_version in bases:
+            self._last_bases[relay] = max(self._last_bases[relay], base_version)
+
     def export_tensors(self, min_version: int) -> Tensors:
-        """Return the history from `min_version` on, as entries of the state file."""
-        return {
+        """Return the history from `min_version` on that a relay can need, as entries of the state file."""
+        bases = {}
+        if self._last_bases is not None:
+            bases[LAST_BASES_KEY] = self._last_bases
+            min_version = max(min_version, int(self._last_bases.min()))
+        return bases | {
             f"{HISTORY_PREFIX}{version}/{name}": value
             for name, values in self._values.items()
             for version, value in values.items()

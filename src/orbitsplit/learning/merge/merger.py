@@ -76,6 +76,9 @@ class MergedEntry(Protocol):
     """What a commit reads of a manifest's entry."""
 
     @property
+    def relay(self) -> Any: ...
+
+    @property
     def base_version(self) -> int: ...
 
     @property
@@ -108,6 +111,9 @@ class Merger:
     """Encodes, weights and sums contributions, and computes versions. Holds no round state."""
 
     build_strategy = staticmethod(build_strategy)
+    # Above this staleness limit, the buffers' history also ends at the oldest base of any relay.
+    # That costs 4 bytes for each relay in every state file, which a short history does not repay.
+    max_untracked_staleness: float = 8
 
     def __init__(
         self,
@@ -464,6 +470,9 @@ class Merger:
                     tensors, parent_tensors, history, base_weights, version, fraction
                 )
                 max_staleness = self._scenario.round.get_max_staleness()
+                if max_staleness > self.max_untracked_staleness:
+                    bases = ((entry.relay, entry.base_version) for entry in entries)
+                    history.record_bases(self._relay_count, bases)
                 new_state |= history.export_tensors(version - max_staleness)
             state_file = format_tensors(new_state)
         except HiddenStateError:
@@ -481,7 +490,7 @@ class Merger:
         """Return the file and the state of a version 1 that holds only `update`."""
         merged_sum = self.create_sum()
         self.add_payload(merged_sum, update.payload, 1)
-        entry = SimpleNamespace(base_version=0, clip_count=1, weight=1)
+        entry = SimpleNamespace(relay=0, base_version=0, clip_count=1, weight=1)
         return b"".join(self.commit(initial_file, self.initial_state, merged_sum, [entry], 1))
 
     def _start_strategy(self, version: int) -> MergeStrategy:
