@@ -14,6 +14,7 @@ from functools import partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
@@ -396,7 +397,9 @@ def _recompute_version(
     state: bytes,
 ) -> bytes | None:
     """Return the strategy's next state, or None if the version cannot be computed at all."""
-    version, entries = manifest.version, manifest.contributions
+    version = manifest.version
+    # Another check reports an invalid relay.
+    entries = [replace(item, relay=item.parse_relay() or 0) for item in manifest.contributions]
     parent_file = records.read_intact_version(version - 1)
     if parent_file is None or records.manifests[version - 1].digest != manifest.parent_digest:
         return None  # P1 reports this.

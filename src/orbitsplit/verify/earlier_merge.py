@@ -1,6 +1,7 @@
 """The merge of formats 1 to 5, with which their versions are verified and their disks migrated."""
 
 import itertools
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 import numpy as np
@@ -33,6 +34,8 @@ def is_first_change(buffer: LargeBuffer, base: Array, parent: Array, change: Arr
 
 class Format5Merger(Merger):
     """A robust aggregation acted on the buffers' changes, and all bases counted with their weights."""
+
+    max_untracked_staleness = math.inf
 
     def _aggregate_buffers(
         self,
