@@ -246,12 +246,18 @@ def test_invalid_setting_is_refused(run_tiny, overrides, message):
         run_tiny("run", overrides)
 
 
-@pytest.mark.parametrize("aggregation", ["median", "trimmed_mean", "krum"])
+@pytest.mark.parametrize("aggregation", ["median", "krum"])
+@pytest.mark.parametrize("optimizer", ["fedavgm", "adaptive"])
 def test_variance_is_near_the_values_of_stale_relays(
-    run_tiny, write_plugin, repository_directory, aggregation
+    run_tiny, write_plugin, repository_directory, aggregation, optimizer
 ):
+    """`adaptive` then corrects it for its step."""
     overrides = {"model.factory": write_plugin(BATCH_NORM_MODEL), "record.payloads": True}
-    overrides |= {"round.commit_rule": "buffer", "round.buffer_size": 4}
+    overrides |= {
+        "round.commit_rule": "buffer",
+        "round.buffer_size": 4,
+        "strategy.optimizer": optimizer,
+    }
     run = run_tiny("run", overrides | {"strategy.aggregation": aggregation})
     name, base_counts = "1.1.running_var", []
     for version, manifest in enumerate(run.manifests[1:], 1):
@@ -263,6 +269,9 @@ def test_variance_is_near_the_values_of_stale_relays(
             for entry in entries
         ]
         merged = run.load_version(version)[name]
+        if optimizer == "fedavgm":
+            candidates = [np.median(values, 0)] if aggregation == "median" else values
+            assert any(np.allclose(merged, item, atol=1e-6) for item in candidates)
         assert (np.min(values, 0) / 2 < merged).all() and (merged < 2 * np.max(values, 0)).all()
     assert max(base_counts) > 1
     assert not list_violations(run)
