@@ -97,6 +97,11 @@ def read_range(descriptor: int, byte_count: int, offset: int) -> bytes | None:
         raise
 
 
+def drop_cached_pages(descriptor: int) -> None:
+    """Pages that stay in use are never evicted, and would hide the device's damage until a reboot."""
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def read_extent(descriptor: int, extent: Extent) -> bytes | None:
     data = read_range(descriptor, extent.byte_count, extent.block * BLOCK_BYTES) or b""
     return data if len(data) == extent.byte_count and zlib.crc32(data) == extent.checksum else None

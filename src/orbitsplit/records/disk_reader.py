@@ -9,7 +9,13 @@ import tempfile
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
-from orbitsplit.records.disk_format import DiskState, load_state, read_range, read_value
+from orbitsplit.records.disk_format import (
+    DiskState,
+    drop_cached_pages,
+    load_state,
+    read_range,
+    read_value,
+)
 
 DISK_FILE = "node.store"
 SQLITE_DISK_FILE = "node.sqlite"
@@ -114,7 +120,9 @@ def find_disk_file(directory: Path) -> Path | None:
 
 
 @contextlib.contextmanager
-def open_disk_file(path: Path | None, state: DiskState | None = None) -> Iterator[DiskReader]:
+def open_disk_file(
+    path: Path | None, state: DiskState | None = None, bypasses_cache: bool = False
+) -> Iterator[DiskReader]:
     """Yield a reader of a disk's file or of a snapshot. No file beside `path` is changed.
 
     `state` is that of an earlier reader of the same file.
@@ -124,6 +132,8 @@ def open_disk_file(path: Path | None, state: DiskState | None = None) -> Iterato
         with reader.record_errors():
             if path is not None:
                 stream = stack.enter_context(path.open("rb", buffering=0))
+                if bypasses_cache:
+                    drop_cached_pages(stream.fileno())
                 magic = read_range(stream.fileno(), len(_SQLITE_MAGIC), 0)
                 if path.name == SQLITE_DISK_FILE or magic == _SQLITE_MAGIC:
                     reader = _SqliteReader(_connect_sqlite(path, stack))

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from orbitsplit.records.disk_reader import DiskReader, open_disk
+from orbitsplit.records.disk_reader import DiskReader, find_disk_file, open_disk_file
 from orbitsplit.verify.manifests import VersionEntry, compute_hex_digest
 
 DIGEST_BYTE_COUNT = 32
@@ -35,7 +35,7 @@ class DiskContent(NamedTuple):
 
 def read_disk_content(directory: Path, entries: Mapping[int, VersionEntry]) -> DiskContent:
     """Return which of `entries` the disk has in its archive or its record, with intact blobs."""
-    with open_disk(directory) as disk:
+    with open_disk_file(find_disk_file(directory), bypasses_cache=True) as disk:
         is_intact: dict[bytes, bool] = {}
 
         def has_blobs(entry: VersionEntry) -> bool:
