@@ -9,11 +9,12 @@ from tests.disk_damage import flip_bit
 from tests.experiment.interruptions import (
     SCENARIO_PATH,
     assert_same_record,
+    list_checkpoint_paths,
     read_versions,
     run_until_killed,
 )
 
-from orbitsplit import run_job
+from orbitsplit import InputError, load_run, run_job
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.errors import JobError
@@ -58,9 +59,13 @@ def mix_stages(stages, directory, early_names=()):
     return directory
 
 
-def prepare_cold_start(directory):
+def request_cold_start(directory):
     (directory / "before-replay").mkdir()
     (directory / "before-replay/divergence.txt").write_text("the replay differs")
+
+
+def prepare_cold_start(directory):
+    request_cold_start(directory)
     return prepare_resume(directory, CheckpointStore(directory), is_in_sweep=False)
 
 
@@ -173,11 +178,56 @@ def test_robust_version_that_was_not_saved_keeps_its_payloads_in_a_cold_start(tm
     directory = tmp_path / "run"
     run_until_killed(directory, 9999, overrides=overrides, unsaved_version=2)
     drop_payloads_on_aggregator(directory)
-    (directory / "before-replay").mkdir()
-    (directory / "before-replay/divergence.txt").write_text("the replay differs")
+    request_cold_start(directory)
     run = run_job(
         SCENARIO_PATH, directory, overrides=overrides, resume=True, process_limit=1, report=False
     )
     assert run.summary["cold_start_count"] == 1
     check = run.verdict.get_check("P2")
     assert check.passed and not [text for text in check.omissions if "payloads" in text]
+
+
+def damage_file(path, damage):
+    if damage == "flip":
+        flip_bit(path, path.stat().st_size // 2)
+    elif damage == "truncate":
+        os.truncate(path, path.stat().st_size // 2)
+    else:
+        path.unlink()
+        path.symlink_to("/proc/self/mem")  # A read at offset 0 fails with EIO.
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate", "read_error"])
+def test_resume_replaces_every_damaged_file_that_it_can_compute(stages, tmp_path, damage):
+    directory = mix_stages(stages, tmp_path / "run")
+    disk_path = max(directory.glob("nodes/satellite-*/*"), key=lambda path: path.stat().st_size)
+    names = ["versions/000000.safetensors", "versions/000001.json", "audit/000002.safetensors"]
+    paths = [directory / name for name in (*names, "metrics.csv", "written-lengths")]
+    for path in (*paths, disk_path, list_checkpoint_paths(directory)[0] / "manifest"):
+        damage_file(path, damage)
+    assert resume_job(directory).verdict.passed
+    assert_same_record(directory, stages / "complete")
+
+
+@pytest.mark.parametrize("name", ["events.log", "history/reader.log", "checksums.sha256"])
+def test_error_names_the_unreadable_file(stages, tmp_path, name):
+    damage_file(mix_stages(stages, tmp_path / "run") / name, "read_error")
+    with pytest.raises((OSError, JobError), match=name):
+        resume_job(tmp_path / "run")
+
+
+def test_cold_start_with_an_unreadable_disk_gets_its_verdict(stages, tmp_path):
+    directory = mix_stages(stages, tmp_path / "run")
+    disk_path = max(directory.glob("nodes/satellite-*/*"), key=lambda path: path.stat().st_size)
+    damage_file(disk_path, "read_error")
+    request_cold_start(directory)
+    run = resume_job(directory)
+    assert run.summary["cold_start_count"] == 1 and run.verdict.passed
+
+
+def test_truncated_metrics_change_no_final_version_and_are_reported(stages, tmp_path):
+    run = load_run(shutil.copytree(stages / "complete", tmp_path / "run"))
+    damage_file(run.path / "metrics.csv", "truncate")
+    assert run.final_version == 6
+    with pytest.raises(InputError, match=r"metrics\.csv: it is truncated before version 6"):
+        list(run.iterate_metrics())

@@ -29,7 +29,7 @@ class MemoryFiles:
     def has_value(self, node, key):
         return self.read(node, key) is not None
 
-    def scrub_index(self, node, drops_cache):
+    def scrub_index(self, node):
         pass
 
     def list_keys(self, node):

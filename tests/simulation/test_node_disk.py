@@ -5,7 +5,6 @@ import shutil
 import sqlite3
 from contextlib import closing
 from functools import partial
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -353,15 +352,18 @@ def test_unreadable_file_is_lost_but_not_destroyed(tmp_path, monkeypatch, is_run
     assert read_snapshot(tmp_path / DAMAGED_DISK_FILE) == expected
 
 
-def test_scrub_drops_the_page_cache_on_request_and_when_it_is_old(tmp_path, monkeypatch):
-    clock, advices = Mock(return_value=0), []
-    monkeypatch.setattr("orbitsplit.backends.node_disk.time", Mock(monotonic=clock))
-    monkeypatch.setattr(os, "posix_fadvise", lambda *arguments: advices.append(arguments[1:]))
-    (node_disk, _), counts = create_indexed_disk(tmp_path), []
-    for clock.return_value, drops_cache in ((1, False), (2, True), (61, False), (63, False)):
-        node_disk.scrub_index(drops_cache)
-        counts.append(advices.count((0, 0, os.POSIX_FADV_DONTNEED)))
-    assert counts == [0, 1, 1, 2]
+def test_scrub_reads_the_device_and_not_the_page_cache(tmp_path, monkeypatch):
+    """The device's damage appears when the file's pages are dropped."""
+    (node_disk, _), path = create_indexed_disk(tmp_path), tmp_path / DISK_FILE
+
+    def expose_damage(descriptor, *advice):
+        if advice == (0, 0, os.POSIX_FADV_DONTNEED):
+            flip_bit(path, find_offsets(path)["version/7"])
+
+    monkeypatch.setattr(os, "posix_fadvise", expose_damage)
+    assert node_disk.has_value("version/7")
+    node_disk.scrub_index()
+    assert not node_disk.has_value("version/7")
 
 
 def test_commit_that_an_old_copy_overwrites_during_its_sync_is_not_acknowledged(

@@ -103,8 +103,8 @@ class RunFiles:
     def has_value(self, node: int, key: str) -> bool:
         return self._get_disk(node).has_value(key)
 
-    def scrub_index(self, node: int, drops_cache: bool) -> None:
-        self._get_disk(node).scrub_index(drops_cache)
+    def scrub_index(self, node: int) -> None:
+        self._get_disk(node).scrub_index()
 
     def list_keys(self, node: int) -> list[str]:
         return self._get_disk(node).list_keys()

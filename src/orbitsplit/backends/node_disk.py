@@ -9,7 +9,6 @@ import contextlib
 import os
 import shutil
 import sys
-import time
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
@@ -28,6 +27,7 @@ from orbitsplit.records.disk_format import (
     Root,
     apply_changes,
     count_blocks,
+    drop_cached_pages,
     encode_disk,
     encode_root,
     has_intact_index,
@@ -46,7 +46,6 @@ from orbitsplit.threads import map_in_threads
 
 MIN_RECLAIMED_BYTES = 64 * 1024  # A smaller gain is not worth the syncs of a compaction.
 MIN_RECLAIMED_FRACTION = 1 / 16  # Nor is a long job's archive rewritten for a few deleted values.
-MAX_CACHE_AGE_S = 60.0  # of wall time, for which the page cache can hide the device's errors
 DAMAGED_DISK_FILE = "node.damaged"
 _ZERO_BLOCK = memoryview(bytes(BLOCK_BYTES))
 
@@ -117,7 +116,6 @@ class NodeDisk:
         self._error_translator = ErrorTranslator(self._path)
         self._descriptor: int | None = None
         self._fingerprint: tuple[int, int, int] | None = None  # inode, size, modification time
-        self._cached_since_s = time.monotonic()
         with self._error_translator:
             migrate_sqlite_file(directory)
         self._load_file()
@@ -140,19 +138,17 @@ class NodeDisk:
         self._check_fingerprint()
         return sorted(self._extents)
 
-    def scrub_index(self, drops_cache: bool = False) -> None:
+    def scrub_index(self) -> None:
         """Write the roots and the index again if one is corrupt. All other reads use them from memory.
 
-        With `drops_cache`, or after `MAX_CACHE_AGE_S`, this and the next reads reach the device.
+        It empties the file's page cache first, so the next read of each value reaches the device too.
         """
         self.finish_commit()
         self._check_fingerprint()
         if not self._extents:
             return
         with self._error_translator:
-            if drops_cache or time.monotonic() > self._cached_since_s + MAX_CACHE_AGE_S:
-                os.posix_fadvise(self._get_descriptor(), 0, 0, os.POSIX_FADV_DONTNEED)
-                self._cached_since_s = time.monotonic()
+            drop_cached_pages(self._get_descriptor())
             if has_intact_index(self._get_descriptor(), self._root):
                 return
         self._guard_write(partial(self._write_commit, {}, needs_sync=True, writes_index=True))

@@ -119,10 +119,12 @@ def _hash_content(content: dict[str, Any]) -> str:
 
 
 def _hash_record(run_directory: Path, name: str) -> bytes:
-    with (run_directory / name).open("rb") as stream:
+    """Return no bytes for an unreadable file, which the checker judges."""
+    with contextlib.suppress(OSError), (run_directory / name).open("rb") as stream:
         if name == SCENARIO_FILE:
             return hashlib.sha256(_PATH_SETTING.sub(b"", stream.read())).digest()
         return hashlib.file_digest(stream, "sha256").digest()
+    return b""
 
 
 def _list_record_names(directory: Path) -> list[str]:

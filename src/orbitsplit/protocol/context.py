@@ -91,8 +91,8 @@ class Device(Protocol):
     def has_value(self, key: str) -> bool:
         """Return whether `read` would return a value. It reads and checks the same bytes."""
 
-    def scrub_index(self, drops_cache: bool) -> None:
-        """Repair what leads a reader to the values. With `drops_cache`, later reads reach the medium."""
+    def scrub_index(self) -> None:
+        """Repair what leads a reader to the values. Later reads of those bypass any cache."""
 
     def list_keys(self) -> list[str]: ...
 

@@ -93,7 +93,7 @@ class Satellite:
 
     def confirm_copies(self) -> bool:
         """Return whether the disk has every archived version that this satellite has reported."""
-        self._context.device.scrub_index(drops_cache=True)
+        self._context.device.scrub_index()
         return self._holder.confirm_copies()
 
     def _dispatch_message(self, source: int, message: m.SatelliteMessage) -> None:
@@ -220,7 +220,7 @@ class Satellite:
 
     def _scrub_disk(self) -> None:
         """Detect damage without a write, so that faults over 3W apart do not take effect at once."""
-        self._context.device.scrub_index(drops_cache=False)
+        self._context.device.scrub_index()
         if missing := self._replica.scrub_record():
             self._network.send(self._replica.current_term.satellite, m.BlobQuery(missing))
         self._schedule_scrub()

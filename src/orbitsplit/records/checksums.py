@@ -22,6 +22,7 @@ from orbitsplit.records.files import (
     add_path_to_errors,
     format_version_stem,
     hash_file,
+    read_file,
     unshare_files,
     write_atomically,
 )
@@ -57,7 +58,7 @@ def format_checksums(checksums: Mapping[str, str]) -> bytes:
 def read_checksums(run_directory: Path) -> dict[str, str]:
     """Return the SHA-256 by the file's path. A torn or damaged line is omitted."""
     with contextlib.suppress(FileNotFoundError):
-        lines = _LINE.findall((run_directory / layout.CHECKSUM_FILE).read_bytes())
+        lines = _LINE.findall(read_file(run_directory / layout.CHECKSUM_FILE))
         return {name.decode(): digest.decode() for digest, name in lines}
     return {}
 

@@ -36,13 +36,18 @@ def hash_file(path: Path) -> str:
 
 @contextlib.contextmanager
 def add_path_to_errors(path: Path) -> Iterator[None]:
-    """The OSError of a write has no filename, so its message would not say which disk is full."""
+    """The OSError of a read or write has no filename, so its message would not say which disk failed."""
     try:
         yield
     except OSError as error:
         if error.errno and error.filename is None:
             error.filename = str(path)
         raise
+
+
+def read_file(path: Path) -> bytes:
+    with add_path_to_errors(path):
+        return path.read_bytes()
 
 
 def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -> None:

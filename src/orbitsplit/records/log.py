@@ -25,6 +25,7 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
 from orbitsplit.records.events import Row
+from orbitsplit.records.files import add_path_to_errors, read_file
 from orbitsplit.records.log_compression import (
     MARKER,
     MAX_SEGMENT_BYTE_COUNT,
@@ -154,7 +155,7 @@ def has_intact_frames(data: bytes, whole_byte_count: int) -> bool:
 
 def measure_whole_frames(path: Path, start: int) -> int:
     """Return the log's length without an incomplete last frame. A frame begins at `start`."""
-    with path.open("rb") as stream:
+    with add_path_to_errors(path), path.open("rb") as stream:
         stream.seek(start)
         view = memoryview(stream.read())
     offset = _skip_valid_frames(view)
@@ -169,7 +170,7 @@ def truncate_unsynced_damage(
     The valid frames beyond it are written again: after a failed sync, only the cache has them,
     and the next sync would skip them.
     """
-    data = path.read_bytes()
+    data = read_file(path)
     valid_length = _measure_valid_prefix(path, data, synced_byte_count, is_frame_end)
     if len(data) > min(synced_byte_count, valid_length):
         with path.open("r+b") as stream:
@@ -184,7 +185,7 @@ def read_synced_frames(path: Path, final_byte_count: int = 0) -> Iterator[FrameB
     Whole frames filled `final_byte_count` when the job ended. A shorter log yields what it has, so
     that `verify` can judge it.
     """
-    data = path.read_bytes()
+    data = read_file(path)
     whole_byte_count = final_byte_count if len(data) >= final_byte_count else 0
     return _decode_frames(path, data, is_synced=True, whole_byte_count=whole_byte_count)
 
@@ -197,7 +198,7 @@ def read_frames(
     With `synced_byte_count`, an invalid frame beyond it ends the log. Without `is_frame_end`, that
     count may divide a frame that was still being written.
     """
-    data = path.read_bytes()
+    data = read_file(path)
     if synced_byte_count is not None:
         data = data[: _measure_valid_prefix(path, data, synced_byte_count, is_frame_end)]
     return _decode_frames(path, data)
@@ -205,7 +206,7 @@ def read_frames(
 
 def read_frame_range(path: Path, start: int, end: int | None = None) -> Iterator[FrameBatch]:
     """Yield the frames from `start`, where one begins, up to `end` or else to a torn tail."""
-    with path.open("rb") as stream:
+    with add_path_to_errors(path), path.open("rb") as stream:
         stream.seek(first := max(start - MAX_SEGMENT_BYTE_COUNT, 0))
         data = stream.read(-1 if end is None else end - first)
     if first + len(data) < (end or start):
@@ -308,7 +309,7 @@ class LogWriter:
         self._compressor = FrameCompressor() if is_compressed else None
         self._end = -1  # of this writer's last frame
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-        data = b"" if is_intact else path.read_bytes()
+        data = b"" if is_intact else read_file(path)
         if (valid_length := _skip_valid_frames(memoryview(data))) < len(data):
             _check_tail(path, data[valid_length:], valid_length)
             os.ftruncate(self._descriptor, valid_length)

@@ -159,6 +159,8 @@ class Run:
     @property
     def final_version(self) -> int | None:
         """The version that the job's results describe; while it trains, the last one evaluated."""
+        if "drain_version_count" in (summary := self._read_complete_summary()):  # since format 2
+            return int(summary["version_count"])
         rows = self.iterate_metrics(("version", "is_drain"))
         versions = [row["version"] for row in rows if not row["is_drain"]]
         return versions[-1] if versions else None
@@ -185,11 +187,22 @@ class Run:
             raise InputError(f"{self.path / METRICS_FILE}: {error}") from error
 
     def _read_metric_lines(self) -> bytes:
-        path = self.path / METRICS_FILE
+        """Raise ValueError if the file ends before the final version of a complete job."""
+        path, summary = self.path / METRICS_FILE, self._read_complete_summary()
         if not path.is_file():  # A link to a device could be read without end.
             return b""
         data = path.read_bytes().partition(b"\0")[0]  # zeroed by a power loss
-        return data.rpartition(b"\n")[0]
+        lines, number = data.rpartition(b"\n")[0], summary.get("version_count", -1)
+        if lines.count(b"\n") <= number:
+            raise ValueError(f"it is truncated before version {number}, the job's final one")
+        return lines
+
+    def _read_complete_summary(self) -> dict[str, Any]:
+        """Return nothing unless the job is complete. A power loss can have truncated the file."""
+        with contextlib.suppress(InputError):
+            if (summary := self.summary) and summary.get("status") in COMPLETE_STATUSES:
+                return summary
+        return {}
 
     @cached_property
     def manifests(self) -> list[dict[str, Any]]:

@@ -78,8 +78,8 @@ class Driver:
     def has_value(self, key: str) -> bool:
         return self._storage.has_value(self.node, key)
 
-    def scrub_index(self, drops_cache: bool) -> None:
-        self._storage.scrub_index(self.node, drops_cache)
+    def scrub_index(self) -> None:
+        self._storage.scrub_index(self.node)
 
     def list_keys(self) -> list[str]:
         return self._storage.list_keys(self.node)

@@ -20,8 +20,8 @@ class Storage(Protocol):
     def has_value(self, node: int, key: str) -> bool:
         """Return whether `read` would return a value, without unpacking it."""
 
-    def scrub_index(self, node: int, drops_cache: bool) -> None:
-        """Repair what leads a reader to the values. With `drops_cache`, later reads reach the device."""
+    def scrub_index(self, node: int) -> None:
+        """Repair what leads a reader to the values. Later reads of those bypass any cache."""
 
     def list_keys(self, node: int) -> list[str]: ...
 

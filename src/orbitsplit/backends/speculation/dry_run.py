@@ -151,7 +151,7 @@ class MemoryStorage:
     def has_value(self, node: int, key: str) -> bool:
         return key in self._disks[node]
 
-    def scrub_index(self, node: int, drops_cache: bool) -> None: ...
+    def scrub_index(self, node: int) -> None: ...
 
     def list_keys(self, node: int) -> list[str]:
         return list(self._disks[node])

@@ -50,14 +50,16 @@ def check_resolved_inputs(world: World, run_directory: Path) -> None:
 
 
 def find_model_difference(world: World, run_directory: Path) -> str:
-    """Return how the model differs from version 0, or no text.
+    """Return how the model differs from the first intact version, or no text.
 
     The values of trainable tensors do not count: a continued job takes them from its records.
     """
     run, version_format = Run(run_directory), world.learner.version_format
-    if not run.get_version_path(0).exists():
+    numbers = (int(path.stem) for path in run.list_manifest_paths())
+    # All versions have the same tensors. A damaged one is written again only after this check.
+    if (number := next(filter(run.has_intact_version, numbers), None)) is None:
         return ""
-    stored = run.load_version(0)
+    stored = run.load_version(number)
     current = world.learner.parse_initial_tensors()
     for name in sorted(stored.keys() | current.keys()):
         stored_type, current_type = (
@@ -66,10 +68,12 @@ def find_model_difference(world: World, run_directory: Path) -> str:
         )
         # Formats 1 to 3 stored a float64 tensor as float32, and each version has its parent's types.
         if stored_type not in (current_type, current_type.replace("float64", "float32")):
-            return f"the tensor {name} is {stored_type} in version 0 and is now {current_type}"
+            return (
+                f"the tensor {name} is {stored_type} in version {number} and is now {current_type}"
+            )
     for name in version_format.frozen_names:
         if stored[name].tobytes() != current[name].tobytes():
-            return f"the frozen parameter {name} differs from version 0's"
+            return f"the frozen parameter {name} differs from version {number}'s"
     if world.scenario.model.factory and (run_directory / RUN_FILE).exists():
         from orbitsplit.learning.models.logit_comparison import has_same_logits  # of PyTorch
 

@@ -1,5 +1,6 @@
 """A CSV file with a row for each version, which a continued job writes again from version 0."""
 
+import contextlib
 import csv
 import hashlib
 import io
@@ -13,7 +14,9 @@ class MetricsFile:
     def __init__(self, path: Path, kept_version_count: int) -> None:
         """`kept_version_count` is the number of stored versions that the job does not discard."""
         self._path = self._written_path = path
-        line_count = self._path.read_bytes().count(b"\n") if self._path.is_file() else 0
+        line_count = 0
+        with contextlib.suppress(OSError):  # Every row is written again.
+            line_count = self._path.read_bytes().count(b"\n") if self._path.is_file() else 0
         self._former_row_count = min(line_count - 1, kept_version_count)
         if self._former_row_count > 0:
             self._written_path = path.with_name(f".{path.name}.tmp")
