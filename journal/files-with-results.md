@@ -21,3 +21,14 @@ A pool's outbox remains for rounds whose results never arrived, and is collected
 
 A spread job's agents send their changes with each probe's reply, once a second, and at the end. Their hosts' messages do not wait for that,
 so a machine that is destroyed can still lose its last second's files.
+
+## Cost
+
+A toy job of 150 versions, whose 900 rounds all ran on three pools, on four shared cores. The releases alternated, three runs each, and the newer one also had the records' checksums.
+
+| Study | ce4b07bf | With this change |
+|---|---|---|
+| An algorithm that writes nothing, in a study of two files | 14.5 to 15.2 s | 14.6 to 17.1 s |
+| One that appends to a log in each round, in a study of 900 files | 14.4 to 15.8 s | 17.6 to 20.3 s |
+
+So the scans add about 20 to 30 ms to each version there. A job without the user's code in its rounds scans nothing.

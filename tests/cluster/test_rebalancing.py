@@ -51,8 +51,9 @@ def test_estimate_is_independent_of_the_start_and_of_other_jobs(estimate_times_s
 
 
 def test_estimate_lasts_until_a_new_attempt_is_measured(estimate_times_s):
-    samples = [(1, 1, 1), (50, 50, 1), (3, 50, 1), (8, 60, 1)]
-    assert estimate_times_s(samples)[1:] == pytest.approx([50, 50, 20])
+    """The restore stalls from 3 s to 40 s."""
+    samples = [(1, 1, 1), (50, 50, 1), (1, 0, 1), (3, 50, 1), (40, 51, 1), (45, 61, 1)]
+    assert estimate_times_s(samples)[1:] == pytest.approx([50, 50, 50, 50, 19.5])
 
 
 def test_job_with_a_target_is_expected_to_end_soon(estimate_times_s):

@@ -27,10 +27,11 @@ class RemainingTime:
         self._first = self._last = (math.inf, math.inf)  # a wall time, and the fraction then done
         self.speed = 0.0  # simulated seconds for each of `used_time_s`; 0 until it is measured
         self._first_used_s = self._first_simulated_s = 0.0
+        self._is_restoring = False  # A later attempt has not yet advanced beyond its checkpoint.
 
     def reset_measurement(self) -> None:
         """The job has left its machine, but status.json is still that of the former attempt."""
-        self.speed, self._last = 0.0, (math.inf, math.inf)
+        self.speed, self._last, self._is_restoring = 0.0, (math.inf, math.inf), True
 
     def update_estimate(self, job_count: int) -> None:
         """`job_count` jobs have shared the machine since the last call."""
@@ -44,7 +45,11 @@ class RemainingTime:
             status.get("version", 0) / (stop.max_versions or math.inf),
             simulated_s / (stop.max_time_s or math.inf),
         )
-        if wall_time_s < self._last[0] or fraction < self._last[1] or not self._last[1]:
+        is_new = wall_time_s < self._last[0] or fraction < self._last[1]
+        self._is_restoring |= is_new and self._last[0] < math.inf
+        if is_new or not self._last[1] or self._is_restoring:
+            # The restore recomputes the past contacts, which is no measure of the worker's speed.
+            self._is_restoring &= is_new or not 0 < self._last[1] < fraction
             self._first = wall_time_s, fraction  # An attempt has begun.
             self.used_time_s = self._first_used_s = wall_time_s / job_count
             self.speed, self._first_simulated_s = 0.0, simulated_s
