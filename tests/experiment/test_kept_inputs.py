@@ -69,6 +69,7 @@ def test_job_of_format_5_keeps_its_reading(tmp_path):
 @pytest.mark.parametrize(
     ("overrides", "expected"),
     [
+        ({"sensors.awake_fraction": 0.8}, "sensor_duty_cycles_us"),
         ({"fleet.sensors_per_relay": 3}, "sensor_count was 4 and is now 6"),
         ({"fleet.regions[0].latitude_deg": 35.001}, "relay_latitudes_deg"),
         ({"links.relay_uplink_kbit_s": 99}, "the relays"),
@@ -80,10 +81,10 @@ def test_job_of_format_5_keeps_its_reading(tmp_path):
 )
 def test_each_resolved_input_is_compared(overrides, expected):
     stored, current = (
-        json.loads(json.dumps(describe_run(build_world(load_scenario(SCENARIO_PATH, items)))))
-        for items in ({}, overrides)
+        describe_run(build_world(load_scenario(SCENARIO_PATH, {"sensors.awake_fraction": 0.9} | x)))
+        for x in ({}, overrides)
     )
-    assert find_input_difference(stored, current) == expected
+    assert find_input_difference(json.loads(json.dumps(stored)), current) == expected
 
 
 def test_job_whose_files_now_give_other_contacts_is_refused_and_unchanged(tmp_path):

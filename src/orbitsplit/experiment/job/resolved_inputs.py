@@ -7,6 +7,7 @@ import hashlib
 from collections.abc import Iterable, Mapping
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from orbitsplit.simulation.world import World
@@ -68,7 +69,7 @@ def find_input_difference(stored: Mapping[str, Any], current: Mapping[str, Any])
 def _is_equal(key: str, stored: Any, current: Any) -> bool:
     if key in _ANGLE_KEYS:  # Another CPU may round a generated position differently.
         return len(stored) == len(current) and np.allclose(stored, current, rtol=0, atol=1e-6)
-    return bool(stored == current)
+    return msgspec.json.encode(stored) == msgspec.json.encode(current)  # A tuple equals a list.
 
 
 def _hash_values(values: Iterable[Any]) -> str:
