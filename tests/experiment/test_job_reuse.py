@@ -141,3 +141,25 @@ def test_a_job_is_compared_with_the_central_job_of_its_seed_and_model():
     )
     assert [reference.get_recalls(describe_job(seed)) for seed in "123"] == [[0.25], [0.75], [0.5]]
     assert reference.get_recalls(describe_job("1", channels="[8]")) == []
+
+
+@pytest.mark.parametrize(
+    ("key", "values"), [("energy.transmit_nj_per_bit", (1000, 25)), ("stop.max_versions", (1, 3))]
+)
+def test_reused_job_is_renamed_if_its_swept_value_is_replaced(study, key, values):
+    versions = []
+    for value in values:
+        ((name, row),) = run_study(study, f'[grid]\n"{key}" = [{value}]\n').items()
+        assert name.endswith(f"-{value}") and row[key] == value
+        assert [path.name for path in (study / "output/jobs").iterdir()] == [name]
+        versions.append((study / "output/jobs" / name / "versions/000001.json").stat().st_ino)
+    assert versions[0] == versions[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal knows a job by its name")
+def test_reused_job_of_a_joined_sweep_is_renamed(study):
+    for value in (1000, 25):
+        (study / "sweep.toml").write_text(f"{SETTINGS}grid.energy.transmit_nj_per_bit = [{value}]")
+        options = {"process_limit": 1, "report": False, "join": True}
+        (row,) = run_sweep(study / "sweep.toml", study / "output", **options).rows
+    assert row["job"].endswith("-25")

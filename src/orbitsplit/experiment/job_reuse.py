@@ -61,6 +61,28 @@ def locate_stored_jobs(jobs: Sequence[ScheduledJob], sweep_directory: Path) -> N
         job.directory = job.directory.with_name(job.name)
 
 
+def rename_misnamed_jobs(
+    jobs: Sequence[ScheduledJob], requested_names: Sequence[str], former_jobs: Mapping[str, Inputs]
+) -> bool:
+    """Give its requested name to each reused job whose name states a value that has been replaced.
+
+    Return whether there was one. `former_jobs` has, by name, the swept inputs that each job had.
+    No process of a job is running.
+    """
+    used_names = {job.name for job in jobs}
+    for job, name in zip(jobs, requested_names, strict=True):
+        former = former_jobs.get(job.name, {})
+        target = job.directory.with_name(name)
+        is_misnamed = any(
+            job.inputs.get(key) != value and f"sha256({key})" not in job.inputs
+            for key, value in former.items()
+        )
+        if is_misnamed and job.directory.exists() and not (name in used_names or target.exists()):
+            job.name, job.directory = name, job.directory.rename(target)
+            sync_directory(target.parent)
+    return used_names != {job.name for job in jobs}
+
+
 def find_duplicates(jobs: Sequence[ScheduledJob]) -> dict[str, ScheduledJob]:
     """Return, by the name of each new job that needs no training, the job that it will copy."""
     originals: dict[tuple[Identity, str], ScheduledJob] = {}

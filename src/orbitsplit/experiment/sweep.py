@@ -10,7 +10,12 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import MIN_STANDING_HOST_COUNT, measure_machine
-from orbitsplit.experiment.job_reuse import copy_job, find_duplicates, locate_stored_jobs
+from orbitsplit.experiment.job_reuse import (
+    copy_job,
+    find_duplicates,
+    locate_stored_jobs,
+    rename_misnamed_jobs,
+)
 from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.joining.replacement import finish_replacements
 from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
@@ -116,9 +121,9 @@ def run_sweep(
         stack.callback(store.close)
         for job in jobs:
             job.attach_snapshot(store.create_job_snapshot(job.scenario))
+        requested_names = [job.name for job in jobs]
         locate_stored_jobs(jobs, directory)
         originals = find_duplicates(jobs)
-        record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}
         process_count = MAX_PROCESS_COUNT if cluster else measure_machine().process_count
         scheduler = create_scheduler(
             executor,
@@ -145,7 +150,25 @@ def run_sweep(
         remove_temporary_files(directory)
         if any(job.continuation.action != "keep" for job in jobs):
             remove_report(directory)
+        has_journal = (directory / LEASE_DIRECTORY).exists()  # It knows each job by its name.
+        is_renamed = not has_journal and rename_misnamed_jobs(
+            jobs, requested_names, record.list_swept_inputs()
+        )
+        record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}
         write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
+        if is_renamed:  # The scheduler has the former names.
+            stack.close()
+            return run_sweep(
+                sweep,
+                directory,
+                overrides=overrides,
+                process_limit=process_limit,
+                use_snapshot=use_snapshot,
+                verify=verify,
+                report=report,
+                cluster=cluster,
+                progress_callback=progress_callback,
+            )
         if (platform := platform_choice.select_platform(scheduler)) != record.platform:
             record.platform = platform
             write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))

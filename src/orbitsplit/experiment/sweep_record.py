@@ -61,6 +61,13 @@ class SweepRecord(msgspec.Struct):
             *(directory / JOB_DIRECTORY / name for name in self.jobs),
         ]
 
+    def list_swept_inputs(self) -> dict[str, dict[str, str]]:
+        """Return, by job, the inputs whose values its name can state."""
+        return {
+            name: {key: job.inputs[key] for key in job.settings if key in job.inputs}
+            for name, job in self.jobs.items()
+        }
+
     def list_former_inputs(self) -> set[tuple[str, str]]:
         """Return the settings of a sweep from before format 4, which refuses some of them."""
         jobs = self.jobs.values() if self.format_version < 4 else ()
