@@ -22,6 +22,7 @@ from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Member, Position
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.stall import create_link_test, list_tested_neighbors
 from orbitsplit.protocol.consensus.succession import list_setting_satellites
+from orbitsplit.protocol.consensus.transfer import BlobAssembler
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
@@ -44,7 +45,7 @@ MAX_PREPARE_REPEAT_COUNT = 2
 @dataclass
 class Campaign:
     prepare: Prepare
-    cause: str  # start, handoff, rotation or takeover
+    cause: str  # start, handoff, rotation, takeover or readmission
     handoff: Handoff | None
     record: Record  # the highest so far
     holders: list[int]  # of `record`, in the order of their votes
@@ -68,6 +69,44 @@ class Campaign:
     def get_highest_record(self) -> Record:
         witnessed = self.witnessed or self.record
         return max(self.record, witnessed, key=Record.get_position)
+
+    def has_quorum(self) -> bool:
+        """Return whether the votes so far let the candidate adopt `record`."""
+        return self.get_highest_record() is self.record and self.record.has_quorum(self.voters)
+
+    def find_missing(self, assembler: BlobAssembler) -> MissingBlobs:
+        digests = self.record.list_blob_digests()
+        return assembler.find_missing(digest for digest in digests if digest not in self.blobs)
+
+    def query_blobs(
+        self, network: Network, holders: list[int], missing: MissingBlobs, now_us: int
+    ) -> None:
+        """Ask the next of `holders`."""
+        if holders:
+            network.send(holders[self.query_count % len(holders)], BlobQuery(missing))
+        self.query_count += 1
+        self.queried_us = now_us
+
+
+def record_vote(context: NodeContext, campaign: Campaign, source: int, vote: Vote) -> None:
+    """Add a reply to `campaign.prepare`. After the election, it can only name a further holder."""
+    record = vote.record
+    is_holder = record and record.get_position() == campaign.record.get_position()
+    if is_holder and source not in campaign.holders:
+        campaign.holders.append(source)
+    if campaign.is_elected:
+        return
+    if vote.is_granted:
+        campaign.voters.add(Member(source, vote.incarnation))
+    if record and record.get_position() > campaign.record.get_position():
+        if record.members != campaign.record.members:
+            context.count_branch("takeover_follows_new_replica_set")
+        campaign.record, campaign.holders = record, [source]
+        campaign.prepare = replace(campaign.prepare, position=record.get_position())
+    highest = campaign.get_highest_record().get_position()
+    if vote.witnessed and vote.witnessed.get_position() > highest:
+        context.count_branch("takeover_follows_witness")
+        campaign.witnessed = vote.witnessed
 
 
 class Election:
@@ -146,27 +185,13 @@ class Election:
         prepare = campaign.prepare
         if (vote.term, vote.is_pre_vote) != (prepare.term, prepare.is_pre_vote):
             return
-        record = vote.record
-        is_holder = record and record.get_position() == campaign.record.get_position()
-        if is_holder and source not in campaign.holders:
-            campaign.holders.append(source)
+        record_vote(self._context, campaign, source, vote)
         if campaign.is_elected:
             return
-        if not vote.is_granted and not prepare.is_pre_vote:
+        if vote.is_granted or prepare.is_pre_vote:
+            self._continue_campaign(campaign)
+        else:
             self._abandon_campaign()
-            return
-        if vote.is_granted:
-            campaign.voters.add(Member(source, vote.incarnation))
-        if record and record.get_position() > campaign.record.get_position():
-            if record.members != campaign.record.members:
-                self._context.count_branch("takeover_follows_new_replica_set")
-            campaign.record, campaign.holders = record, [source]
-            campaign.prepare = replace(prepare, position=record.get_position())
-        highest = campaign.get_highest_record().get_position()
-        if vote.witnessed and vote.witnessed.get_position() > highest:
-            self._context.count_branch("takeover_follows_witness")
-            campaign.witnessed = vote.witnessed
-        self._continue_campaign(campaign)
 
     def handle_nomination(self, nomination: Nomination) -> None:
         """Campaign without a pre-vote, unless a later campaign has begun since the sender's."""
@@ -215,7 +240,7 @@ class Election:
         if self._replica.member not in record.list_voters():
             self._context.count_branch("non_member_stops_campaign")
             self.retire_replica(record.get_position())
-        elif highest is not record or not record.has_quorum(campaign.voters):
+        elif not campaign.has_quorum():
             unasked = {member.satellite for member in highest.list_voters()} - campaign.asked
             if unasked:
                 campaign.asked |= unasked
@@ -257,17 +282,13 @@ class Election:
             self._continue_fetch(campaign)
 
     def _find_missing(self, campaign: Campaign) -> MissingBlobs:
-        return self._replica.assembler.find_missing(
-            digest for digest in campaign.record.list_blob_digests() if digest not in campaign.blobs
-        )
+        return campaign.find_missing(self._replica.assembler)
 
     def _query_blobs(self, campaign: Campaign) -> None:
         holders = [holder for holder in campaign.holders if holder != self._context.node]
-        if holders:
-            holder = holders[campaign.query_count % len(holders)]
-            self._network.send(holder, BlobQuery(self._find_missing(campaign)))
-        campaign.query_count += 1
-        campaign.queried_us = self._context.now_us
+        campaign.query_blobs(
+            self._network, holders, self._find_missing(campaign), self._context.now_us
+        )
 
     def _continue_fetch(self, campaign: Campaign) -> None:
         """Keep the replicas from timing out for as long as parts arrive."""

@@ -1,0 +1,188 @@
+"""A restarted replica of a split core readmits itself, if the others cannot elect without it.
+
+Its earlier incarnation's vote is gone, so its readmission needs three of the other replicas. The plan
+may never connect those at one time, while each of them meets this satellite. So it takes a term in
+which it has no vote, and completes each step over as many meetings as that needs: it collects a
+quorum of votes, fetches the highest record, and writes the change of replicas.
+
+Those are the steps and quorums of any takeover, so it has caught up before it votes. The term
+decides nothing else, and any later one ends it.
+"""
+
+from msgspec.structs import replace
+
+from orbitsplit.contacts.carrier_routes import MIN_HORIZON_US
+from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.consensus.election import Campaign, record_vote
+from orbitsplit.protocol.consensus.peers import PeerMonitor
+from orbitsplit.protocol.consensus.record import NO_TERM, Member, Record, Term
+from orbitsplit.protocol.consensus.replica import Replica
+from orbitsplit.protocol.consensus.replication import Replicator
+from orbitsplit.protocol.context import NodeContext
+from orbitsplit.protocol.network import Network
+
+TERM_TIMEOUT_US = MIN_HORIZON_US // 2  # The only holder of the highest record may have been lost.
+
+
+class Readmission:
+    def __init__(self, context: NodeContext, network: Network, replica: Replica) -> None:
+        self._context = context
+        self._network = network
+        self._replica = replica
+        self._campaign: Campaign | None = None
+        self._replicator: Replicator | None = None  # once the campaign has the record's blobs
+        self._started_us = self._retry_us = 0
+
+    def observe_message(self, source: int, message: m.SatelliteMessage) -> None:
+        """Take a message that this satellite's other roles have handled."""
+        context, campaign = self._context, self._campaign
+        if campaign is None:
+            if not (context.incarnation and isinstance(message, m.Prepare | m.Vote)):
+                return
+            record = self._replica.record
+            is_excluded = record is None or self._has_earlier_incarnation(record)
+            if is_excluded and context.now_us >= self._retry_us:
+                self._start_if_needed(source, message)
+        elif isinstance(message, m.BlobPart):
+            campaign.progress_us = context.now_us
+            self._continue_term(campaign)
+        elif isinstance(message, m.Vote | m.ReplicaStatus):
+            if message.current_term > campaign.prepare.term:
+                self._abandon_term()
+                return
+            if isinstance(message, m.ReplicaStatus):
+                if self._replicator:
+                    self._replicator.handle_status(source, message)
+            elif message.term == campaign.prepare.term and not message.is_pre_vote:
+                record_vote(context, campaign, source, message)
+            self._continue_term(campaign)
+
+    def _start_if_needed(self, source: int, message: m.SatelliteMessage) -> None:
+        """A pre-vote shows that its sender has no aggregator. Its own vote names the replicas."""
+        if isinstance(message, m.Prepare) and message.is_pre_vote and message.term != NO_TERM:
+            self._network.send(source, m.Prepare(NO_TERM, True, False), "urgent")
+        elif (
+            isinstance(message, m.Vote)
+            and message.record
+            and self._has_earlier_incarnation(message.record)
+            and self._meets_quorum_first(message.record)
+        ):
+            self._context.count_branch("readmission_started")
+            highest = max(message.current_term, self._replica.current_term)
+            term = Term(highest.epoch, highest.counter + 1, *self._replica.member)
+            # Only a real vote has the whole record, so any of those must replace this one.
+            record = replace(message.record, term=NO_TERM, sequence=0)
+            prepare = m.Prepare(term, False, False)
+            self._campaign = Campaign(prepare, "readmission", None, record, [], frozenset())
+            self._started_us = self._context.now_us
+            self._poll_replicas()
+
+    def _has_earlier_incarnation(self, record: Record) -> bool:
+        own = self._replica.member
+        return any(item.satellite == own.satellite and item != own for item in record.list_voters())
+
+    def _meets_quorum_first(self, record: Record) -> bool:
+        """Return whether this satellite meets a quorum of the others before the plan connects one."""
+        context, met = self._context, set[Member]()
+        plan, window_us = context.environment.plan, context.timing.pass_window_us
+        others = [item for item in record.list_voters() if item.satellite != context.node]
+        step_us = plan.core_schedule.step_us if plan.core_schedule else window_us
+        for time_us in range(context.now_us, context.now_us + TERM_TIMEOUT_US, step_us):
+            for component in plan.find_components(time_us):
+                connected = [item for item in others if item.satellite in component]
+                if record.has_quorum(connected):
+                    self._retry_us = time_us
+                    return False
+                if context.node in component:
+                    met.update(connected)
+            if record.has_quorum(met):
+                return True
+        self._retry_us = context.now_us + TERM_TIMEOUT_US // 2
+        return False
+
+    def _poll_replicas(self) -> None:
+        """Repeat the current step's request to the replicas that the plan connects now."""
+        context, campaign = self._context, self._campaign
+        if campaign is None:
+            return
+        is_superseded = self._replica.current_term > campaign.prepare.term
+        if is_superseded or context.now_us > self._started_us + TERM_TIMEOUT_US:
+            self._abandon_term()
+            return
+        context.set_timer(self._poll_replicas, context.now_us + context.timing.tick_us // 2)
+        if self._replicator:
+            lagging = {item.satellite for item in self._replicator.list_lagging()}
+            self._network.multicast(lagging & self._find_connected(), m.Probe())
+        elif campaign.is_elected:
+            self._query_blobs(campaign)
+        else:
+            voters = set(campaign.get_highest_record().list_voters())
+            silent = {item.satellite for item in voters} - {
+                item.satellite for item in campaign.voters
+            }
+            self._network.multicast(silent & self._find_connected(), campaign.prepare, "urgent")
+
+    def _find_connected(self) -> set[int]:
+        context = self._context
+        return context.environment.plan.find_component(context.node, context.now_us) - {
+            context.node
+        }
+
+    def _continue_term(self, campaign: Campaign) -> None:
+        if self._replicator:
+            if self._replicator.has_quorum():
+                self._write_next_record(self._replicator, self._replicator.record, campaign.blobs)
+            return
+        record = campaign.record
+        if not campaign.is_elected:
+            if record.term == NO_TERM or not campaign.has_quorum():
+                return
+            campaign.is_elected = True
+            campaign.blobs = self._replica.read_blobs(record.list_blob_digests())
+        if campaign.find_missing(self._replica.assembler):
+            self._query_blobs(campaign)
+            return
+        blobs = self._replica.assembler.blobs | campaign.blobs
+        campaign.blobs = {digest: blobs[digest] for digest in record.list_blob_digests()}
+        monitor = PeerMonitor(self._context, self._network)
+        self._replicator = Replicator(self._context, self._network, monitor, record)
+        record = replace(record, term=campaign.prepare.term, sequence=0)
+        if record.old_members:  # The adopted change must have both quorums before it can end.
+            self._replicator.start_write(record, campaign.blobs)
+        else:
+            self._write_next_record(self._replicator, record, campaign.blobs)
+
+    def _query_blobs(self, campaign: Campaign) -> None:
+        context, connected = self._context, self._find_connected()
+        holders = [satellite for satellite in campaign.holders if satellite in connected]
+        since_us = max(campaign.progress_us, campaign.queried_us)
+        if holders and context.now_us >= since_us + context.timing.part_round_trip_us:
+            missing = campaign.find_missing(self._replica.assembler)
+            campaign.query_blobs(self._network, holders, missing, context.now_us)
+
+    def _write_next_record(
+        self, replicator: Replicator, previous: Record, blobs: dict[bytes, bytes]
+    ) -> None:
+        """Begin the change of replicas after `previous`, or end it, or end the term."""
+        own = self._replica.member
+        members = tuple(
+            own if item.satellite == own.satellite else item for item in previous.members
+        )
+        old_members = previous.members if members != previous.members else ()
+        if old_members or previous.old_members:
+            sequence = previous.sequence + 1
+            record = replace(previous, sequence=sequence, members=members, old_members=old_members)
+            replicator.start_write(record, blobs)
+        else:
+            self._context.count_branch("readmission_completed")
+            satellites = (item.satellite for item in members)
+            self._network.multicast(satellites, m.TermEnded(previous.term))
+            self._campaign = self._replicator = None
+
+    def _abandon_term(self) -> None:
+        """The delay lets another restarted replica's term end, which may take as long as this one."""
+        now_us = self._context.now_us
+        self._context.count_branch("readmission_abandoned")
+        if now_us <= self._started_us + TERM_TIMEOUT_US:
+            self._retry_us = now_us + 2 * (now_us - self._started_us)
+        self._campaign = self._replicator = None

@@ -1,0 +1,99 @@
+"""A restart stops no split core, even if every planned quorum has the restarted replica."""
+
+import itertools
+
+import pytest
+from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial
+from tests.seeded import contact_plans, promises
+from tests.seeded.promises import ViolationError, select_rows
+
+from orbitsplit.protocol.consensus.readmission import Readmission
+from orbitsplit.protocol.stored import read_record
+from orbitsplit.records import events
+from orbitsplit.units import SECOND_US
+
+END_S, MEETING_S, RESTART_S = 40_000, 2 * WINDOW_S, 1500
+
+
+def create_star_scenario(directory, faults):
+    """Satellite 0 meets 1 and 2, and then 3 and 4, in turn. Those pairs never meet each other."""
+    rows = []
+    for index, start_s in enumerate(range(0, END_S, MEETING_S)):
+        for peer in (1, 2) if index % 2 else (3, 4):
+            period_s = start_s, start_s + MEETING_S
+            rows += contact_plans.format_contact(
+                "satellite-0", f"satellite-{peer}", *period_s, 2000
+            )
+    for index, start_s in enumerate(range(0, END_S, WINDOW_S)):
+        for relay in range(3):
+            names = f"satellite-{index % 5}", f"relay-{relay}"
+            rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S, 64)
+    settings = {"round.max_staleness_versions": "auto", "faults": faults}
+    scenario = create_ring_scenario(directory, overrides=settings)
+    contact_plans.write_contact_plan(directory / "plan.csv", rows)
+    return scenario
+
+
+def create_restart(at_s, disk="intact", satellite=0):
+    return {"targets": [f"satellite-{satellite}"], "at_s": at_s, "duration_s": 20, "disk": disk}
+
+
+def run_star_job(directory, faults):
+    """Its quorum moves at each meeting, so only the promises without a deadline are required."""
+    trial = create_trial(create_star_scenario(directory, faults), 3500)
+    try:
+        trial.run(directory / "run")
+    except ViolationError as error:
+        assert not [
+            text for text in error.args if not text.startswith(("P3", "P4", "F1", "F2", "takeover"))
+        ]
+    assert not list(promises.find_promise_violations(directory / "run", has_time_bounds=False))
+    assert not select_rows(trial.events, events.ColdStarted)
+    return trial
+
+
+def measure_longest_gap_s(trial):
+    times_us = [item.time_us for item in trial.versions]
+    return max(later - earlier for earlier, later in itertools.pairwise(times_us)) / SECOND_US
+
+
+@pytest.mark.parametrize("disk", ["intact", "empty", "old"])
+@pytest.mark.parametrize("delay_s", [0, 130, 290])
+def test_commits_continue_after_the_common_replica_restarts(tmp_path, disk, delay_s):
+    trial = run_star_job(tmp_path, [create_restart(RESTART_S + delay_s, disk)])
+    assert trial.world.branch_counts["readmission_completed"] == 1
+    assert measure_longest_gap_s(trial) < 8 * MEETING_S
+
+
+@pytest.mark.parametrize("delay_s", (150, 390, 510, 750))
+@pytest.mark.parametrize("satellite", [0, 1])
+def test_readmission_survives_a_further_restart(tmp_path, satellite, delay_s):
+    faults = [
+        create_restart(RESTART_S, "empty"),
+        create_restart(RESTART_S + delay_s, "empty", satellite),
+    ]
+    run_star_job(tmp_path, faults)
+
+
+def test_replica_that_a_quorum_can_readmit_takes_no_term(tmp_path):
+    trial = run_star_job(tmp_path, [create_restart(RESTART_S, satellite=1)])
+    assert not trial.world.branch_counts["readmission_started"]
+
+
+def test_restarted_replica_stores_nothing_before_three_others_have_voted(tmp_path, monkeypatch):
+    """The pair that it meets first can lack the last commit, which it made with the other."""
+    write_next_record, first_writes = Readmission._write_next_record, []
+
+    def record_write(readmission, replicator, previous, blobs):
+        if not first_writes:
+            first_writes.append(
+                (readmission._campaign.voters, previous, read_record(readmission._context.read))
+            )
+        write_next_record(readmission, replicator, previous, blobs)
+
+    monkeypatch.setattr(Readmission, "_write_next_record", record_write)
+    trial = run_star_job(tmp_path, [create_restart(RESTART_S, "empty")])
+    ((voters, adopted, stored),) = first_writes
+    committed = [item for item in trial.versions if item.time_us <= RESTART_S * SECOND_US]
+    assert len({voter.satellite for voter in voters} - {0}) >= 3 and stored is None
+    assert adopted.round.versions[-1].number >= committed[-1].version.info.number > 0
