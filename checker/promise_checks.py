@@ -218,7 +218,7 @@ def find_conflicting_outcomes(run, key, rows, is_merged):
     decisions = {
         (row.get("version"), row.get("reason"))
         for row in rows
-        if row["event"] in ("contribution_acknowledged", "contribution_refused")
+        if row["event"] != "contribution_lost"
     }
     run.counts["outcomes repeated after a crash"] += len(rows) > 1
     if (

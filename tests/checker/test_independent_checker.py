@@ -168,6 +168,16 @@ def supersede_without_crash(run):
     )
 
 
+def supersede_and_refuse_across_a_crash(run):
+    row = run.events["contribution_sent"][0] | {"payload_digest": "00" * 32}
+    run.events["contribution_sent"].append(row)
+    for name, reason, delay_s in (("superseded", "superseded", 1), ("refused", "duplicate", 3)):
+        event, time_s = f"contribution_{name}", row["time_s"] + delay_s
+        run.events[event].append(row | {"event": event, "reason": reason, "time_s": time_s})
+    crash = {"kind": "crash", "victims": [row["client"]], "time_s": row["time_s"] + 2}
+    run.summary["unplanned_faults"].append(crash)
+
+
 def lose_without_crash(run):
     row = run.events["contribution_acknowledged"].pop(0)
     run.events["contribution_lost"].append(row | {"event": "contribution_lost", "reason": "crash"})
@@ -241,6 +251,7 @@ def misreport_digest(run):
         (drop_outcome, "check_contribution_outcomes", "has 0 outcomes"),
         (refuse_merged_contribution, "check_contribution_outcomes", "both refused and merged"),
         (supersede_without_crash, "check_contribution_outcomes", "has 2 outcomes"),
+        (supersede_and_refuse_across_a_crash, "check_contribution_outcomes", "has 2 outcomes"),
         (lose_without_crash, "check_contribution_outcomes", "lost without a crash"),
         (refuse_as_false_duplicate, "check_contribution_outcomes", "reason is false"),
         (truncate_uploads, "check_complete_uploads", "bytes were sent before version"),
