@@ -183,7 +183,7 @@ An independent reading of 14f4e42 found no unsafe schedule: the superseding reco
 
 - No test fails if that commit drops `old_members`, and so skips the joint quorum. `_write_record` should assert it, with a mutation to match.
 - `has_restarted` is checked on `record.members`, but during a readmission the restarted incarnation is in `old_members`. So a commit superseded a
-  readmission in 5 of 10 seeded cases, which delays it by a bulk transfer. `record.list_voters()` may be the fix, and was not tried.
+  readmission in 5 of 10 seeded cases, which delays it by a bulk transfer. [Both are fixed](bugs/superseding-commit.md).
 
 ## Seeds that moved
 

@@ -32,6 +32,7 @@ class Readmission:
         self._campaign: Campaign | None = None
         self._replicator: Replicator | None = None  # once the campaign has the record's blobs
         self._started_us = self._retry_us = 0
+        self._highest_term = NO_TERM  # of its own terms and those that ended them
 
     def observe_message(self, source: int, message: m.SatelliteMessage) -> None:
         """Take a message that this satellite's other roles have handled."""
@@ -48,6 +49,7 @@ class Readmission:
             self._continue_term(campaign)
         elif isinstance(message, m.Vote | m.ReplicaStatus):
             if message.current_term > campaign.prepare.term:
+                self._highest_term = message.current_term
                 self._abandon_term()
                 return
             if isinstance(message, m.ReplicaStatus):
@@ -68,8 +70,10 @@ class Readmission:
             and self._meets_quorum_first(message.record)
         ):
             self._context.count_branch("readmission_started")
-            highest = max(message.current_term, self._replica.current_term)
-            term = Term(highest.epoch, highest.counter + 1, *self._replica.member)
+            highest = max(message.current_term, self._replica.current_term, self._highest_term)
+            term = self._highest_term = Term(
+                highest.epoch, highest.counter + 1, *self._replica.member
+            )
             # Only a real vote has the whole record, so any of those must replace this one.
             record = replace(message.record, term=NO_TERM, sequence=0)
             prepare = m.Prepare(term, False, False)

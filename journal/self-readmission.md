@@ -1,0 +1,30 @@
+# Readmitting a replica that every quorum needs
+
+## Problem
+
+[One restart stopped a split core](bugs/one-restart-stopped-a-split-core.md) whose replicas meet only around one satellite. That is no rare geometry.
+Of 36 Walker constellations with short crosslinks, 19 were split and had a quorum at some time. In 12 of those, some replica was in every quorum of the next 15 to 20 hours. In all 19, each replica either was dispensable or met three of the others.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Refuse such a geometry, or choose only groups that need no single member | Not built. It would refuse up to 12 of the 19, which run well without a fault. |
+| Let a replica with an intact disk keep its vote | Unsafe. It cannot tell that disk from an old one, and the pair that it meets next may lack its last commit with the other pair. |
+| A cold start by the coordinator | Nodes may learn of a fault only through silence, and a cold start exempts the deadlines. |
+| The replica asks three others for their state, as in Viewstamped Replication | A vote of its earlier incarnation may still be in flight, so every reply would need a vector of incarnations. |
+| The replica takes a term in which it has no vote | Chosen: `consensus/readmission.py`. A proposer needs no vote, and a quorum's replies need not be simultaneous. So the election's and the joint record's rules give its safety, with no new message. |
+
+It starts only when a pre-vote shows that there is no aggregator, and the plan lets it meet a quorum before any three others meet.
+
+## What failed
+
+The first version started whenever no quorum was connected. A restarted outer replica, which meets only two others, then took terms that it could never finish. Each ended the centre's term, and 3 of 14 pairs of restarts stalled for good.
+
+## Measurements and cost
+
+With meetings of 240 s in turn, a restart of the centre costs a commit gap of about 940 s, and a second restart during the readmission up to 1,450 s. The verdict reports those gaps under P4, and a lost disk's late repair under P3.
+A hundred random plans of that shape, with repeated restarts, lost disks, and lost and duplicated messages, had 130 readmissions and violated no promise without a deadline.
+A job without a restart sends no further message.
+
+A replica that never meets three of the others, which never meet each other either, still cannot be readmitted. No protocol could do that safely over crosslinks: two of the unreached replicas may hold a commit with its earlier incarnation.
