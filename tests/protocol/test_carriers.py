@@ -20,10 +20,13 @@ from tests.seeded.scenarios import FIRST_GROUND_SEED
 from tests.seeded.trial import Trial
 
 from orbitsplit.protocol import messages as m
+from orbitsplit.protocol.access.contribution import Contribution
+from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.consensus.record import Outcome, encode
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.custody.carrier import SatelliteCarrier
+from orbitsplit.protocol.custody.carrier_choice import Choice
 from orbitsplit.protocol.custody.handover import Handover
 from orbitsplit.protocol.custody.relay import CarriedRelay
 from orbitsplit.protocol.custody.status import StatusPublisher
@@ -272,6 +275,33 @@ def test_receipt_far_behind_the_plan_starts_another_upload(world, delay_s, is_re
     assert handover.advance_upload(0) == (WINDOW_S * SECOND_US if is_replaced else NEVER_US)
 
 
+def test_relay_chooses_its_carrier_again_when_a_station_returns(tmp_path, monkeypatch):
+    """Without the returned station, it would wait for a later pass."""
+    world = build_world(create_ground_scenario(tmp_path))
+    relay = Node(world, world.node_table.relays[0], lambda context: CarriedRelay(context, True))
+    header, choices = create_header(0, PAYLOAD), []
+
+    def wait_for_later_pass(context, _, deadline_us, *arguments):
+        choices.append((context.silent_stations, deadline_us))
+        return Choice(None, 9000 * SECOND_US, 5000 * SECOND_US)
+
+    monkeypatch.setattr("orbitsplit.protocol.custody.handover.choose_carrier", wait_for_later_pass)
+    relay.program.upload = Upload(relay.context, Contribution(header, (), 0), PAYLOAD)
+    station = world.node_table.stations[0]
+    for confirmed_us, silent in enumerate([(station,), (station,), ()]):
+        relay.deliver_message(0, m.StatusReply(confirmed_us, 0, -1, None, -1, silent))
+    assert choices == [((station,), 0), ((), 0)]
+
+
+def test_few_queued_bytes_cost_no_further_step_on_an_open_link(world):
+    """Satellite 0 sees a station from 120 s to 240 s. The last step of that pass must still count."""
+    carrier = Node(world, 0, SatelliteCarrier)
+    routes, forwarder = world.get_routes(), carrier.program._forwarder
+    time_us = 240 * SECOND_US - 3 * routes.step_us // 2
+    idle_us = forwarder.estimate_arrival_us(time_us, 0)
+    assert forwarder.estimate_arrival_us(time_us, 100) == idle_us <= 240 * SECOND_US
+
+
 def test_carrier_repeats_a_lost_request_for_a_version(world):
     carrier = Node(world, 0, SatelliteCarrier, WINDOW_S)
     state, station = create_first_write(world).record.round, world.node_table.stations[0]
@@ -382,14 +412,14 @@ def create_known_miss(seed, cause):
         create_known_miss(3520010027, "moved_sensors_wait_for_a_later_status"),
         create_known_miss(3649000068, "idle_relays_finish_a_superseded_download"),
         create_known_miss(3270010333, "region_queues_for_buffers_of_one_payload"),
-        create_known_miss(3370000305, "first_pass_arrives_just_after_the_best"),
-        create_known_miss(3120010312, "concurrent_uploads_share_a_slow_station_link"),
+        pytest.param(3370000305, id="first_pass_arrives_just_after_the_best"),
+        pytest.param(3120010312, id="concurrent_uploads_share_a_slow_station_link"),
         create_known_miss(3020010518, "earlier_carriers_have_no_volume_left"),
         create_known_miss(3270010518, "statuses_fill_a_slowed_station_link"),
         create_known_miss(3370010400, "full_buffers_postpone_the_first_merge_beyond_the_stop"),
         create_known_miss(3620000506, "failed_crosslinks_split_the_cores_ring"),
         pytest.param(3399000032, id="outage_ends_just_before_the_deadline"),
-        create_known_miss(3147002020, "later_carrier_has_a_full_buffer"),
+        pytest.param(3147002020, id="later_carrier_has_a_full_buffer"),
         create_known_miss(3000003220, "staleness_limit_below_the_cycle"),
     ],
 )

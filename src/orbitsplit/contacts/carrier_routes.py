@@ -35,6 +35,7 @@ from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.records.files import write_atomically
 from orbitsplit.units import NEVER_US, SECOND_US
 
+CACHE_FORMAT_VERSION = 2  # Increase it when the search changes.
 SPAN_STEP_COUNT = 384
 MIN_HORIZON_US = 24 * 3600 * SECOND_US  # A route that takes longer may not be found.
 # A cost is an arrival's step times this, plus the route's hop count, which breaks ties.
@@ -84,6 +85,7 @@ class CarrierRoutes:
         self._excluded_stations = excluded_stations
         self._variants: dict[tuple[int, ...], CarrierRoutes] = {}  # by excluded stations
         settings = (
+            CACHE_FORMAT_VERSION,
             SPAN_STEP_COUNT,
             step_us,
             hop_us,
@@ -262,6 +264,10 @@ class CarrierRoutes:
             nodes = links["destination"], links["source"]
             start_us, end_us = origin_us - links["end_us"], origin_us - links["start_us"]
         transmissions_us = self.byte_counts[direction] * 8000 / links["kbit_s"]
+        if (
+            direction == "down"
+        ):  # A status needs no whole version, whose transfer can span contacts.
+            transmissions_us = np.minimum(transmissions_us, (end_us - start_us) / 2)
         durations_us = self._hop_us + links["delay_us"] + transmissions_us
         if direction == "up":
             limits_us = np.minimum(end_us - start_us, self._plan.pass_window_us) // 2
@@ -298,6 +304,25 @@ class CarrierRoutes:
             del self._links[index]
         rows = select_overlapping(rows, start_us, end_us)
         return join_adjacent(merge_overlapping(rows)) if len(rows) else rows
+
+
+def measure_contact_duration_us(plan: ContactPlan) -> int:
+    """Return the median duration of a plan file's crosslinks or station passes, whichever is less.
+
+    It is that of the first day. In orbits, those contacts are about as long as the relays' passes.
+    """
+    if plan.get_coverage_end_us() is None:
+        return NEVER_US
+    blocks = map(plan.blocks.get_block, range(MIN_HORIZON_US // BLOCK_US))
+    rows = concatenate_contacts([block.contacts for block in blocks])
+    higher_nodes = np.maximum(rows["source"], rows["destination"])
+    duration_us, node_table = NEVER_US, plan.node_table
+    for nodes in (node_table.satellites, node_table.stations):
+        is_link = (nodes.start <= higher_nodes) & (higher_nodes < nodes.stop)
+        if is_link.any():
+            links = join_adjacent(merge_overlapping(select_rows(rows, is_link)))
+            duration_us = min(duration_us, int(np.median(links["end_us"] - links["start_us"])))
+    return duration_us
 
 
 def search_sink_costs(hops: NDArray[np.int64], is_sink: Mask) -> Costs:

@@ -158,9 +158,18 @@ class CarriedCloseSchedule(CloseSchedule):
         return False
 
     def record_first_merge(self, parent: VersionInfo, merge_us: int) -> None:
-        """A late round waits a tick for the rest of its first carrier's bundles."""
+        """A late round waits a tick for the rest of its first carrier's bundles, if P4 leaves one.
+
+        A round that is too late for that still waits a slot, in which one transfer's bundles arrive.
+        """
         if merge_us > self.get_earliest_close_us(parent):
-            close_us = self._limit_close_us(merge_us, self._environment.timing.tick_us)
+            timing = self._environment.timing
+            due_us = RoundDeadline(parent.closed_us, timing.pass_window_us).commit_us
+            has_slack = merge_us + 2 * timing.tick_us + timing.write_us <= due_us
+            has_slack |= not self._environment.scenario.round.commit_deadline
+            close_us = self._limit_close_us(
+                merge_us, timing.tick_us if has_slack else timing.slot_us
+            )
             self._late_closes_us = {parent.number: close_us}
 
     def extend_round(

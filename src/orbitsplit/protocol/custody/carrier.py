@@ -51,6 +51,8 @@ class Carrier(ABC):
             self._distributor.repeat_offer(destination)
         elif isinstance(message, m.DownloadRequest):
             self._distributor.repeat_request(destination)
+        elif isinstance(message, m.VersionPart):
+            self._distributor.repeat_push(destination, message)
 
     def finish_slot(self) -> None:
         self._context.run_timers()

@@ -53,11 +53,13 @@ def choose_carrier(
     is_optional: bool = False,
     pass_count: int = 1,
     has_priority: bool = False,
+    is_overdue: bool = False,
 ) -> Choice:
     """Keep `deadline_us` if any pass can still meet it. `limits` is by satellite.
 
     An upload that `is_optional` is not made if no pass can. A new deadline admits the best
     `pass_count` passes, and allows for the region's uploads unless this one `has_priority`.
+    If the round `is_overdue`, it allows for no other upload and has no slack.
     """
     now_us, window_us = context.now_us, context.timing.pass_window_us
     options = _list_options(context, context.get_upward_routes(), byte_count, limits, pass_count)
@@ -74,6 +76,8 @@ def choose_carrier(
         loaded_us = earliest_us if has_priority else min(item.loaded_arrival_us for item in options)
         # The bound allows W/16 for each of the last two hops, and a late round takes a tick of it.
         slack_us = max(window_us // 8 - context.timing.tick_us, 0)
+        if is_overdue:
+            loaded_us, slack_us = earliest_us, 0
         deadline_us = (earliest_us if loaded_us == NEVER_US else loaded_us) + slack_us
         deadline_us = max(deadline_us, sorted(item.arrival_us for item in options)[:pass_count][-1])
     all_options, options = options, [item for item in options if item.arrival_us <= deadline_us]

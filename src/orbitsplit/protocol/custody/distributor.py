@@ -1,12 +1,14 @@
 """Downward: each carrier passes the newest status and version on to every neighbor.
 
 A status is pushed. A version is pulled from one neighbor that has offered it, so it crosses one
-link into each carrier. Both are kept in memory only: a restarted carrier asks its neighbors.
+link into each carrier. Only a link without a return link pushes it too, once in each contact.
+Both are kept in memory only: a restarted carrier asks its neighbors.
 """
 
 from collections.abc import Callable
 from typing import NamedTuple
 
+from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.download import Download
 from orbitsplit.protocol.consensus.record import VersionInfo
@@ -27,6 +29,15 @@ class Holding(NamedTuple):
     version: int = -1
 
 
+class Push(NamedTuple):
+    """A version that was sent without a request."""
+
+    version: int = -1
+    end_us: int = 0  # of its contact, or 0 if it was not delivered from `offset` on
+    offset: int = 0
+    finish_us: int = 0  # A later version would replace it on the link until then.
+
+
 class Distributor:
     def __init__(
         self,
@@ -45,6 +56,7 @@ class Distributor:
         self._holdings: dict[int, Holding] = {}  # of the neighbors, at least
         self._offers: dict[int, int] = {}  # by neighbor, the version that it has announced
         self._next_offers_us: dict[int, int] = {}  # by neighbor, unless a version is new
+        self._pushes: dict[int, Push] = {}  # by neighbor
         self._download = Download()
         self._source, self._timeout_us = -1, 0  # of the running download
 
@@ -67,6 +79,13 @@ class Distributor:
         if neighbor == self._source:
             self._timeout_us = 0
         self._schedule_update()
+
+    def repeat_push(self, neighbor: int, part: m.VersionPart) -> None:
+        """Continue with the undelivered `part`, if it was pushed."""
+        if (push := self._pushes.get(neighbor)) and push.version == part.version:
+            offset = part.offset if push.end_us else min(part.offset, push.offset)
+            self._pushes[neighbor] = Push(part.version, 0, offset)
+            self.repeat_offer(neighbor)
 
     def add_status(self, status: m.RoundStatus) -> None:
         if self.reader is None or status.confirmed_us > self.reader.status.confirmed_us:
@@ -155,9 +174,25 @@ class Distributor:
                     continue
                 self._record_holding(neighbor, own)
                 context.send(neighbor, offer)
+                self._push_version(link)
                 offer_us = compute_transmission_us(len(reader.status.outcomes), link.kbit_s)
                 self._next_offers_us[neighbor] = context.now_us + OFFER_PERIOD_FACTOR * offer_us
         return wake_us
+
+    def _push_version(self, link: Contact) -> None:
+        """Send the latest version if the neighbor cannot ask for it. It may have restarted since."""
+        context, neighbor = self._context, link.destination
+        if context.environment.plan.get_contact(neighbor, context.node, context.now_us):
+            return
+        push = self._pushes.get(neighbor, Push())
+        if context.now_us < (push.end_us if push.version == self.version else push.finish_us):
+            return
+        # The rest of a held version goes first, or none that spans contacts would be completed.
+        partial_version = push.version if push.offset else -1
+        if part := self.create_part(m.DownloadRequest(0, 0, partial_version, push.offset)):
+            finish_us = context.now_us + compute_transmission_us(len(part.data), link.kbit_s)
+            self._pushes[neighbor] = Push(part.version, link.end_us, 0, min(finish_us, link.end_us))
+            context.send(neighbor, part, "version")
 
     def _fetch_version(self) -> int:
         """Ask the neighbor with the latest version for it. Return when to ask another."""

@@ -94,6 +94,10 @@ class Forwarder:
             if not queued_byte_count or (departure := self.find_departure(time_us)) is None:
                 break
             link, start_us = departure
+            if (
+                link.start_us <= time_us
+            ):  # An open link waits for no step, and the arrival rounds up.
+                start_us = time_us
             time_us = start_us + compute_transmission_us(queued_byte_count, link.kbit_s)
             if time_us <= link.end_us:
                 break

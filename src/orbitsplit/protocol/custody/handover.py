@@ -69,6 +69,12 @@ class Handover:
             self._suspects |= lost.carriers
             self._timeout_us = self._timeout_us if self._is_sending else 0
 
+    def handle_route_change(self) -> None:
+        """Choose the carrier again, because a station has fallen silent or has returned."""
+        if not self._is_sending:
+            self._deadline_us = self._timeout_us = 0
+            self._limits = {key: item._replace(arrival_us=0) for key, item in self._limits.items()}
+
     def handle_receipt(self, satellite: int, receipt: m.PendingReceipt) -> None:
         context = self._context
         is_repeat = any(satellite in item.carriers for item in self._copies)
@@ -127,7 +133,7 @@ class Handover:
         finish_us = upload.send_part(uplink, grant)
         self._await_receipt(min(2 * finish_us - context.now_us, uplink.end_us))
 
-    def advance_upload(self, last_served_us: int) -> int:
+    def advance_upload(self, last_served_us: int, is_overdue: bool = False) -> int:
         """Send the request that is due, if any. Return when to be called again."""
         context, upload, header = self._context, self.upload, self.upload.header
         is_cautious = bool(self._suspects) and not has_small_buffers(context.environment)
@@ -160,6 +166,7 @@ class Handover:
             is_cautious,
             self._pass_count,
             has_priority,
+            is_overdue,
         )
         self._pass_count = 1
         self._select_uplink(uplink)

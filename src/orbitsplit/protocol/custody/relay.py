@@ -17,6 +17,7 @@ from orbitsplit.protocol.custody.handover import Handover
 from orbitsplit.protocol.custody.reservations import count_region_relays
 from orbitsplit.protocol.custody.status import derive_refusal
 from orbitsplit.protocol.relay import Relay
+from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.training.trainer import TrainingResult
 from orbitsplit.units import NEVER_US, compute_transmission_us, round_up
 
@@ -133,7 +134,9 @@ class CarriedRelay(Relay):
     def _receive_status(self, satellite: int, reply: m.StatusReply) -> None:
         context, environment = self._context, self._context.environment
         self._queries.pop(satellite, None)
-        context.record_silent_stations(reply.confirmed_us, reply.silent_stations)
+        has_new_routes = context.record_silent_stations(reply.confirmed_us, reply.silent_stations)
+        if has_new_routes and (handover := self._get_handover()):
+            handover.handle_route_change()
         byte_count = environment.learner.version_byte_count
         if downlink := self._plan.get_pass(satellite, context.node, context.now_us, byte_count):
             self._offers[satellite] = (reply.version, downlink)
@@ -185,7 +188,12 @@ class CarriedRelay(Relay):
             else:
                 wake_us = self._retraining_us
         if (handover := self._get_handover()) and self._confirmed_us is not None:
-            wake_us = min(wake_us, handover.advance_upload(self._turns.last_served_us))
+            wake_us = min(
+                wake_us,
+                handover.advance_upload(
+                    self._turns.last_served_us, self._is_overdue(handover.upload)
+                ),
+            )
         minimum_version = NEVER_US
         # Rule 5 bounds the wait for the version after a refusal, whatever attempt follows it.
         prefetches = self._prefetches or self._get_attempt(self._adoptable_version - 1)
@@ -197,6 +205,12 @@ class CarriedRelay(Relay):
                 minimum_version = request.minimum_version
         wake_us = min(wake_us, self._send_queries(handover, minimum_version))
         context.set_timer(self._send_request, wake_us)
+
+    def _is_overdue(self, upload: Upload) -> bool:
+        """Return whether a commit may need `upload`. It needs only one, so only prompt relays hurry."""
+        opened_us = self._held.info.closed_us if self._held else upload.contribution.base_closed_us
+        deadline = RoundDeadline(opened_us, self._plan.pass_window_us)
+        return bool(self._prefetches) and deadline.is_overdue(self._context.now_us)
 
     def _has_room(self, satellite: int) -> bool:
         """Return whether the pass of an offer had room for a download by each relay of the region."""
