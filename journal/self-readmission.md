@@ -3,13 +3,13 @@
 ## Problem
 
 [One restart stopped a split core](bugs/one-restart-stopped-a-split-core.md) whose replicas meet only around one satellite. That is no rare geometry.
-Of 36 Walker constellations with short crosslinks, 19 were split and had a quorum at some time. In 12 of those, some replica was in every quorum of the next 15 to 20 hours. In all 19, each replica either was dispensable or met three of the others.
+Of 36 Walker constellations with short crosslinks, 20 were split and had a quorum at some time. In 13 of those, some replica was in every quorum of the next 15 to 20 hours. In all 20, each replica either was dispensable or met three of the others.
 
 ## Options
 
 | Option | Assessment |
 |---|---|
-| Refuse such a geometry, or choose only groups that need no single member | Not built. It would refuse up to 12 of the 19, which run well without a fault. |
+| Refuse such a geometry, or choose only groups that need no single member | Not built. It would refuse up to 13 of the 20, which run well without a fault. |
 | Let a replica with an intact disk keep its vote | Unsafe. It cannot tell that disk from an old one, and the pair that it meets next may lack its last commit with the other pair. |
 | A cold start by the coordinator | Nodes may learn of a fault only through silence, and a cold start exempts the deadlines. |
 | The replica asks three others for their state, as in Viewstamped Replication | A vote of its earlier incarnation may still be in flight, so every reply would need a vector of incarnations. |
