@@ -107,6 +107,24 @@ def test_relay_without_a_route_is_refused(tmp_path):
         check_new_job(build_world(create_split_scenario(tmp_path, "none")))
 
 
+@pytest.mark.parametrize("end_s", [6000, 7 * 86400])
+@pytest.mark.parametrize(("gap_s", "core_mode"), [(WINDOW_S / 4, "connected"), (WINDOW_S, "split")])
+def test_split_is_found_however_long_the_plan_is(tmp_path, end_s, gap_s, core_mode):
+    """Satellite 5 has the relays' passes until 3000 s, and no crosslink for `gap_s` from 1000 s."""
+    scenario = create_ring_scenario(tmp_path, overrides={"round.max_staleness_versions": "auto"})
+    rows = split_scenarios.format_group(range(5), 0, end_s, 2000)
+    for period_s in ((0, 1000), (1000 + gap_s, end_s)):
+        rows += split_scenarios.format_crosslink(0, 5, *period_s, 2000)
+    for start_s in range(0, end_s, WINDOW_S):
+        satellite = f"satellite-{5 if start_s < 3000 else 1}"
+        for relay in ("relay-0", "relay-1", "relay-2"):
+            rows += contact_plans.format_contact(
+                satellite, relay, start_s, start_s + WINDOW_S - 1, 64
+            )
+    contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
+    assert build_world(scenario).node_table.core_mode == core_mode
+
+
 def test_connected_constellation_uses_no_carrier_and_no_station(tmp_path):
     trial = run_job(create_split_scenario(tmp_path, "connected"), 10 * WINDOW_S, "fault_free")
     assert trial.world.node_table.core_mode == "connected"
