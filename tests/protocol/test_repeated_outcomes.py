@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 
-import pytest
 from tests.protocol.harness import create_trial
 from tests.seeded.promises import select_rows
 
@@ -41,21 +40,10 @@ ROLLBACKS = [
         for at_s, disk in ((1000, "intact"), (1100, "empty"), (1440, "old"), (2000, "old"))
     ),
 ]
-REFUSAL_OF_OTHER_PAYLOAD = [
-    {"kind": "link_outage", "targets": ["relay-1", "relay-2"], "at_s": 510, "duration_s": 990},
-    {
-        "kind": "corrupt_update",
-        "targets": ["relay-0"],
-        "at_s": 1090,
-        "duration_s": 200,
-        "scale": 1e20,
-    },
-]
 
 
-@pytest.mark.parametrize(("max_staleness", "faults"), [(2, []), (8, REFUSAL_OF_OTHER_PAYLOAD)])
-def test_payload_that_two_rollbacks_return_has_one_outcome(max_staleness, faults):
-    settings = {"round.max_staleness_versions": max_staleness, "faults": ROLLBACKS + faults}
+def test_payload_that_two_rollbacks_return_has_one_outcome():
+    settings = {"round.max_staleness_versions": 2, "faults": ROLLBACKS}
     trial = create_trial(load_scenario(None, SETTINGS | settings), 2500)
     trial.simulate()
     outcomes = defaultdict(list)

@@ -63,17 +63,17 @@ def test_version_crosses_an_uplink_that_opens_before_its_downlink(tmp_path):
         *list_relay_contacts(400, 1000),
     ]
     trial = run_job(create_scenario(tmp_path, contacts), 6 * PERIOD_S)
-    assert len(trial.versions) > 4
+    assert trial.versions[1].time_us < 2 * PERIOD_S * SECOND_US
 
 
 def test_station_pass_may_be_far_shorter_than_the_pass_window(tmp_path):
-    """W is 20,000 s, so W/48 is longer than the station's pass."""
+    """W is 19,920 s, and no multiple of W/48 falls in a station's pass."""
     links = [("station-0", "satellite-0"), ("satellite-0", "station-0")]
     contacts = [
         (*link, start_s, start_s + 200, 2000)
-        for start_s in range(300, 20_000, 2500)
+        for start_s in range(100, 20_000, 2490)
         for link in links
     ]
-    scenario = create_scenario(tmp_path, contacts + list_relay_contacts(0, 20_000), 20_001)
+    scenario = create_scenario(tmp_path, contacts + list_relay_contacts(0, 19_920), 22_410)
     trial = run_job(scenario, 5000)
-    assert trial.versions[1].time_us < 5000 * SECOND_US
+    assert trial.versions[1].time_us < 3000 * SECOND_US
