@@ -109,13 +109,13 @@ MUTATIONS = {
     ),
     "lower_base_is_merged": (
         "protocol/aggregation/ledger.py",
-        "header.base_version <= recorded.base_version",
-        "header.base_version == recorded.base_version",
+        "        return outcome is not None and outcome.reason == UNKNOWN",
+        "        return outcome is None or outcome.reason == UNKNOWN",
     ),
     "lower_base_is_refused": (
         "protocol/aggregation/ledger.py",
-        "        return None\n    elif header.payload_digest",
-        "        reason = DUPLICATE\n    elif header.payload_digest",
+        "        return None\n    elif header.base_version >",
+        "        reason = DUPLICATE\n    elif header.base_version >",
     ),
     "outcome_ignores_payload_digest": (
         "protocol/aggregation/ledger.py",
@@ -190,7 +190,7 @@ GROUND_MUTATIONS = {
     ),
     "status_refuses_merged_work": (
         "protocol/custody/status.py",
-        "if recorded_base < header.base_version < oldest_base:",
+        "if closed_base < header.base_version < oldest_base:",
         "if header.base_version < oldest_base:",
     ),
     "status_refuses_fresh_work": (
@@ -220,8 +220,8 @@ GROUND_MUTATIONS = {
     ),
     "sum_ignores_decided_entries": (
         "protocol/aggregation/ledger.py",
-        "recorded_base = max(map(self.get_recorded_base, relays))",
-        "recorded_base = self.get_recorded_base(header.relay)",
+        "all(map(self._is_undecided, entries))",
+        "self._is_undecided(entries[0])",
     ),
     "sum_is_merged_without_a_check": (
         "protocol/aggregation/ledger.py",
@@ -230,8 +230,8 @@ GROUND_MUTATIONS = {
     ),
     "sum_may_repeat_a_relay": (
         "protocol/aggregation/ledger.py",
-        "if len(set(relays)) < len(relays):",
-        "if False:",
+        "len({entry.relay for entry in entries}) == len(entries)",
+        "True",
     ),
     "sum_may_have_unequal_weights": (
         "protocol/aggregation/ledger.py",

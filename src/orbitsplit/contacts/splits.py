@@ -29,6 +29,7 @@ MAX_SAMPLE_COUNT = 1500  # of orbits
 # If orbits are connected in all of these samples, no more are taken. They lie in the
 # first block, in which a low orbit passes every latitude.
 FIRST_SAMPLE_COUNT = 32
+MAX_TAIL_FRACTION = 1 / 64  # of a plan file, by which its last passes may outlast all crosslinks
 
 Sample = tuple[int, IntArray, Rows]  # a time, the satellites' components and the open contacts
 
@@ -40,8 +41,7 @@ def is_split(blocks: BlockStore, pass_window_us: int) -> bool:
     since_us = np.full(node_table.relay_count, NEVER_US)
     step_us = max(pass_window_us // SAMPLES_PER_PASS_WINDOW, 1)
     if isinstance(table, TableSource):
-        end_us = int(select_uplinks(table.contacts, node_table)["end_us"].max(initial=1))
-        times_us = range(step_us // 2, end_us, step_us)
+        times_us = range(step_us // 2, _find_end_us(node_table, table.contacts), step_us)
         samples = _iterate_file_samples(node_table, table.contacts, times_us, since_us)
     else:
         samples = _iterate_orbit_samples(blocks, BLOCK_US, BLOCK_US // FIRST_SAMPLE_COUNT + 1)
@@ -57,6 +57,13 @@ def is_split(blocks: BlockStore, pass_window_us: int) -> bool:
         if time_us - since_us.min() > pass_window_us // 2:
             return True
     return False
+
+
+def _find_end_us(node_table: NodeTable, rows: Rows) -> int:
+    """Return the end of the last pass, or of the last crosslink if the file ends soon after that."""
+    end_us = int(select_uplinks(rows, node_table)["end_us"].max(initial=1))
+    crosslink_us = int(select_packet_links(rows, node_table)["end_us"].max(initial=0))
+    return crosslink_us if 0 < end_us - crosslink_us < MAX_TAIL_FRACTION * end_us else end_us
 
 
 def _mark_served(labels: IntArray, uplinks: Rows) -> Mask:
