@@ -108,5 +108,5 @@ def test_stall_is_reported_if_a_hop_barely_fits_its_contact(tmp_path, monkeypatc
 
 @pytest.mark.xfail(reason="D has a grid of W/64", raises=ViolationError, strict=True)
 def test_checkers_agree_if_a_route_of_several_hops_barely_fits():
-    """Only `checker/` reports the delivery of version 1."""
-    Trial(3010000041).run(compares_checkers=True)
+    """Only `checker/` reports the delivery of version 3."""
+    Trial(3510000155).run(compares_checkers=True)
