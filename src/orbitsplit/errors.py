@@ -17,6 +17,10 @@ class InputError(ValueError):
     """The user's input is invalid (exit status 2). The message names the file, key and value."""
 
 
+class ChangedJobError(InputError):
+    """This machine builds another model or fleet than the job has begun with."""
+
+
 class InfeasibleError(InputError):
     """Each value is valid, but together they give no working system. A sweep runs its other jobs."""
 

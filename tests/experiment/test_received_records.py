@@ -21,14 +21,16 @@ from tests.experiment.test_deletion import (
 from orbitsplit import InputError, load_run, run_job, verify_run
 from orbitsplit.backends.cluster.archive import pack_files
 from orbitsplit.backends.recovery import recover_versions
-from orbitsplit.errors import RestartError
+from orbitsplit.errors import JobError, RestartError
 from orbitsplit.experiment.continuation import installation
+from orbitsplit.experiment.continuation.backup import create_backup
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     CheckpointCopy,
     pack_checkpoint,
     restore_checkpoint_copy,
 )
 from orbitsplit.experiment.continuation.rewind import request_extension
+from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.remote_result import unpack_result
 from orbitsplit.records.checksums import write_record
 
@@ -132,6 +134,19 @@ def test_result_that_lost_files_changes_nothing(
     with pytest.raises(RestartError, match="the worker's result"):
         send_result(result, extended_directory)
     assert read_files(extended_directory) == files
+
+
+def test_replay_that_failed_by_a_lost_log_is_repeated(sources, extended_directory, tmp_path):
+    result = shutil.copytree(sources / "killed", tmp_path / "worker")
+    create_backup(result)
+    shutil.copytree(result / "before-replay", result, dirs_exist_ok=True)
+    (result / "summary.json").write_text('{"status": "failed"}')
+    syncer = LogSyncer(result, 0)
+    (result / "events.log").unlink()
+    with pytest.raises(JobError, match="deleted or truncated"):
+        syncer.check_logs()
+    with pytest.raises(RestartError, match=r"events\.log of its replay"):
+        send_result(result, extended_directory)
 
 
 def test_result_is_accepted_beside_a_damaged_manifest(sources, extended_directory):

@@ -7,7 +7,9 @@ import signal
 import numpy as np
 import pytest
 from tests.experiment.studies import (
+    MODEL_SETTINGS,
     STRATEGY_SETTINGS,
+    format_model,
     format_strategy,
     list_artifacts,
     read_artifact_words,
@@ -68,6 +70,18 @@ def test_refused_sweep_adopts_no_checkpoint(study):
     assert read_files(study.output / "jobs") == files
 
 
+def test_checkpoint_is_not_continued_with_another_model(study):
+    source = format_model("import os", 'float(os.environ["GAIN"])')
+    write_files(study.directory, {"model.py": source})
+    study.write_sweep([1], 5000, MODEL_SETTINGS + FREQUENT_CHECKPOINTS)
+    command = study.start_command(environment={"GAIN": "1"})
+    wait_for_version(study, command, 3)
+    command.process.send_signal(signal.SIGTERM)
+    command.expect_exit(130)
+    assert "other logits" in study.start_command(environment={"GAIN": "2"}).expect_exit(2).stderr
+    assert study.list_checkpoints() and not list(study.output.glob("jobs/*"))
+
+
 def test_every_attempt_of_a_failed_extension_leaves_its_artifacts(study):
     write_files(study.directory, {"strategy.py": FAILING_STRATEGY})
     study.write_sweep([1], 2, STRATEGY_SETTINGS)
@@ -126,6 +140,19 @@ def test_full_output_directory_only_delays_a_fetch(study, monkeypatch):
     monkeypatch.setattr(held_job.HeldJob, "inherit_checkpoint", fail_twice)
     assert study.run_sweep().verdict.passed
     assert not failures and len(study.read_entries("claimed")) == 2
+
+
+def test_unreadable_local_summary_is_no_invalid_input(study, monkeypatch):
+    study.write_sweep([1], 1, SHORT_LEASE)
+
+    def damage_summary(self, job, result):
+        monkeypatch.undo()
+        (job.directory / "summary.json").write_bytes(b"\xac")
+        self._end_attempt(job, result)
+
+    monkeypatch.setattr(scheduler.JoinedScheduler, "_end_attempt", damage_summary)
+    assert study.run_sweep().verdict.passed
+    assert len(study.read_entries("claimed")) == 2
 
 
 @pytest.mark.parametrize("name", ["metrics.csv", "inputs.json", "history/relay-0.log"])

@@ -113,6 +113,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     inspection: Inspection | None = None  # For a check with a `stored_directory`.
     report_path: str | None = None
     is_preempted: bool = False
+    is_job_changed: bool = False  # For invalid input: it raised `ChangedJobError`.
     is_infeasible: bool = False  # For invalid input: it raised `InfeasibleError`.
     is_system_error: bool = False  # For a failed task: a system call failed, such as a write.
     error_number: int | None = None  # of that call

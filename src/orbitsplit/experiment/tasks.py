@@ -19,6 +19,7 @@ from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import (
+    ChangedJobError,
     InfeasibleError,
     InputError,
     JobError,
@@ -165,6 +166,7 @@ def _convert_error(task: Task, error: Exception, outcome: TaskOutcome = "failed"
     return msgspec.structs.replace(
         failure,
         is_disk_full=is_caused_by_full_disk(error),
+        is_job_changed=isinstance(error, ChangedJobError),
         is_infeasible=isinstance(error, InfeasibleError),
     )
 

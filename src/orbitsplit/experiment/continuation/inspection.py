@@ -4,9 +4,11 @@ import itertools
 import math
 from pathlib import Path
 
+import numpy as np
+
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.data.split_samples import check_samples, sample_splits
-from orbitsplit.errors import InputError, JobError
+from orbitsplit.errors import ChangedJobError, JobError
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 from orbitsplit.experiment.continuation.rewind import read_source_info
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
@@ -17,7 +19,7 @@ from orbitsplit.experiment.job.summary import describe_run
 from orbitsplit.experiment.migration.disks import find_migration_obstacle
 from orbitsplit.records.layout import NODE_DIRECTORY, READER_LOG, RUN_FILE, find_record_root
 from orbitsplit.records.log import read_rows
-from orbitsplit.records.probes import read_probe
+from orbitsplit.records.probes import Probe, read_probe
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
 from orbitsplit.simulation.world import World
@@ -43,7 +45,7 @@ def check_resolved_inputs(world: World, run_directory: Path) -> None:
     if world.scenario.data.factory:
         check_samples(sample_splits(world.dataset), stored)
     if difference := find_input_difference(stored, describe_run(world)):
-        raise InputError(
+        raise ChangedJobError(
             f"{run_directory}: the job's input files now give other values than at its start: "
             f"{difference}. Continue it with its own release and libraries"
         )
@@ -77,11 +79,26 @@ def find_model_difference(world: World, run_directory: Path) -> str:
     if world.scenario.model.factory and (run_directory / RUN_FILE).exists():
         from orbitsplit.learning.models.logit_comparison import has_same_logits  # of PyTorch
 
-        if (probe := read_probe(run)) and not has_same_logits(
+        if (
+            probe := read_probe(run) or _read_checkpoint_probe(world, run_directory)
+        ) and not has_same_logits(
             world.learner.compute_logits, run.load_version(probe.version), probe.clips, probe.logits
         ):
             return "it now computes other logits from the same parameters"
     return ""
+
+
+def _read_checkpoint_probe(world: World, run_directory: Path) -> Probe | None:
+    """A checkpoint's copy from another machine has no probe files, but its evaluations have the logits."""
+    store = CheckpointStore(run_directory)
+    store.load_checkpoints()
+    evaluations = store.read_evaluations(store.checkpoints[-1]) if store.checkpoints else []
+    if not (evaluations and (logits := evaluations[-1].probe_logits)):
+        return None
+    clips = world.learner.select_probe_clips()
+    return Probe(
+        len(evaluations) - 1, clips, np.frombuffer(logits, np.float32).reshape(len(clips), -1)
+    )
 
 
 def _has_record(run_directory: Path) -> bool:

@@ -19,6 +19,7 @@ from orbitsplit.records.checksums import (
 )
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
+from orbitsplit.records.watermark import read_watermark
 
 
 def accept_staged_records(run_directory: Path, copied_version_count: int = 0) -> None:
@@ -80,12 +81,23 @@ def _find_defect(
     known_names = stored_checker.list_defects() - {layout.SUMMARY_FILE} if damaged_names else set()
     if lost_names := damaged_names - known_names:
         return f"lacks an intact {min(lost_names)}", digests
+    if (staged.path / layout.BACKUP_DIRECTORY).exists() and (name := _find_lost_log(staged.path)):
+        return f"lacks an intact {name} of its replay", digests
     for name in kept_names:
         # A replay may compress a sum differently, but none writes an earlier release's again.
         is_fixed = name.endswith(".json") or stored_checker.is_earlier_version(int(Path(name).stem))
         if is_fixed and stored_checker.hash_record(name) not in (digests[name], DAMAGED):
             return f"has another {name} than the committed one", digests
     return None, digests
+
+
+def _find_lost_log(directory: Path) -> str | None:
+    """The checker reads the backup of an unfinished replay. A loss among the new logs has failed it."""
+    if (watermark := read_watermark(directory)) is None:
+        return None
+    paths = {name: directory / name for name in watermark.byte_counts}
+    byte_counts = {name: path.stat().st_size for name, path in paths.items() if path.exists()}
+    return next(iter(watermark.list_short_logs(byte_counts)), None)
 
 
 def _list_stored_files(stored: Run, numbers: set[int]) -> list[str]:

@@ -32,6 +32,7 @@ from orbitsplit.backends.speculation.speculator import Speculator
 from orbitsplit.backends.standing_hosts import StandingSpawner
 from orbitsplit.contacts.contact_file import ContactFile, ContactPosition, reopen_contact_file
 from orbitsplit.errors import (
+    ChangedJobError,
     HostDiskFullError,
     InputError,
     JobError,
@@ -149,7 +150,7 @@ def execute_job(
     if resume:  # The launcher's check may have run on another machine.
         check_resolved_inputs(world, directory)
     if resume and (difference := find_model_difference(world, directory)):  # since the launch
-        raise InputError(f"the model has changed: {difference}")
+        raise ChangedJobError(f"the model has changed: {difference}")
     _create_directories(world, directory)
     # The disks that an earlier attempt left on the machines are collected first.
     cluster = ClusterSpawner(world, process_limit, directory, agents) if agents else None

@@ -159,8 +159,14 @@ class JoinedCommand:
             departure = "interrupted"
             deadline_s = request.deadline_s if isinstance(request, TerminationRequest) else None
             raise
-        except (OSError, InputError, JobError):
+        except (OSError, InputError, JobError) as error:
             executor.save_checkpoints()
+            if error.__cause__ and str(error).startswith(
+                f"{local_directory / layout.JOB_DIRECTORY}/"
+            ):
+                raise OSError(
+                    errno.EIO, str(error)
+                ) from error  # The local disk has damaged that file.
             raise
         finally:
             try:

@@ -277,6 +277,8 @@ class JoinedScheduler(Scheduler):
             return
         if result.is_disk_full:
             raise DiskFullError(f"job {job.name}: {result.reason}")
+        if result.is_job_changed:  # Its checkpoint stays, for a command that has the right code.
+            raise InputError(f"job {job.name}: {result.reason}. Restore the code to continue.")
         self._require_same_data(job)
         super()._end_attempt(job, result)
         held.is_stopping = held.is_handed_over = False
