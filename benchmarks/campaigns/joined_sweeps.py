@@ -4,16 +4,18 @@ Commands are killed, terminated, paused past their leases, cut off from the outp
 added, also just before a `link` or `rename`. The local disks and the shared one are tmpfs mounts, in a
 private namespace, that another program fills. A command that ends early is started again, or not.
 
-Every sweep must end with the versions and the history of an undisturbed one, and no result may change
+With `--storage`, the study is on the shared disk, and its jobs read files and write artifacts. Half of the
+faults then damage a local file, start a command without `--join`, or unmount a machine's shared disk or
+make it read-only.
+
+Every sweep must end with the versions, logs, metrics and files of an undisturbed one, and no result may change
 once it has appeared. Of four seeds, one extends a finished sweep, one writes the report, and one
 ends without `--join`.
 """
 
 import argparse
 import contextlib
-import csv
-import hashlib
-import io
+import itertools
 import json
 import os
 import random
@@ -26,18 +28,23 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import psutil
 from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campaign, print_result
+from sweep_study import (
+    JOB_COUNT,
+    SHORT_VERSION_COUNT,
+    VERSION_COUNT,
+    Results,
+    damage_file,
+    describe_results,
+    list_sweep_defects,
+    write_sweep,
+)
 from version_gate import VersionGate
-
-import orbitsplit
-from orbitsplit.records.export import write_history
 
 MACHINE_SCRIPT = Path(__file__).with_name("faulty_machine.py")
 NAMESPACE_VARIABLE = "CAMPAIGN_HAS_MOUNT_NAMESPACE"
-JOB_COUNT, VERSION_COUNT, SHORT_VERSION_COUNT = 4, 12, 3
 LEASE_TIMEOUT_S = 2.0
 DISK_MIB = 96
 TICK_S = 0.05
@@ -47,7 +54,8 @@ FAULTS = (
     *("kill", "terminate", "pause", "long_pause", "partition", "full_local_disk"),
     *("full_shared_disk", "add", "trapped_kill", "trapped_pause", "lost_replies"),
 )
-TRAP_TEXTS = ("/", "/journal/", "/result", "/previous", "/checkpoint/", "results.csv")
+STORAGE_FAULTS = ("damage", "second_launcher", "read_only", "unmount")
+TRAP_TEXTS = ("/", "/journal/", "/result", "/installing.", "/checkpoint/", "results.csv")
 RETRYABLE_STATUSES = (-signal.SIGKILL, -signal.SIGTERM, 128 + signal.SIGINT, os.EX_TEMPFAIL)
 
 
@@ -67,20 +75,11 @@ def fill_disk(disk: Path) -> None:
             os.posix_fallocate(stream.fileno(), stream.tell(), free_byte_count)
 
 
-def describe_results(directory: Path) -> dict[str, tuple[list[str], str]]:
-    """Return each job's digests of its versions and of its history."""
-    results = {}
-    for path in sorted(directory.glob("jobs/*")):
-        run, stream = orbitsplit.load_run(path), io.StringIO()
-        write_history(run, stream, False, None, False, False)
-        digests = [manifest["digest"] for manifest in run.manifests]
-        results[path.name] = digests, hashlib.sha256(stream.getvalue().encode()).hexdigest()
-    return results
-
-
 class Machine:
     def __init__(self, control_directory: Path, disk: Path) -> None:
         self.control_directory, self.disk = control_directory, disk
+        self.mount_point = control_directory / "mount"  # of the shared disk, with `--storage`
+        self.is_mounted = True  # and writable
         self.job: Job | None = None
         self.is_paused = False
 
@@ -129,12 +128,16 @@ class Schedule:
         self._timers: list[tuple[Callable[[], bool], Callable[[], None]]] = []
         self._full_disks: Counter[Path] = Counter()
         self._summaries: dict[str, tuple[int, bytes]] = {}  # the inode and content, as first seen
+        self._damaged_names: set[str] = set()
+        self._second_launchers: list[Job] = []
         self.defects: list[str] = []
+        self.damages: list[str] = []
         self.counts: Counter[str] = Counter()
         self._deadline_s = time.monotonic() + campaign.timeout_s
         stack.callback(self._kill_commands)
 
     def run_sweep(self) -> None:
+        shutil.copytree(self._campaign.directory / "study", self._disk / "study")
         if self._kind == "extension":
             shutil.copytree(self._campaign.directory / "short", self.output)
             (self.output / "jobs/seed-1/notes.txt").write_text("the user's own")
@@ -146,29 +149,18 @@ class Schedule:
             if index == 1:  # Only the first faults may strike before any job has started.
                 self._wait_until(self._gate.blocked_path.exists)
             self._gate.allow_versions((index + 2) * (VERSION_COUNT + 2) // fault_count)
-            self._inject_fault(self._random.choice(self._arguments.faults))
+            is_storage_fault = self._arguments.storage and self._random.random() < 0.5
+            faults = STORAGE_FAULTS if is_storage_fault else self._arguments.faults
+            self._inject_fault(self._random.choice(faults))
         self._gate.allow_versions()
         if self._kind == "exclusive_end":
             self._end_without_joining()
         else:
             self._wait_until(lambda: not self._timers and not self._list_live_machines())
 
-    def check_sweep(self, expected: dict[str, tuple[list[str], str]]) -> None:
+    def check_sweep(self, expected: Results) -> None:
         self._compare_summaries()
-        with (self.output / "results.csv").open(newline="") as stream:
-            rows = {row["job"]: row for row in csv.DictReader(stream)}
-        for name, (digests, _) in expected.items():
-            cells = [rows[name].get(key) for key in ("status", "verified", "final_digest")]
-            if cells != ["finished", "true", digests[VERSION_COUNT]]:
-                self.defects.append(
-                    f"results.csv has {cells} for {name}: {rows[name].get('reason')}"
-                )
-        if describe_results(self.output) != expected:
-            self.defects.append("the versions or the history differ from an undisturbed sweep's")
-        if not all(orbitsplit.verify_run(path).passed for path in self.output.glob("jobs/*")):
-            self.defects.append("a job has a violation")
-        if (state := orbitsplit.read_status(self.output)["state"]) != "finished":
-            self.defects.append(f"its status is {state}")
+        self.defects += list_sweep_defects(self.output, expected)
         path = {"report": "report.html", "extension": "jobs/seed-1/notes.txt"}.get(self._kind, "")
         if not (self.output / path).exists():
             self.defects.append(f"it lacks {path}")
@@ -177,25 +169,40 @@ class Schedule:
             self.counts["expiry_count"] += entry.get("reason") == "lost"
             self.counts["claim_count"] += entry["entry"] == "claimed" and bool(entry["job_name"])
 
-    def _format_command(self, *options: str) -> list[str]:
+    def _format_command(self, disk: Path, *options: str) -> list[str]:
         options += ("--report",) * (self._kind == "report")
-        path = self._campaign.directory / "sweep.toml"
-        return self._campaign.format_command(self.output, SETTINGS, options, "sweep", path)
+        path = disk / "study/sweep.toml"
+        return self._campaign.format_command(disk / "sweep", SETTINGS, options, "sweep", path)
 
     def _add_machine(self) -> None:
         directory = self.directory / f"machine-{len(self._machines)}"
         machine = Machine(directory, self._stack.enter_context(mount_disk(directory / "disk")))
         machine.set_control("no-fencing", "" if self._arguments.without_fencing else None)
+        if self._arguments.storage:
+            machine.mount_point.mkdir()
+            self._mount_shared_disk(machine, "rw")
+            self._stack.callback(self._mount_shared_disk, machine, None)
         self._machines.append(machine)
         self._start_command(machine)
 
+    def _mount_shared_disk(self, machine: Machine, mode: str | None) -> None:
+        """A process keeps the files that it has open, as on a file server that it still reaches."""
+        subprocess.run(["umount", "--lazy", "--quiet", machine.mount_point], check=False)
+        if mode:
+            command = ["mount", "--bind", "-o", mode, str(self._disk), str(machine.mount_point)]
+            subprocess.run(command, check=False, capture_output=True)  # A writer can prevent "ro".
+        machine.is_mounted = mode == "rw"
+
     def _start_command(self, machine: Machine) -> None:
-        if machine.job is None:
+        if not machine.is_mounted:  # It would not find its study.
+            self._timers.append((lambda: machine.is_mounted, partial(self._start_command, machine)))
+        elif machine.job is None:
             program = [sys.executable, str(MACHINE_SCRIPT), str(machine.control_directory)]
             if self._random.random() < 0.3:  # It then has room for only some of the jobs.
                 core = self._random.choice(sorted(os.sched_getaffinity(0)))
                 program = ["taskset", "-c", str(core), *program]
-            command = [*program, str(self.output), *self._format_command("--join")[3:]]
+            disk = machine.mount_point if self._arguments.storage else self._disk
+            command = [*program, str(disk / "sweep"), *self._format_command(disk, "--join")[3:]]
             environment = self._gate.environment | {"TMPDIR": str(machine.disk)}
             machine.job = Job(machine.control_directory, command, 0, environment)
             machine.is_paused = False
@@ -224,10 +231,50 @@ class Schedule:
                 disk = machine.disk if fault == "full_local_disk" else self._disk
                 self._full_disks[disk] += 1
                 self._timers.append((is_over, partial(self._free_disk, disk)))
+            case "unmount" | "read_only" if machine.is_mounted and self._has_joined(machine):
+                self._mount_shared_disk(machine, "ro" if fault == "read_only" else None)
+                self._timers.append((is_over, partial(self._mount_shared_disk, machine, "rw")))
+            case "damage":
+                self._damage_job()
+            case "second_launcher" if self._has_joined(machine):
+                self._start_second_launcher()
             case "add":
                 self._add_machine()
             case "trapped_kill" | "trapped_pause":
                 machine.set_control("trap", f"SIG{'KILL' if 'kill' in fault else 'STOP'} {trap}")
+
+    def _has_joined(self, machine: Machine) -> bool:
+        """Before that, a command cannot tell an absent mount from a wrong path."""
+        paths = self.output.glob(".orbitsplit-leases/journal/*.json")
+        pids = (json.loads(path.read_text()).get("pid") for path in paths)
+        return bool(machine.job and machine.job.process.pid in pids)
+
+    def _damage_job(self) -> None:
+        """A job that is damaged on every machine fails, so each is damaged once at most."""
+        paths = (
+            machine.disk.glob("orbitsplit-jobs-*/jobs/*/run.json") for machine in self._machines
+        )
+        with contextlib.suppress(FileNotFoundError):
+            directories = [path.parent for path in itertools.chain.from_iterable(paths)]
+            if candidates := [path for path in directories if path.name not in self._damaged_names]:
+                self._damaged_names.add((directory := self._random.choice(candidates)).name)
+                self.damages.append(damage_file(self._random, directory))
+
+    def _start_second_launcher(self) -> None:
+        """It is refused while a joined command is live. Otherwise it works, and they are refused."""
+        name = f"second-{len(self._second_launchers)}"
+        command = self._format_command(self._disk)
+        if self._random.random() < 0.5 and (directory := self.output / "jobs/seed-1").exists():
+            settings = (*SETTINGS, f"stop.max_versions={VERSION_COUNT}")
+            path = self._disk / "study/seed-1.toml"
+            with contextlib.suppress(OSError):  # The disk is full.
+                path.write_text(
+                    (self._disk / "study/sweep.toml").read_text().partition("[grid]")[0]
+                )
+            command = self._campaign.format_command(directory, settings, ["--resume"], "run", path)
+        job = Job(self.directory / name, command, 0)
+        self._second_launchers.append(job)
+        self._timers.append((lambda: job.process.poll() is not None, lambda: None))
 
     def _pause_machine(self, machine: Machine, is_long: bool) -> None:
         """A long pause lasts until the others have finished all jobs, if there are others."""
@@ -249,7 +296,9 @@ class Schedule:
             machine.signal_processes(self._random.choice((signal.SIGKILL, signal.SIGTERM)))
             machine.signal_processes(signal.SIGCONT)
         self._wait_until(lambda: not self._timers and not self._list_live_machines(), False)
-        job = Job(self.directory / "exclusive", self._format_command(), self._campaign.timeout_s)
+        job = Job(
+            self.directory / "exclusive", self._format_command(self._disk), self._campaign.timeout_s
+        )
         if (exit_status := job.wait_for_exit()) != 0:
             self.defects.append(f"exit status {exit_status} without --join\n{job.read_log_tail()}")
 
@@ -281,7 +330,8 @@ class Schedule:
             return
         job, machine.job = machine.job, None
         self.counts[f"exit_{exit_status}"] += 1
-        if exit_status not in (0, *RETRYABLE_STATUSES):
+        is_refused = bool(self._second_launchers) and "in use by" in job.read_log_tail()
+        if exit_status not in (0, *RETRYABLE_STATUSES) and not (exit_status == 2 and is_refused):
             self.defects.append(f"{job.name} exited with {exit_status}\n{job.read_log_tail()}")
         is_needed = not self._list_live_machines() and not self.counts["exit_0"]
         if exit_status and restarts_commands and (is_needed or self._random.random() < 0.6):
@@ -295,6 +345,8 @@ class Schedule:
                 path = self.output / "jobs" / name / "summary.json"
                 with path.open("rb") as stream:
                     summary = os.fstat(stream.fileno()).st_ino, stream.read()
+            if self._arguments.storage:  # Each machine's paths to the study relabel a complete job.
+                summary = (0, summary[1]) if summary else self._summaries.get(name)
             if summary and json.loads(summary[1]).get("version_count") == VERSION_COUNT:
                 self._summaries.setdefault(name, summary)
             if self._summaries.get(name, summary) != summary:
@@ -305,12 +357,14 @@ class Schedule:
             machine.signal_processes(signal.SIGKILL)
             assert machine.job
             machine.job.process.wait()
+        for job in self._second_launchers:
+            job.kill()
         if self.defects and self.output.exists():
             shutil.copytree(self.output, self.directory / "output", symlinks=True)
 
 
 def run_schedule(
-    campaign: Campaign, arguments: argparse.Namespace, expected: Any, seed: int
+    campaign: Campaign, arguments: argparse.Namespace, expected: Results, seed: int
 ) -> Counter[str]:
     started_s = time.monotonic()
     with contextlib.ExitStack() as stack:
@@ -318,7 +372,8 @@ def run_schedule(
         schedule.run_sweep()
         if not schedule.defects:
             schedule.check_sweep(expected)
-    if campaign.expect(not schedule.defects, f"seed {seed}: {'; '.join(schedule.defects)}"):
+    message = f"seed {seed}: {'; '.join(schedule.defects)}; damaged: {schedule.damages}"
+    if campaign.expect(not schedule.defects, message):
         shutil.rmtree(schedule.directory)
     print_result(seed=seed, wall_time_s=time.monotonic() - started_s, **+schedule.counts)
     return schedule.counts + Counter(passed_count=not schedule.defects)
@@ -330,18 +385,14 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    parser.add_argument("--storage", action="store_true", help="Add the faults of storage.")
     parser.add_argument("--without-fencing", action="store_true", help="The campaign must fail.")
     arguments = parser.parse_args()
     if NAMESPACE_VARIABLE not in os.environ:
         command = ["unshare", "--map-root-user", "--mount", sys.executable, *sys.argv]
         os.execvpe("unshare", command, os.environ | {NAMESPACE_VARIABLE: "1"})
     with open_campaign(arguments) as campaign:
-        path = campaign.directory / "sweep.toml"
-        seeds = list(range(1, JOB_COUNT + 1))
-        path.write_text(
-            f'base = "{arguments.scenario.absolute()}"\n'
-            f"stop.max_versions = {VERSION_COUNT}\ngrid.seed = {seeds}\n"
-        )
+        path = write_sweep(campaign.directory / "study", arguments.scenario, arguments.storage)
         for name, count in (("undisturbed", VERSION_COUNT), ("short", SHORT_VERSION_COUNT)):
             directory, settings = campaign.directory / name, [f"stop.max_versions={count}"]
             command = campaign.format_command(directory, settings, (), "sweep", path)

@@ -17,3 +17,9 @@ def test_campaign_fails_without_the_fencing(run_campaign):  # noqa: F811
     options = ("--seeds=3", "--parallel=3", "--faults=long_pause", "--without-fencing")
     with pytest.raises(AssertionError, match=r"the result of seed-\d was (replaced|lost)"):
         run_campaign("joined_sweeps", *options)
+
+
+@pytest.mark.parametrize("arguments", [["joined_sweeps", "--storage"], ["cluster_sweeps"]], ids=min)
+def test_sweeps_survive_faults_of_storage(run_campaign, arguments):  # noqa: F811
+    *_, total = run_campaign(*arguments, "--seeds=1", "--first-seed=1001")
+    assert total["passed_count"] == 1
