@@ -37,7 +37,7 @@ forbid a successor to delete the former epochs' files.
 
 A new job's directory could appear by one `rename`, which fails on a directory with content. An extension needs two, and a command can pause between deciding on the first and calling it.
 It would then move a later result away. So the first rename's target, `previous`, gets a file that is never deleted, and a late call fails.
-That leaves one empty file for each result. Deleting it reopens the window, whatever the order.
+That left one empty file for each result, and the user's files in the leases' directory after a kill. [Other steps](joined-installation.md) have replaced these.
 
 ## Checkpoints
 
