@@ -247,7 +247,7 @@ def test_invalid_setting_is_refused(run_tiny, overrides, message):
 
 
 @pytest.mark.parametrize("aggregation", ["median", "krum"])
-@pytest.mark.parametrize("optimizer", ["fedavgm", "adaptive"])
+@pytest.mark.parametrize("optimizer", ["fedavg", "adaptive"])
 def test_variance_is_near_the_values_of_stale_relays(
     run_tiny, write_plugin, repository_directory, aggregation, optimizer
 ):
@@ -269,7 +269,7 @@ def test_variance_is_near_the_values_of_stale_relays(
             for entry in entries
         ]
         merged = run.load_version(version)[name]
-        if optimizer == "fedavgm":
+        if optimizer == "fedavg":
             candidates = [np.median(values, 0)] if aggregation == "median" else values
             assert any(np.allclose(merged, item, atol=1e-6) for item in candidates)
         assert (np.min(values, 0) / 2 < merged).all() and (merged < 2 * np.max(values, 0)).all()
