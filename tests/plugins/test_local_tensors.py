@@ -407,6 +407,8 @@ def test_target_floor_and_species_describe_the_relays_models(run_tiny, skewed, t
     expected, row = compute_own_recalls(run, version), run.metrics[version]
     assert min(row[f"recall_{label}"] for label in range(4)) < 0.5
     assert [row[f"local_recall_{label}"] for label in range(4)] == pytest.approx(expected)
+    assert run.summary["final_class_recalls"] == pytest.approx(expected)
+    assert run.summary["final_min_class_recall"] == pytest.approx(min(expected))
     assert list(list_class_recalls(row).values()) == pytest.approx(expected)
     assert read_target(run).column == "local_macro_recall"
 

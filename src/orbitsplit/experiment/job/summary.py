@@ -275,14 +275,16 @@ def summarize_job(
         **{
             f"final_{name}": None if math.isnan(value) else value
             for name, value in columns.items()
-            if name.startswith(("local_", "region_"))
+            if name.startswith(("local_macro_recall", "local_accuracy", "region_"))
         },
         **({"has_local_tensors": True} if world.learner.local_names else {}),
-        "final_min_class_recall": float(np.nanmin(evaluation.recalls)) if evaluation else None,
+        "final_min_class_recall": float(np.nanmin(evaluation.get_own_recalls()))
+        if evaluation
+        else None,
         "class_names": list(world.dataset.class_names),
         "final_class_recalls": [
             None if np.isnan(recall) else float(recall)
-            for recall in (evaluation.recalls if evaluation else ())
+            for recall in (evaluation.get_own_recalls() if evaluation else ())
         ],
         "stop_time_s": stop_time_s if stopped else None,
         "simulated_time_s": to_seconds(end_us),
