@@ -30,6 +30,7 @@ from orbitsplit.experiment.output_directory import (
     open_output_directory,
     read_json,
     require_unlocked_sweep,
+    resolve_output_path,
     write_scenario,
 )
 from orbitsplit.experiment.platform_choice import PlatformChoice
@@ -87,7 +88,7 @@ def run_job(
     `output_directory` has content and `resume` is false, or if the resumed run's inputs differ.
     """
     path = None if isinstance(scenario, Scenario) else Path(scenario)
-    directory = Path(output_directory).absolute()
+    directory = resolve_output_path(output_directory)
     stored_inputs: dict[str, str] = {}
     if resume or fork:
         with contextlib.suppress(InputError):  # The decision to continue reports it.

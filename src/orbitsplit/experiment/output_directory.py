@@ -15,7 +15,7 @@ from typing import TypeVar
 
 import msgspec
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.records.files import sync_parent, write_atomically
 from orbitsplit.records.layout import (
     ARTIFACT_DIRECTORY,
@@ -68,6 +68,7 @@ _EARLY_DIRECTORIES = (VERSION_DIRECTORY, CHECKPOINT_DIRECTORY)
 _FLOCK = struct.Struct("hhqqi4x")
 _WRITE_LOCK = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
 _READ_LOCK = _FLOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, 0, 0, 0)
+_held_locks: dict[Path, int] = {}  # the inode of each lock file that this process holds
 
 
 @dataclass
@@ -96,9 +97,42 @@ def lock_directory(directory: Path, is_shared: bool = False) -> Iterator[None]:
             if not os.path.samestat(status, path.stat()):  # Its last holder has replaced it.
                 continue
             if status.st_nlink <= 1:
-                yield
+                _held_locks[path] = status.st_ino
+                try:
+                    yield
+                finally:
+                    if _held_locks.get(path) == status.st_ino:
+                        del _held_locks[path]
                 return
             write_atomically(path, b"")  # A copy from `cp -al` must not share the lock.
+
+
+def resolve_output_path(path: str | os.PathLike[str]) -> Path:
+    """Return a path that names the same directory even if a symbolic link gets a new target.
+
+    A sweep's job stays in its `jobs/`, whose sweep it belongs to. A dangling link stays too.
+    """
+    path = Path(path).absolute()
+    if path.parent.name == JOB_DIRECTORY:
+        return resolve_output_path(path.parents[1]) / JOB_DIRECTORY / path.name
+    return path.resolve() if os.path.exists(path) else resolve_output_path(path.parent) / path.name
+
+
+def is_replaced(directory: Path) -> bool:
+    """Return whether this process has locked `directory`, but that path now has another's lock file."""
+    path = directory / LOCK_FILE
+    with contextlib.suppress(KeyError, OSError):
+        return _held_locks[path] != path.stat().st_ino
+    return False
+
+
+def require_own_directory(directory: Path) -> None:
+    """It precedes each access to a locked directory that follows a wait."""
+    if is_replaced(directory):
+        raise JobError(
+            f"{directory} was moved or deleted during this command, and another one has used that "
+            "path. It is left unchanged. Resume the moved directory under its new path."
+        )
 
 
 def is_locked(directory: Path) -> bool:
@@ -164,15 +198,18 @@ def open_output_directory(
         try:
             yield output
         except InputError:
-            if output.is_disposable and not is_reopened:
+            if output.is_disposable and not (is_reopened or is_replaced(directory)):
                 _clear_run_directory(directory)
                 remove_entries(directory, _FACTORY_NAMES)
                 remove_entries(directory, (*_LAUNCHER_NAMES, CACHE_DIRECTORY, LOCK_FILE))
                 # On NFS, the deleted lock file has a hidden name until it is closed.
                 after_unlock.callback(remove_empty_directories, created_paths)
             raise
+        else:
+            require_own_directory(directory)
         finally:
-            shutil.rmtree(cache_directory, ignore_errors=True)
+            if not is_replaced(directory):
+                shutil.rmtree(cache_directory, ignore_errors=True)
 
 
 @contextlib.contextmanager

@@ -28,7 +28,13 @@ from orbitsplit.experiment.executor import Executor, Inspection, Task, TaskKind,
 from orbitsplit.experiment.heartbeat import Activity, HeartbeatWriter, get_job_name
 from orbitsplit.experiment.input_monitor import InputMonitor
 from orbitsplit.experiment.job_order import JobOrder
-from orbitsplit.experiment.output_directory import is_locked, lock_directory, read_json, write_json
+from orbitsplit.experiment.output_directory import (
+    is_locked,
+    lock_directory,
+    read_json,
+    require_own_directory,
+    write_json,
+)
 from orbitsplit.experiment.retries import (
     count_attempt,
     create_failure_summary,
@@ -50,7 +56,13 @@ from orbitsplit.experiment.task_runner import (
     run_task,
     run_tasks,
 )
-from orbitsplit.records.layout import PROBE_CLIPS_FILE, RUN_FILE, SUMMARY_FILE, VERDICT_FILE
+from orbitsplit.records.layout import (
+    JOB_DIRECTORY,
+    PROBE_CLIPS_FILE,
+    RUN_FILE,
+    SUMMARY_FILE,
+    VERDICT_FILE,
+)
 from orbitsplit.records.machine import read_machine_record, write_machine_record
 from orbitsplit.records.permissions import restrict_file
 from orbitsplit.records.run import Run
@@ -153,6 +165,7 @@ class Scheduler:
         heartbeat = HeartbeatWriter(self.cache_directory, self._describe_activity)
         try:
             while True:
+                self._require_own_directories()
                 if checks:
                     checks.start_tasks()
                 self._update_jobs()
@@ -172,7 +185,9 @@ class Scheduler:
                     if self._verification_error:
                         raise JobError(self._verification_error)
                     return
-                for result in self._wait_for_results():
+                results = self._wait_for_results()
+                self._require_own_directories()
+                for result in results:
                     if checks and result.task.kind == "check":
                         self._accept_check(checks, result)
                         continue
@@ -185,6 +200,7 @@ class Scheduler:
                     else:
                         self._end_verification(job, result)
         except TerminationRequest:
+            self._require_own_directories()
             self.executor.save_checkpoints()
             raise
         finally:
@@ -193,6 +209,7 @@ class Scheduler:
 
     def write_report(self, directory: Path, draft_directory: Path | None = None) -> Path:
         """Write the report of a run or sweep in a separate process, and return its path."""
+        self._require_own_directories()
         task = self.create_task("report", directory, self.jobs[0])
         task = msgspec.structs.replace(task, draft_directory=str(draft_directory or ""))
         try:
@@ -249,6 +266,12 @@ class Scheduler:
             and not job.was_preempted
             and bool(list_factories(job.scenario)),
         )
+
+    def _require_own_directories(self) -> None:
+        """Another run may have taken the path of the output, or of a running job."""
+        require_own_directory(self.cache_directory.parent)
+        for name in self._locks:
+            require_own_directory(self.cache_directory.parent / JOB_DIRECTORY / name)
 
     def _open_job(self, job: ScheduledJob) -> None:
         finish_installation(job.directory)

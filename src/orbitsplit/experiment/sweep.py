@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 
 import msgspec
 
@@ -23,6 +22,7 @@ from orbitsplit.experiment.output_directory import (
     open_output_directory,
     remove_report,
     remove_temporary_files,
+    resolve_output_path,
     write_json,
 )
 from orbitsplit.experiment.platform_choice import PlatformChoice
@@ -77,7 +77,7 @@ def run_sweep(
     job computes rounds for the others, which reach it at the address `host`.
     """
     check_process_limit(process_limit)
-    directory = Path(output_directory).absolute()
+    directory = resolve_output_path(output_directory)
     if host is not None and not join:
         raise InputError(f"--host {host} needs --join")
     if join:

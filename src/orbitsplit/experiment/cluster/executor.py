@@ -30,6 +30,7 @@ from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.heartbeat import Activity, HeartbeatWriter, get_job_name
 from orbitsplit.experiment.job.checkpoint_request import CHECKPOINT_TIMEOUT_S
 from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.output_directory import require_own_directory
 from orbitsplit.experiment.pooling.allocation import can_use_pools
 from orbitsplit.records.machine import Platform
 
@@ -281,6 +282,7 @@ class ClusterExecutor:
         """Each result gets a process, so that the launcher's own only receives bytes."""
         while self._packed_jobs and self._local.has_capacity(self._packed_jobs[0][0]):
             task, job = self._packed_jobs.popleft()
+            require_own_directory(Path(task.directory))
             self._unpacking_jobs[task] = job
             self._local.start_task(task)
 

@@ -87,10 +87,12 @@ class OutboxCollector:
         self._stores: dict[tuple[str, Path], list[Path]] = {}  # by worker and run directory
         # From which each artifact was last installed, by worker, because their clocks may differ.
         self._batch_names: dict[tuple[str, Path], str] = {}
+        self._outbox_names: dict[Path, str] = {}  # by run directory, when its job last started
         self._lock = threading.Lock()
         self._is_closed = threading.Event()
 
     def add_outbox(self, worker: str, directory: Path, stores: list[Path]) -> None:
+        self._outbox_names[directory] = get_outbox_name(directory)
         self._stores[worker, directory] = stores
 
     def collect_outbox(
@@ -100,6 +102,8 @@ class OutboxCollector:
         if (stores := self._stores.get((worker, directory))) is None:
             return
         outbox_name, batch_names = get_outbox_name(directory), set()
+        if outbox_name != self._outbox_names[directory]:
+            raise JobError(f"the run in {directory} was moved or deleted")
         position: Position | None = Position()
         with tempfile.SpooledTemporaryFile(MAX_REPLY_BYTE_COUNT, dir=str(directory)) as stream:
             while position is not None:

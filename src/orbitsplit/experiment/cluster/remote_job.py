@@ -20,6 +20,7 @@ from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
+from orbitsplit.experiment.output_directory import require_own_directory
 from orbitsplit.experiment.pooling.remaining_time import RemainingTime
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import (
@@ -318,6 +319,7 @@ class RemoteJob:
         with self._lock:
             if attempt.is_ended or self.result:
                 return False
+            require_own_directory(self._directory)
             with _report_storage_error("the job's progress cannot be stored"):
                 if (self._directory / RUN_FILE).exists():
                     files = _separate_from_records(files, self.task)
@@ -368,6 +370,7 @@ class RemoteJob:
         self._collect_outboxes(worker, should_wait, is_last=False)
         with self._lock, _report_storage_error("the job's checkpoint cannot be stored"):
             if update and not (attempt.is_ended or self.result):
+                require_own_directory(self._directory)
                 self._checkpoint.save_update(attempt_id, byte_counts, update)
 
     def _collect_outboxes(self, root: str, should_wait: Callable[[], bool], is_last: bool) -> None:
