@@ -13,6 +13,7 @@ from orbitsplit.records.availability_digest import (
 )
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AVAILABILITY_LOG
+from orbitsplit.records.local_tensors import name_local_tensors
 from orbitsplit.records.log import encode_frame
 from orbitsplit.records.round_sums import encode_round_sum
 from orbitsplit.scenario import format_scenario
@@ -41,8 +42,12 @@ def write_run_directory(directory, world, files, logs, versions, end_us, status)
         if published.merged_sum:
             stem = format_version_stem(published.version.info.number)
             merged_sum = np.frombuffer(published.merged_sum, np.int64)
+            local_tensors = {}
+            if states := published.local_states:
+                stacked = world.learner.local_tensors.stack_states(states.values())
+                local_tensors = name_local_tensors(list(states), stacked)
             (directory / f"audit/{stem}.safetensors").write_bytes(
-                encode_round_sum(merged_sum, payloads=published.list_payloads())
+                encode_round_sum(merged_sum, None, local_tensors, published.list_payloads())
             )
     for satellite in world.node_table.core_nodes:
         if disk := files.disks[satellite]:

@@ -34,6 +34,7 @@ from orbitsplit.verify.depletions import check_charges, check_depletions
 from orbitsplit.verify.handoffs import check_handoffs
 from orbitsplit.verify.inclusion_waits import check_inclusion_waits
 from orbitsplit.verify.intervals import merge_intervals
+from orbitsplit.verify.local_tensors import check_local_tensors
 from orbitsplit.verify.merges import check_merges
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.progress import check_progress
@@ -114,6 +115,7 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
     else:
         work = records.work
         check_merges(records, checks["P2"], runs_code)
+        check_local_tensors(records, checks["P2"])
         check_copies(records, checks["P3"])
         check_progress(records, checks["P4"])
         checks["P5"].add_findings(work.checks["P5"])
