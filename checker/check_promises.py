@@ -190,7 +190,7 @@ class RunRecords:
                     self.durable_frozen_part
                 )
             run_command("recover", copy, "--output", output, check=False)
-            found = {path.name: compute_digest(path) for path in output.rglob("*.*")}
+            found = {path.name: compute_digest(path) for path in output.glob("*.*")}
         return {
             number
             for number in range(len(self.manifests))
