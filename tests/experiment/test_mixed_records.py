@@ -27,15 +27,18 @@ from orbitsplit.records.events import ReaderAdopted, SensorAvailability
 from orbitsplit.records.log import encode_frame
 from orbitsplit.records.watermark import UNKNOWN_BOOT_ID, read_watermark
 from orbitsplit.simulation.cold_start import find_highest_record
+from orbitsplit.verify import verify_run
 
 OVERRIDES = {"model.conv_channels": [4, 8], "model.local": ["3"], "faults": []}
 # Another job's, in which no relay could ever train. It is longer than this job's log.
 FOREIGN_LOG = encode_frame([SensorAvailability(0, 10**9, [], [], [], [])]) * 1000
 
 
-def resume_job(directory):
+def resume_job(directory, overrides=()):
     options = {"process_limit": 1, "report": False}
-    return run_job(SCENARIO_PATH, directory, overrides=OVERRIDES, resume=True, **options)
+    return run_job(
+        SCENARIO_PATH, directory, overrides=OVERRIDES | dict(overrides), resume=True, **options
+    )
 
 
 @pytest.fixture(scope="module")
@@ -179,9 +182,7 @@ def test_robust_version_that_was_not_saved_keeps_its_payloads_in_a_cold_start(tm
     run_until_killed(directory, 9999, overrides=overrides, unsaved_version=2)
     drop_payloads_on_aggregator(directory)
     request_cold_start(directory)
-    run = run_job(
-        SCENARIO_PATH, directory, overrides=overrides, resume=True, process_limit=1, report=False
-    )
+    run = resume_job(directory, overrides)
     assert run.summary["cold_start_count"] == 1
     check = run.verdict.get_check("P2")
     assert check.passed and not [text for text in check.omissions if "payloads" in text]
@@ -228,6 +229,23 @@ def test_cold_start_with_an_unreadable_disk_gets_its_verdict(stages, tmp_path):
 def test_truncated_metrics_change_no_final_version_and_are_reported(stages, tmp_path):
     run = load_run(shutil.copytree(stages / "complete", tmp_path / "run"))
     damage_file(run.path / "metrics.csv", "truncate")
-    assert run.final_version == 6
+    assert run.final_version == 6 and verify_run(run.path).passed
     with pytest.raises(InputError, match=r"metrics\.csv: it is truncated before version 6"):
         list(run.iterate_metrics())
+
+
+def test_replay_needs_no_unreadable_log_of_sensors_or_links(stages, tmp_path, monkeypatch):
+    monkeypatch.setattr("orbitsplit.experiment.job.durability.sync_paths", lambda paths: None)
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    for pattern in ("history/sensors-*.log", "links/satellite-*.log", "links/availability.log"):
+        damage_file(min(directory.glob(pattern)), "read_error")
+    assert prepare_resume(directory, CheckpointStore(directory), is_in_sweep=False).replay
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the logs are synced at intervals")
+def test_cold_start_after_a_power_loss_has_a_whole_verdict(stages, tmp_path):
+    directory = mix_stages(stages, tmp_path / "run")
+    name = "history/relay-0.log"
+    os.truncate(directory / name, read_watermark(directory).byte_counts.get(name, 0))
+    request_cold_start(directory)
+    assert not resume_job(directory).verdict.get_check("P5").omissions

@@ -147,6 +147,23 @@ def test_two_disks_with_a_longer_discarded_drain_change_nothing(tmp_path, old_sa
     assert find_adopted_file(tmp_path) == b"e"
 
 
+@pytest.mark.parametrize(
+    "has_drain_files",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no disk disproves it")),
+    ],
+)
+def test_drain_that_an_interrupted_extension_has_not_replaced(tmp_path, has_drain_files):
+    write_disk(tmp_path, 0, DISCARDED[:4])
+    for satellite in range(1, 5):
+        write_disk(tmp_path, satellite, CURRENT[:3], CURRENT[2:3])
+    if has_drain_files:
+        (directory := tmp_path / "before-rewind/drain/versions").mkdir(parents=True)
+        (directory / "000003.json").touch()
+    assert recover_names(tmp_path) == ("abc", "W")
+
+
 def test_discarded_version_does_not_replace_one_without_a_copy(tmp_path):
     write_disk(tmp_path, 0, DISCARDED)
     for satellite in (1, 2, 3):

@@ -19,10 +19,13 @@ from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import (
     CHECKPOINT_DIRECTORY,
     CLUSTER_AGENTS_FILE,
+    DRAIN_DIRECTORY,
     FROZEN_PART_FILE,
     NODE_DIRECTORY,
     READER_LOG,
+    REWOUND_DIRECTORY,
     UNPACKED_COPY_FILE,
+    VERSION_DIRECTORY,
     find_record_root,
     list_core_directories,
 )
@@ -65,8 +68,12 @@ def read_versions(disks: list[Reader], version_count: int = 1) -> Iterator[Store
 
 
 def read_seen_digests(run_directory: Path) -> dict[int, bytes]:
-    """Return, by number, the digests in as much of the reader's log as is there and intact."""
-    digests = {}
+    """Return, by number, the digests in as much of the reader's log as is there and intact.
+
+    A version that a rewind has discarded, and that the job has not yet replaced, gets no bytes.
+    """
+    drain = run_directory / REWOUND_DIRECTORY / DRAIN_DIRECTORY / VERSION_DIRECTORY
+    digests = {int(path.stem): b"" for path in drain.glob("[0-9]*.json")}
     with contextlib.suppress(InputError, OSError):
         for row in read_rows(find_record_root(run_directory, READER_LOG) / READER_LOG, 0):
             if isinstance(row, ReaderAdopted):

@@ -11,6 +11,7 @@ Damage to a frame that was synced is always an error, even if it is the last.
 
 import bisect
 import contextlib
+import errno
 import itertools
 import os
 import struct
@@ -154,10 +155,18 @@ def has_intact_frames(data: bytes, whole_byte_count: int) -> bool:
 
 
 def measure_whole_frames(path: Path, start: int) -> int:
-    """Return the log's length without an incomplete last frame. A frame begins at `start`."""
+    """Return the log's length without an incomplete last frame. A frame begins at `start`.
+
+    Damage is left to the log's readers, also if it is a read error.
+    """
     with add_path_to_errors(path), path.open("rb") as stream:
         stream.seek(start)
-        view = memoryview(stream.read())
+        try:
+            view = memoryview(stream.read())
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return path.stat().st_size
     offset = _skip_valid_frames(view)
     return start + (offset if _is_incomplete_frame(view[offset:]) else len(view))
 

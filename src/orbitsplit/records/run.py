@@ -173,7 +173,10 @@ class Run:
     def iterate_metrics(self, columns: Collection[str] | None = None) -> Iterator[dict[str, Any]]:
         """Yield the rows of `metrics`, with at least those of `columns` that the file has."""
         try:
-            stream = io.TextIOWrapper(io.BytesIO(self._read_metric_lines()), "utf-8")
+            number = self._read_complete_summary().get("version_count", -1)
+            if (lines := self._read_metric_lines()) and lines.count(b"\n") <= number:
+                raise ValueError(f"it is truncated before version {number}, the job's final one")
+            stream = io.TextIOWrapper(io.BytesIO(lines), "utf-8")
             for cells in csv.DictReader(stream):
                 is_whole = columns is None or "is_drain" not in cells
                 keys = cells if is_whole else filter(cells.__contains__, columns or ())
@@ -187,15 +190,11 @@ class Run:
             raise InputError(f"{self.path / METRICS_FILE}: {error}") from error
 
     def _read_metric_lines(self) -> bytes:
-        """Raise ValueError if the file ends before the final version of a complete job."""
-        path, summary = self.path / METRICS_FILE, self._read_complete_summary()
+        path = self.path / METRICS_FILE
         if not path.is_file():  # A link to a device could be read without end.
             return b""
         data = path.read_bytes().partition(b"\0")[0]  # zeroed by a power loss
-        lines, number = data.rpartition(b"\n")[0], summary.get("version_count", -1)
-        if lines.count(b"\n") <= number:
-            raise ValueError(f"it is truncated before version {number}, the job's final one")
-        return lines
+        return data.rpartition(b"\n")[0]
 
     def _read_complete_summary(self) -> dict[str, Any]:
         """Return nothing unless the job is complete. A power loss can have truncated the file."""

@@ -14,7 +14,6 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job.durability import replace_log
 from orbitsplit.records import layout
 from orbitsplit.records.clock import find_clock, read_clock
-from orbitsplit.records.files import read_file
 from orbitsplit.records.log import chain_rows, read_frame_range
 from orbitsplit.records.watermark import read_boot_id, read_watermark
 from orbitsplit.simulation.cold_start import find_highest_record
@@ -25,8 +24,10 @@ def discard_foreign_availability(run_directory: Path, requires_length: bool) -> 
 
     A shorter one cannot be compared. It stays unless `requires_length` and no power loss explains it.
     """
-    clock, path = find_clock(run_directory), run_directory / layout.AVAILABILITY_LOG
-    content = read_file(path)[: clock.availability_byte_count] if path.exists() else b""
+    clock, content = find_clock(run_directory), b""
+    with contextlib.suppress(OSError):  # No checkpoint or cold start can use it then.
+        content = (run_directory / layout.AVAILABILITY_LOG).read_bytes()
+        content = content[: clock.availability_byte_count]
     if len(content) == clock.availability_byte_count:
         is_foreign = zlib.crc32(content) != clock.availability_checksum
     else:
