@@ -14,6 +14,7 @@ from orbitsplit.records.events import (
     ReplicasChanged,
     Row,
     TermStarted,
+    VotersChanged,
 )
 
 
@@ -125,6 +126,6 @@ class LocalStateObserved(Row, tag=121):
 
 Observation = (
     HandoffStarted | HandoffArrived | TermStarted | ReplicasChanged | WriteObserved | WitnessesRequested
-    | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
+    | VotersChanged | SuccessorChosen | CommitStarted | VersionPublished | OutcomesReleased | RelayObserved
     | PayloadCreated | CorruptionDetected | CopiesMissing | BatteriesObserved | LocalStateObserved | UploadAdvanced
 )  # fmt: skip

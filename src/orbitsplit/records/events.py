@@ -365,6 +365,21 @@ class ReplicasChanged(Row, tag=53):
     satellites: list[int]
 
 
+class VotersChanged(Row, tag=54):
+    """From now on, a write can need a quorum of each set. From format 6 on.
+
+    A voter is a satellite and its incarnation, which is its boot time in milliseconds. A change of
+    the replicas adds its set when its first write begins, and drops the former when it is complete.
+    """
+
+    term: tuple[int, ...]
+    voter_sets: list[list[tuple[int, int]]]
+
+
+class ContactFaultDrawn(ContactFailed, tag=55):
+    """A closed part of a planned uplink or crosslink, whether or not it is used. From format 6 on."""
+
+
 class FaultFired(Row, tag=60):
     """`fault_index` is the position in `[[faults]]`, or -1 for an unplanned fault."""
 

@@ -21,6 +21,7 @@ from orbitsplit.simulation.cold_start import (
     create_first_write,
     find_highest_record,
 )
+from orbitsplit.simulation.contact_faults import ContactFaultRecorder
 from orbitsplit.simulation.depletion import ChargeRow, DepletionMonitor
 from orbitsplit.simulation.drain import Drain
 from orbitsplit.simulation.faults import FaultSchedule, get_trigger
@@ -92,6 +93,7 @@ class Simulation:
         self._stop_us = NEVER_US  # when the relays receive StopTraining
         self._is_stopped = False
         self._check_us = 0
+        self._voter_term: tuple[int, ...] = ()
         self._cold_start_us = NEVER_US
         self._fault_end_us = 0  # stalls are counted from here
         self._occurrence_counts: dict[int, int] = {}  # by fault index, since the last commit
@@ -104,6 +106,7 @@ class Simulation:
         """Boot the fleet. `start_us` is above 0 for a resumed job, which has `past_events`."""
         self.now_us = self._fault_end_us = start_us
         self._availability = AvailabilityRecorder(self.world, start_us)
+        self._contact_faults = ContactFaultRecorder(self.world, start_us)
         self._schedule_check()
         fired = [
             row
@@ -309,6 +312,8 @@ class Simulation:
         self.progress.handle_observation(observation)
         if isinstance(observation, LOGGED_OBSERVATIONS):
             self.observer.record_event(observation)
+        elif isinstance(observation, events.VotersChanged):
+            self._record_voters(observation)
         elif isinstance(observation, o.BatteriesObserved):
             rows = self._depletion.add_reports(observation.time_us, observation.reports)
             self._record_charges(rows)
@@ -340,6 +345,12 @@ class Simulation:
             return
         if trigger := get_trigger(observation, self.progress.version > max(previous_version, 0)):
             self.faults.handle_trigger(self.now_us, trigger)
+
+    def _record_voters(self, row: events.VotersChanged) -> None:
+        """A deposed aggregator's write binds no replica."""
+        if tuple(row.term) >= self._voter_term:
+            self._voter_term = tuple(row.term)
+            self.observer.record_event(row)
 
     def _settle_charges(self) -> None:
         self._record_charges(
@@ -468,6 +479,8 @@ class Simulation:
             return
         replicas = [member.satellite for member in write.record.members]
         self.observer.record_event(events.ReplicasChanged(now_us, replicas))
+        record = write.record
+        self._record_voters(events.VotersChanged(now_us, record.term, [list(record.members)]))
         self.progress.start_epoch(now_us, write.record)
         self._end_due_faults([control.InstallRecord(write)])
 
@@ -483,6 +496,8 @@ class Simulation:
 
     def _schedule_check(self) -> None:
         self._check_us = round_up(self.now_us + self._timing.round_us // 2, self._timing.slot_us)
+        for row in self._contact_faults.iterate_rows(self.now_us, self._check_us):
+            self.observer.record_event(row)
         self.reserve_time()
 
 

@@ -25,7 +25,7 @@ from orbitsplit.protocol.messages import (
     WitnessReply,
 )
 from orbitsplit.protocol.network import Network
-from orbitsplit.records.events import HandoffStarted, ReplicasChanged, TermStarted
+from orbitsplit.records.events import HandoffStarted, ReplicasChanged, TermStarted, VotersChanged
 
 # The former replicas of a shorter job hold too little to be worth a field in every announcement.
 MIN_ANNOUNCED_VERSION = 32
@@ -68,6 +68,7 @@ class TermLeader:
         self._has_near_quorum = context.environment.node_table.has_carriers
         self.is_awaiting_probe = False  # of a satellite that should become a replica
         self.write_started_us = self.next_write_us = 0
+        self._voter_sets: list[tuple[Member, ...]] = []  # as last reported
 
     @property
     def record(self) -> Record:
@@ -85,7 +86,15 @@ class TermLeader:
             f"term {self.term} begins write {record.get_position()} during another, or for another term",
         )
         self.is_writing, self.write_started_us = True, self._context.now_us
+        if record.members != self.record.members:  # Any replica may now store the joint record.
+            self._report_voters(*self._voter_sets, record.old_members, record.members)
         self.replicator.start_write(record, blobs)
+
+    def _report_voters(self, *voter_sets: tuple[Member, ...]) -> None:
+        if (distinct := list(dict.fromkeys(filter(None, voter_sets)))) != self._voter_sets:
+            self._voter_sets = distinct
+            rows: list[list[tuple[int, int]]] = [list(members) for members in distinct]
+            self._context.emit_observation(VotersChanged(self._context.now_us, self.term, rows))
 
     def abandon_write(self) -> None:
         """Let the next write supersede the one in progress."""
@@ -107,6 +116,7 @@ class TermLeader:
     def announce_write(self, previous: Record | None) -> None:
         """Announce the term or the replicas that the confirmed write after `previous` establishes."""
         context, record, succession = self._context, self.record, self.succession
+        self._report_voters(record.old_members, record.members)
         if previous is None:
             context.emit_observation(
                 TermStarted(
