@@ -30,25 +30,45 @@ def list_groups(run, time_s, faults):
     return groups
 
 
-def find_quorum_group(run, groups, time_s):
-    """Return the group with a quorum of the present replicas and of the next ones, if any.
+def list_voter_sets(run, time_s):
+    """Return the sets that a write needs, each with the time from which a crash removes a voter.
 
-    A replica that has crashed since its admission counts only once its replacement is overdue.
+    Before format 6, they are the present replicas and the next ones.
     """
+    if rows := [row for row in run.fleet_events["voters_changed"] if row["time_s"] <= time_s]:
+        return [
+            {node: boot_ms / 1000 for node, boot_ms in voters.items()}
+            for voters in rows[-1]["voter_sets"]
+        ]
     rows = run.fleet_events["replicas_changed"]
     index = max(sum(row["time_s"] <= time_s for row in rows) - 1, 0)
-    crashed, overdue = set(), set()
-    for row in run.fleet_events["fault_fired"]:
-        if row["kind"] == "crash" and rows[index]["time_s"] <= row["time_s"] <= time_s:
-            is_overdue = (
-                time_s - row["time_s"] >= 3 * run.window_s
-                and sum(map(len, groups)) >= REPLICA_COUNT
-            )
-            (overdue if is_overdue else crashed).update(row["nodes"])
-    replica_sets = [set(row["satellites"]) for row in rows[index : index + 2]]
-    replica_sets[0] -= crashed
+    return [
+        dict.fromkeys(row["satellites"], row["time_s"] if row is rows[index] else math.inf)
+        for row in rows[index : index + 2]
+    ]
+
+
+def find_quorum_group(run, groups, time_s):
+    """Return the group with a quorum of each set of voters, if any.
+
+    A voter that has crashed counts only once its replacement is overdue.
+    """
+    crashes = [row for row in run.fleet_events["fault_fired"] if row["kind"] == "crash"]
+    can_replace = sum(map(len, groups)) >= REPLICA_COUNT
+
+    def can_vote(node, boot_s, group):
+        ages_s = [
+            time_s - row["time_s"]
+            for row in crashes
+            if node in row["nodes"] and boot_s <= row["time_s"] <= time_s and boot_s != row["end_s"]
+        ]
+        return can_replace and max(ages_s) >= 3 * run.window_s if ages_s else node in group
+
     for group in groups:
-        counts = [len(replicas & (group | overdue)) for replicas in replica_sets]
+        counts = [
+            sum(can_vote(*voter, group) for voter in voters.items())
+            for voters in list_voter_sets(run, time_s)
+        ]
         if min(len(group), *counts) >= QUORUM_SIZE:
             return group
     return set()
@@ -66,6 +86,7 @@ def list_partitions(run):
         if not row.get("rate_factor") and not set(row["nodes"]).isdisjoint(run.satellites)
     ]
     edges_s = {row[key] for row in faults for key in ("time_s", "end_s")} - {math.inf}
+    edges_s |= {row["time_s"] for row in run.fleet_events["voters_changed"]}
     edges_s |= {*np.arange(0, end_s, run.window_s / SAMPLES_PER_WINDOW).tolist(), end_s}
     uplinks = [item for item in run.contacts.items() if item[0][0].startswith("relay")]
     partitions = []

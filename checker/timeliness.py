@@ -9,7 +9,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
-from partitions import list_partitions
+from partitions import list_partitions, list_voter_sets
 from sensors import Sensors
 from spans import (
     advance_clock,
@@ -44,10 +44,10 @@ def list_node_faults(run):
 def is_involved(run, satellite, time_s):
     """Return whether `satellite` is a replica or a gateway within W / 2, or carried the round."""
     end_s = time_s + run.window_s / 2
-    rows = run.fleet_events["replicas_changed"]  # The change to the next set may be in progress.
-    first, last = (sum(row["time_s"] <= edge_s for row in rows) for edge_s in (time_s, end_s))
+    rows = run.fleet_events["replicas_changed"] + run.fleet_events["voters_changed"]
+    times_s = [time_s, *(row["time_s"] for row in rows if time_s < row["time_s"] <= end_s)]
     return (
-        any(satellite in row["satellites"] for row in rows[max(first - 1, 0) : last + 1])
+        any(satellite in voters for edge_s in times_s for voters in list_voter_sets(run, edge_s))
         or any(
             is_in_contact(run.contacts.get((relay, satellite), ()), time_s, end_s)
             for relay in run.relays

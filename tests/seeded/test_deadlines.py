@@ -156,9 +156,6 @@ def test_gateway_that_returns_late_after_a_takeover_delivers_a_version():
     run_with_faults(19007830, [create_fault("link_outage", [2, 7, 8, 10], 50.5, 30)])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="no log shows the unfinished change of the replicas"
-)
 @pytest.mark.parametrize(
     ("seed", "faults"),
     [
@@ -172,6 +169,11 @@ def test_gateway_that_returns_late_after_a_takeover_delivers_a_version():
 )
 def test_outage_during_a_change_of_the_replicas_is_no_violation(seed, faults):
     run_with_faults(seed, [create_fault(*fault) for fault in faults])
+
+
+def test_pause_of_two_voters_beside_a_restarted_one_is_no_violation():
+    """The restarted replica's new incarnation is no voter yet."""
+    Trial(52009830).run(compares_checkers=True)
 
 
 @pytest.mark.xfail(strict=True, reason="only checker/ counts no turn during an exemption")

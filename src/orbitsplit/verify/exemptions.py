@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbitsplit.records import events
+from orbitsplit.units import NEVER_US
 from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.faults import Loss, list_third_losses
 from orbitsplit.verify.ground_links import RateLimit
@@ -77,6 +78,7 @@ def _sample_partitions(
     uplinks = near.select_uplinks(records.node_table)
     step_us = max(1, records.pass_window_us // _SAMPLES_PER_PASS_WINDOW)
     times_us = {*range(start_us, end_us, step_us), end_us}
+    times_us.update(records.roles.list_change_times_us(start_us, end_us))
     for fault in records.faults.faults:
         times_us.update(time for time in (fault.time_us, fault.end_us) if start_us < time < end_us)
     for time_us, next_us in itertools.pairwise(sorted(times_us)):
@@ -157,31 +159,36 @@ def _split_satellites(crosslinks: Contacts, time_us: int, satellites: set[int]) 
     return components
 
 
-def find_quorum_side(records: RunRecords, components: list[set[int]], time_us: int) -> set[int]:
-    """Return the component that holds a quorum of the replicas, or the empty set."""
+def find_quorum_side(
+    records: RunRecords, components: list[set[int]], time_us: int, has_crashes: bool = True
+) -> set[int]:
+    """Return the component that holds a quorum of each set of voters, or the empty set."""
     live_count = sum(map(len, components))
     components = sorted(
         (component for component in components if len(component) >= QUORUM_SIZE),
         key=len,
         reverse=True,
     )
-    replica_sets = records.roles.list_replica_sets(time_us)
-    if not replica_sets:
+    voter_sets = records.roles.list_voter_sets(time_us)
+    if not voter_sets:
         aggregator = records.roles.find_aggregator(time_us)
         components.sort(key=lambda component: aggregator not in component)
-    crashed: set[int] = set()
-    overdue: set[int] = set()
-    for loss in records.involved_losses:
-        # A restarted satellite is no replica until a later set admits it.
-        if replica_sets and loss.is_crash and replica_sets[0].time_us <= loss.time_us <= time_us:
-            # A replica that should have been replaced by now exempts nothing.
-            is_overdue = loss.time_us <= time_us - 3 * records.pass_window_us
-            (overdue if is_overdue and live_count >= REPLICA_COUNT else crashed).add(loss.satellite)
-    # A change of the set needs quorums of the old and of the new members.
+
+    def count_voters(component: set[int], boots_us: dict[int, int]) -> int:
+        voters = component.intersection(boots_us)
+        for loss in reversed(records.involved_losses if has_crashes else ()):
+            # A restarted satellite is no voter until a later set admits its new incarnation.
+            boot_us = boots_us.get(loss.satellite, NEVER_US)
+            if loss.is_crash and boot_us <= loss.time_us <= time_us and boot_us < loss.end_us:
+                # A replica that should have been replaced by now exempts nothing.
+                is_overdue = loss.time_us <= time_us - 3 * records.pass_window_us
+                if is_overdue and live_count >= REPLICA_COUNT:
+                    voters.add(loss.satellite)
+                else:
+                    voters.discard(loss.satellite)
+        return len(voters)
+
     for component in components:
-        if all(
-            len((component | overdue).intersection(row.satellites) - lost) >= QUORUM_SIZE
-            for row, lost in zip(replica_sets, (crashed, set()), strict=False)
-        ):
+        if all(count_voters(component, boots_us) >= QUORUM_SIZE for boots_us in voter_sets):
             return component
     return set()

@@ -75,6 +75,7 @@ class RunRecords(RunIndex):
         return Roles(
             self.get_rows(events.TermStarted),
             self.get_rows(events.ReplicasChanged),
+            self.get_rows(events.VotersChanged),
             lambda *period: map(read_transmissions, self.plan.list_windows(*period)),
             self.contacts,
             self.node_table,

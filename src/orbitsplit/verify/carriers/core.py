@@ -47,8 +47,7 @@ class Core:
             is_victim = aggregator in fault.nodes
             others = [
                 replica
-                for row in records.roles.list_replica_sets(first_us)[:1]
-                for replica in row.satellites
+                for replica in records.roles.list_replicas(first_us)
                 if (replica in fault.nodes) != is_victim
             ]
             is_cut = fault.kind == "partition" or (is_victim and is_disconnecting(fault))
