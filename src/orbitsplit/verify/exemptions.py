@@ -105,7 +105,7 @@ def _find_unexempted_side(
     live, quorum_side = set().union(*components), find_quorum_side(records, components, time_us)
     if len(components) <= 1:
         return quorum_side
-    planned = _split_satellites(crosslinks, time_us, set(records.node_table.packet_routers))
+    planned = split_satellites(crosslinks, time_us, set(records.node_table.packet_routers))
     if planned_side := find_quorum_side(records, planned, time_us):
         return quorum_side and quorum_side | (live - planned_side)
     return find_quorum_side(records, [live], time_us)
@@ -127,7 +127,7 @@ def list_components(
                 np.isin(crosslinks.source, fault.nodes)
                 == np.isin(crosslinks.destination, fault.nodes)
             )
-    return _split_satellites(crosslinks, time_us, remaining)
+    return split_satellites(crosslinks, time_us, remaining)
 
 
 def iterate_quorum_sides(
@@ -136,21 +136,17 @@ def iterate_quorum_sides(
     start_us: int,
     end_us: int,
     omitted: Collection[int] = (),
-) -> Iterator[set[int]]:
-    """Yield `find_quorum_side` at `start_us`, and whenever it can shrink in the closed range."""
+) -> Iterator[tuple[int, set[int]]]:
+    """Yield `start_us` and each time in the closed range at which it can shrink, with that side."""
     crosslinks = contacts.select_overlapping(start_us, end_us).select_crosslinks(records.node_table)
-    edges_us = {
-        end_us,
-        *(row.time_us for row in records.faults.faults),
-        *crosslinks.end_us.tolist(),
-    }
+    edges_us = {end_us, *crosslinks.end_us.tolist()}
+    edges_us.update(row.time_us for row in records.faults.faults)
     for time_us in {start_us, *(edge_us for edge_us in edges_us if start_us < edge_us <= end_us)}:
-        yield find_quorum_side(
-            records, list_components(records, crosslinks, time_us, omitted), time_us
-        )
+        components = list_components(records, crosslinks, time_us, omitted)
+        yield time_us, find_quorum_side(records, components, time_us)
 
 
-def _split_satellites(crosslinks: Contacts, time_us: int, satellites: set[int]) -> list[set[int]]:
+def split_satellites(crosslinks: Contacts, time_us: int, satellites: set[int]) -> list[set[int]]:
     remaining = set(satellites)
     neighbors, components = crosslinks.list_neighbors(time_us, remaining), []
     while remaining:

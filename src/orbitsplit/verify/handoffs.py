@@ -19,6 +19,7 @@ from orbitsplit.units import NEVER_US, to_seconds
 from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.intervals import Interval, merge_intervals, unite_intervals
 from orbitsplit.verify.late_handoffs import (
+    find_crash_us,
     find_exemption,
     has_fault_intervened,
     has_unreliable_crosslinks,
@@ -56,6 +57,11 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     unanchored_count = 0
     if start_us := records.facts.contacts_start_us:
         check.omissions.append(f"the terms {describe_earlier_contacts(start_us)}")
+    if terms and records.has_unlogged_contact_faults(0):
+        check.omissions.append(
+            "the setting times before format 6, and the handoffs that a failed contact may have "
+            "delayed then, because those logs lack the failed contacts"
+        )
     for index, term in enumerate(terms):
         if term.time_us < start_us:
             continue
@@ -82,11 +88,10 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         elif end_us > term.pass_end_us and (term_offers or term.pass_end_us < records.stop_us):
             if exemption := find_exemption(records, term, term_offers, held_until_us):
                 exemption_counts[exemption] += 1
-            else:
+            elif not _may_have_failed_crosslink(records, term, held_until_us):
                 outcome = f"the next term began at {format_time(end_us)}" if next_term else None
                 check.add_finding(
-                    f"satellite-{term.satellite} set at {format_time(term.pass_end_us)} while it "
-                    f"held the round; {outcome or 'no other term began'}",
+                    f"{_describe_setting(records, term)}; {outcome or 'no other term began'}",
                     find_exemption(records, term, term_offers, certain_until_us) is not None,
                 )
     min_margin_s = to_seconds(min(margins_us)) if margins_us else None
@@ -110,6 +115,26 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
         min_margin_s=min_margin_s,
         takeover_count=takeover_count,
         late_handoff_counts=dict(exemption_counts),
+    )
+
+
+def _may_have_failed_crosslink(
+    records: RunRecords, term: events.TermStarted, held_until_us: int
+) -> bool:
+    return (
+        records.has_unlogged_contact_faults(term.time_us)
+        and is_disconnected(records, term.pass_end_us, held_until_us)
+        and not is_overdue(records, term, held_until_us)
+    )
+
+
+def _describe_setting(records: RunRecords, term: events.TermStarted) -> str:
+    name, set_time = f"satellite-{term.satellite}", format_time(term.pass_end_us)
+    if (crash_us := find_crash_us(records, term)) is None:
+        return f"{name} set at {set_time} while it held the round"
+    return (
+        f"{name} crashed at {format_time(crash_us)} while it held the round, and no replica had "
+        f"taken over when it set at {set_time}"
     )
 
 
@@ -142,7 +167,8 @@ def _check_offers(records: RunRecords, check: Check) -> int:
         failed_count += 1
         if not (
             has_fault_intervened(records, [offer], offer.time_us, end_us)
-            or has_unreliable_crosslinks(records)
+            or has_unreliable_crosslinks(records, offer.time_us, end_us)
+            or records.has_unlogged_contact_faults(offer.time_us)
             or is_disconnected(records, offer.time_us, end_us)
         ):
             check.add_finding(
@@ -209,8 +235,8 @@ def _check_pass_end(
     records: RunRecords, check: Check, term: events.TermStarted, held_until_us: int
 ) -> None:
     """Require that the contacts confirm the anchor and setting time that the aggregator reports."""
-    links, contacts = records.scenario.links, records.contacts
-    if contacts is None or links.contact_failure_fraction or links.contact_early_end_fraction:
+    contacts = records.contacts
+    if contacts is None or records.has_unlogged_contact_faults(term.time_us):
         return
     window_us, slot_us = records.pass_window_us, records.slot_us
     period = min(term.time_us, term.pass_end_us - slot_us), term.pass_end_us + window_us
@@ -263,9 +289,10 @@ def _find_setting_us(records: RunRecords, term: events.TermStarted) -> int:
 def _select_passes(
     records: RunRecords, contacts: ContactTable, satellite: int, start_us: int, end_us: int
 ) -> Contacts:
-    """Return the satellite's uplinks in the closed range. A plan file's downlinks may have other times."""
+    """Return the satellite's planned uplinks in the closed range. A downlink may have other times."""
+    closed = records.closed_contacts.select_overlapping(start_us, end_us)
     parts = [
         part.select_rows((part.destination == satellite) & records.node_table.is_relay(part.source))
-        for part in contacts.iterate_parts(start_us, end_us)
+        for part in (*contacts.iterate_parts(start_us, end_us), closed)
     ]
     return concatenate_contacts(parts)

@@ -7,8 +7,10 @@ from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.exemptions import (
     find_exemptions,
     find_quorum_side,
+    iterate_quorum_sides,
     list_components,
     list_repair_periods,
+    split_satellites,
 )
 from orbitsplit.verify.faults import is_disconnecting
 from orbitsplit.verify.intervals import (
@@ -20,6 +22,7 @@ from orbitsplit.verify.intervals import (
     measure_overlap_us,
     merge_intervals,
 )
+from orbitsplit.verify.links import Contacts, concatenate_contacts
 from orbitsplit.verify.run_records import RunRecords
 
 # A term over no region need not end for a pass that is further ahead.
@@ -47,28 +50,24 @@ def find_exemption(
         row.predecessor == term.satellite and term.time_us <= row.time_us <= set_us
         for row in records.get_rows(events.HandoffArrived)
     )
-    is_excusable = has_arrived or _is_obstructed(records, contacts, term)
-    recovery_start_us = set_us - records.pass_window_us // 2
-    has_fault = records.faults.has_crashed(term.satellite, term.time_us + 1, set_us)
-    has_fault |= has_time_in_range(records.faults.cold_starts_us, recovery_start_us, set_us)
-    has_fault |= is_excusable and has_fault_intervened(records, offers, set_us, set_us)
-    if has_fault and held_until_us <= _find_recovery_end_us(
-        records, contacts, set_us, held_until_us
+    last_us = _find_last_chance_us(records, contacts, term)
+    is_excusable = has_arrived or _is_obstructed(records, contacts, term, last_us)
+    fault_us = find_crash_us(records, term)  # from which the recovery's clock runs
+    if has_time_in_range(
+        records.faults.cold_starts_us, set_us - records.pass_window_us // 2, set_us
+    ) or (
+        fault_us is None and is_excusable and has_fault_intervened(records, offers, last_us, set_us)
+    ):
+        fault_us = set_us
+    if fault_us is not None and held_until_us <= _find_recovery_end_us(
+        records, contacts, fault_us, held_until_us
     ):
         return "a satellite fault intervened"
     if is_excusable and is_disconnected(records, set_us, set_us):
-        is_planned = not (
-            _may_have_failed_contact(records, term.time_us, held_until_us)
-            or has_fault_intervened(records, offers, term.time_us, held_until_us)
-            or any(
-                first_us <= held_until_us and term.time_us <= last_us
-                for first_us, last_us in records.exempt_periods
-            )
-        )
-        return "the crosslinks were disconnected" if has_arrived or not is_planned else None
+        return "the crosslinks were disconnected"
     links = records.scenario.links
     has_message_loss = (
-        has_unreliable_crosslinks(records)
+        has_unreliable_crosslinks(records, term.time_us, held_until_us)
         or links.loss_fraction
         or any(item.tier == "crosslink" and item.loss_fraction for item in links.impairments)
     )
@@ -77,50 +76,92 @@ def find_exemption(
     return None
 
 
-def _is_obstructed(records: RunRecords, contacts: ContactTable, term: events.TermStarted) -> bool:
-    """Return whether the aggregator could not reach a quorum during the last possible handoff.
+def find_crash_us(records: RunRecords, term: events.TermStarted) -> int | None:
+    """Return when the aggregator of `term` first crashed, if that was before it set."""
+    times_us = (
+        fault.time_us
+        for fault in records.faults.list_node_faults(term.satellite)
+        if fault.kind == "crash" and term.time_us < fault.end_us
+    )
+    return next((time_us for time_us in times_us if time_us <= term.pass_end_us), None)
 
-    That is one quorum write before the setting. A slowed satellite counts as cut off only if the
-    write would not fit, at its rate, between the start of that fault and the setting.
+
+def _select_planned_crosslinks(
+    records: RunRecords, contacts: ContactTable, start_us: int, end_us: int
+) -> Contacts:
+    parts = [
+        item.select_overlapping(start_us, end_us) for item in (contacts, records.closed_contacts)
+    ]
+    return concatenate_contacts(parts).select_crosslinks(records.node_table)
+
+
+def _has_planned_quorum(
+    records: RunRecords, planned: Contacts, aggregator: int, time_us: int
+) -> bool:
+    components = split_satellites(planned, time_us, set(records.node_table.packet_routers))
+    return aggregator in find_quorum_side(records, components, time_us, has_crashes=False)
+
+
+def _find_last_chance_us(
+    records: RunRecords, contacts: ContactTable, term: events.TermStarted
+) -> int:
+    """Return the last time until its setting at which the plan gave the aggregator a quorum."""
+    start_us, set_us = min(term.time_us, term.pass_end_us), term.pass_end_us
+    planned = _select_planned_crosslinks(records, contacts, start_us, set_us)
+    edges_us = {set_us, *(planned.end_us[planned.end_us <= set_us] - 1).tolist()}
+    for time_us in sorted(edges_us, reverse=True):
+        if _has_planned_quorum(records, planned, term.satellite, time_us):
+            return time_us
+    return start_us
+
+
+def _is_obstructed(
+    records: RunRecords, contacts: ContactTable, term: events.TermStarted, last_us: int
+) -> bool:
+    """Return whether faults kept the aggregator from a quorum during the last possible handoff.
+
+    That is one quorum write before `last_us`. A slowed satellite counts as cut off only if the
+    write would not fit, at its rate, between the start of that fault and `last_us`.
     """
-    set_us, faults = term.pass_end_us, records.faults
     write_us = measure_cycle_costs(records, records.max_payload_byte_count).quorum_write_us
-    start_us = max(set_us - write_us, 0)
+    start_us = max(last_us - write_us, 0)
     periods = list_repair_periods(records, records.involved_losses)
-    if measure_overlap_us(merge_intervals(periods), start_us, set_us + 1):
+    if measure_overlap_us(merge_intervals(periods), start_us, last_us + 1):
         return True
-    recent = [item for item in faults.faults if item.time_us <= set_us and start_us <= item.end_us]
     slowed = {
         node
-        for fault in recent
-        if fault.kind == "link_outage" and (set_us - fault.time_us) * fault.rate_factor < write_us
+        for fault in records.faults.faults
+        if fault.kind == "link_outage"
+        and fault.time_us <= last_us
+        and start_us <= fault.end_us
+        and (last_us - fault.time_us) * fault.rate_factor < write_us
         for node in fault.nodes
     }
-    crosslinks = contacts.select_overlapping(start_us, set_us).select_crosslinks(records.node_table)
-    edges_us = {set_us, *(fault.time_us for fault in recent), *crosslinks.end_us.tolist()}
-    for time_us in {start_us, *(edge_us for edge_us in edges_us if start_us < edge_us <= set_us)}:
-        components = list_components(records, crosslinks, time_us, slowed)
-        if term.satellite not in find_quorum_side(records, components, time_us):
-            return True
-    return False
+    planned = _select_planned_crosslinks(records, contacts, start_us, last_us)
+    return any(
+        term.satellite not in side
+        and _has_planned_quorum(records, planned, term.satellite, time_us)
+        for time_us, side in iterate_quorum_sides(records, contacts, start_us, last_us, slowed)
+    )
 
 
 def _find_recovery_end_us(
-    records: RunRecords, contacts: ContactTable, set_us: int, end_us: int
+    records: RunRecords, contacts: ContactTable, start_us: int, end_us: int
 ) -> int:
-    """Return `set_us` plus W/2 for each victim of a fault since W before it, as in P4's cycle.
+    """Return `start_us` plus W/2 for each victim of a fault since W before it, as in P4's cycle.
 
     That clock stops during an exemption, a partition, and the pause or outage of a satellite.
     """
     faults, window_us = records.faults, records.pass_window_us
-    stopped, victim_count = find_exemptions(records, contacts, set_us, end_us).periods, 0
+    stopped, victim_count = find_exemptions(records, contacts, start_us, end_us).periods, 0
     for fault in faults.faults:
         last_us = fault.time_us if fault.kind == "crash" else fault.end_us
         victims = faults.list_satellite_victims(fault)
-        if victims and fault.time_us <= end_us and set_us - window_us <= last_us:
+        if victims and fault.time_us <= end_us and start_us - window_us <= last_us:
             victim_count += len(victims)
             stopped.append((fault.time_us, last_us))
-    return add_running_time(merge_intervals(stopped), set_us, max(victim_count, 1) * window_us // 2)
+    duration_us = max(victim_count, 1) * window_us // 2
+    return add_running_time(merge_intervals(stopped), start_us, duration_us)
 
 
 def _find_successor_uptime(
@@ -223,28 +264,12 @@ def has_fault_intervened(
     return False
 
 
-def _may_have_failed_contact(records: RunRecords, start_us: int, end_us: int) -> bool:
-    """Return whether a planned contact may have been closed in the range, or within W before it.
-
-    Only a job with carriers logs its failed contacts. In any other, the settings decide.
-    """
-    links = records.scenario.links
-    if not records.node_table.has_carriers:
-        return bool(links.contact_failure_fraction or links.contact_early_end_fraction)
-    return any(
-        row.start_us <= end_us and start_us - records.pass_window_us < row.end_us
-        for row in records.get_rows(events.ContactFailed)
-        if records.node_table.is_crosslink(row.source_node, row.destination_node)
-    )
-
-
-def has_unreliable_crosslinks(records: RunRecords) -> bool:
-    """Return whether crosslinks can fail unforeseeably or delay messages."""
-    links = records.scenario.links
-    return bool(
-        links.contact_failure_fraction
-        or links.contact_early_end_fraction
-        or any(item.tier == "crosslink" and item.late_fraction for item in links.impairments)
+def has_unreliable_crosslinks(records: RunRecords, start_us: int, end_us: int) -> bool:
+    """Return whether a planned crosslink was closed in the range, or crosslinks can delay messages."""
+    closed = records.closed_contacts.select_overlapping(start_us, end_us)
+    return bool(len(closed.select_crosslinks(records.node_table).source)) or any(
+        item.tier == "crosslink" and item.late_fraction
+        for item in records.scenario.links.impairments
     )
 
 

@@ -3,6 +3,8 @@
 import functools
 from functools import cached_property
 
+import numpy as np
+
 from orbitsplit.records import events
 from orbitsplit.records.availability_digest import (
     AVAILABILITY_DIGEST_KEY,
@@ -16,7 +18,7 @@ from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.cycle import compute_round_trip_us
 from orbitsplit.verify.faults import Loss
 from orbitsplit.verify.intervals import Interval
-from orbitsplit.verify.links import count_hops
+from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.roles import Roles
 from orbitsplit.verify.run_index import RunIndex
@@ -50,6 +52,20 @@ class RunRecords(RunIndex):
         if is_partial or not path.exists():
             return None
         return ContactTable(path, self.node_table, self.process_limit)
+
+    @cached_property
+    def closed_contacts(self) -> Contacts:
+        """The parts of planned uplinks and crosslinks that failed, unsorted."""
+        rows = self.get_rows(events.ContactFaultDrawn)
+        fields = [(row.source_node, row.destination_node, row.start_us, row.end_us) for row in rows]
+        source, destination, starts_us, ends_us = np.array(fields, np.int64).reshape(-1, 4).T
+        rates_kbit_s = np.array([row.kbit_s for row in rows])
+        return Contacts(source, destination, starts_us, ends_us, rates_kbit_s)
+
+    def has_unlogged_contact_faults(self, time_us: int) -> bool:
+        """Return whether `closed_contacts` can lack rows at `time_us`, as before format 6."""
+        is_earlier = time_us < self.format_history.get_start_us(6)
+        return is_earlier and self.scenario.links.has_contact_faults()
 
     @cached_property
     def crosslink_kbit_s(self) -> float:

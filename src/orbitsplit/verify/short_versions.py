@@ -98,7 +98,7 @@ def _has_quorum_gap(
     step_us = records.pass_window_us // 8
     write_us = measure_cycle_costs(records, records.facts.update_byte_count).quorum_write_us
     period = max(open_us - step_us, 0), close_us + 2 * step_us + write_us
-    return not all(iterate_quorum_sides(records, contacts, *period))
+    return not all(side for _, side in iterate_quorum_sides(records, contacts, *period))
 
 
 def _has_only_brief_gaps(
