@@ -131,6 +131,16 @@ def find_result_start_s(rows, time_s):
     return max(starts_s, default=end_s)
 
 
+def count_hops(run):
+    """Return the length of the longest route from the best connected satellite, at the start."""
+    links = [link for link, spans in run.crosslinks.items() if is_in_contact(spans, 0, 0)]
+    origin = max(run.satellites, key=lambda node: sum(link[0] == node for link in links))
+    reached, hop_count = {origin}, 0
+    while added := {second for first, second in links if first in reached} - reached:
+        reached, hop_count = reached | added, hop_count + 1
+    return max(hop_count, 1)
+
+
 class Coverage:
     """What the relays could have done with the contacts that opened."""
 
@@ -138,7 +148,7 @@ class Coverage:
         self.run, self.faults = run, list_node_faults(run)
         self.losses, partitions = list_involved_losses(run, ["crash"]), list_partitions(run)
         self.exemptions, self.fastest_spans = list_exemptions(run, partitions), {}
-        self.round_trip_s = compute_round_trip_s(run, "relay")
+        self.round_trip_s, self.hop_count = compute_round_trip_s(run, "relay"), count_hops(run)
         crosslink_kbit_s = np.median(
             [span[2] for spans in run.crosslinks.values() for span in spans]
         )
@@ -191,17 +201,9 @@ class Coverage:
 
     def compute_quorum_write_s(self, time_s):
         """Return the time of a contribution across the constellation, and of the commit's bytes."""
-        links = [
-            (*link, span[2])
-            for link, spans in self.run.crosslinks.items()
-            for span in spans
-            if span[0] <= time_s < span[1]
-        ]
-        if not links:
+        if not any(is_in_contact(spans, time_s, time_s) for spans in self.run.crosslinks.values()):
             return math.inf
-        reached, hop_count = {links[0][0]}, 0
-        while added := {second for first, second, _ in links if first in reached} - reached:
-            reached, hop_count = reached | added, hop_count + 1
+        hop_count = self.hop_count
         byte_count = (
             hop_count * self.update_byte_count
             + RECORD_SIZE_IN_VERSIONS * self.run.info["version_byte_count"]

@@ -181,3 +181,11 @@ def test_checkers_agree_on_a_wait_that_begins_in_an_exemption():
     with pytest.raises(ViolationError) as error:
         Trial(52000664).run(compares_checkers=True)
     assert not any(text.startswith("disagreement") for text in error.value.args)
+
+
+def test_checkers_count_the_same_hops_of_a_quorum_write():
+    """The lowest-numbered satellite is not the best connected one."""
+    try:
+        Trial(4740000021).run(compares_checkers=True)
+    except ViolationError as error:
+        assert "disagreement" not in str(error)
