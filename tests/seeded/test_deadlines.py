@@ -176,11 +176,8 @@ def test_pause_of_two_voters_beside_a_restarted_one_is_no_violation():
     Trial(52009830).run(compares_checkers=True)
 
 
-@pytest.mark.xfail(strict=True, reason="only checker/ counts no turn during an exemption")
 def test_checkers_agree_on_a_wait_that_begins_in_an_exemption():
-    with pytest.raises(ViolationError) as error:
-        Trial(52000664).run(compares_checkers=True)
-    assert not any(text.startswith("disagreement") for text in error.value.args)
+    Trial(52000664).run(compares_checkers=True)
 
 
 def test_checkers_count_the_same_hops_of_a_quorum_write():

@@ -103,3 +103,9 @@ def test_wait_without_the_availability_log_is_an_omission(starved):
     assert not list_late_waits(starved)
     (omission,) = starved.verify_files().get_check("F2").omissions
     assert "relay-1 had contact" in omission
+
+
+def test_exemption_only_postpones_the_bound(starved):
+    starved.add_fault("pause", [2, 3, 4], 190, 500)
+    (violation,) = list_late_waits(starved)
+    assert violation.endswith("ended at 1400 s")

@@ -23,7 +23,7 @@ from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.cycle import compute_loss_factor
 from orbitsplit.verify.deadlines import measure_cycle_costs
 from orbitsplit.verify.exemptions import Exemptions, find_exemptions
-from orbitsplit.verify.ground_links import GroundLinks
+from orbitsplit.verify.ground_links import GroundLinks, RateLimit
 from orbitsplit.verify.inclusion_bound import (
     ATTEMPT_COUNT,
     InclusionBound,
@@ -210,6 +210,8 @@ class _WaitChecker:
         excluded, partitions = Exemptions([], [])
         if has_exemptions:
             excluded, partitions = find_exemptions(records, self._contacts, *period)
+            # A turn ends with an outcome, and none is given without a quorum.
+            partitions += [RateLimit(*item, node_table.satellites, 0.0) for item in excluded]
             recovery_us = records.pass_window_us // 2
             losses = [
                 (item.time_us, item.time_us + recovery_us) for item in records.involved_losses
