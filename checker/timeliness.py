@@ -27,7 +27,7 @@ SAMPLES_PER_WINDOW = 40
 RESOLUTION_S = 0.001
 MAX_LOSS_IN_WINDOWS = 1 / 64
 DEFECTS = ("non_finite", "out_of_range", "norm_limit")
-RECORD_SIZE_IN_VERSIONS = 4  # the version, the strategy's state and a 64-bit sum
+RECORD_SIZE_IN_VERSIONS = 3  # the version, and its sum of 64-bit values
 
 
 def list_node_faults(run):
@@ -208,7 +208,8 @@ class Coverage:
             hop_count * self.update_byte_count
             + RECORD_SIZE_IN_VERSIONS * self.run.info["version_byte_count"]
         )
-        return hop_count * self.round_trip_s + byte_count / self.crosslink_bytes_per_s
+        round_trip_s = compute_round_trip_s(self.run, "crosslink")
+        return hop_count * round_trip_s + byte_count / self.crosslink_bytes_per_s
 
     def finish_transfer(self, relay, direction, time_s, closures, has_allowances, fetched_s=0):
         """Charge the greater of the mean loss and the real losses, if `has_allowances`.

@@ -180,8 +180,8 @@ def test_checkers_agree_on_a_wait_that_begins_in_an_exemption():
     Trial(52000664).run(compares_checkers=True)
 
 
-def test_checkers_count_the_same_hops_of_a_quorum_write():
-    """The lowest-numbered satellite is not the best connected one."""
+def test_checkers_time_a_quorum_write_alike():
+    """A version's bytes take 10 s on a crosslink, and a commit is 6 s late."""
     try:
         Trial(4740000021).run(compares_checkers=True)
     except ViolationError as error:
