@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from carried_restarts import Restarts
 from carried_routes import is_relay
-from inclusion import ATTEMPT_COUNT, count_attempt_versions, has_wait_bound, list_wait_starts
+from inclusion import ATTEMPT_COUNT, count_attempt_versions, list_wait_starts
 from sensors import Sensors
 from spans import advance_clock, is_in_contact, select_spans
 from timeliness import (
@@ -324,8 +324,6 @@ def check_trainings(run):
 
 def check_inclusion_waits(run):
     """F2 with carriers: a relay that can train is included by the commit after two to four attempts."""
-    if not has_wait_bound(run):
-        return
     fleet = get_fleet(run)
     commits_s = [*sorted(fleet.commit_times_s.values()), math.inf]
     cold_starts_s = [row["time_s"] for row in run.fleet_events["cold_started"]]
@@ -371,23 +369,22 @@ def check_left_out_relays(run):
     """F2 with carriers: a job of twelve versions includes each relay that had five pairs of passes."""
     fleet = get_fleet(run)
     final_version = max(n for n, time_s in fleet.commit_times_s.items() if time_s <= fleet.stop_s)
-    if (
-        not (has_wait_bound(run) and run.scenario["runtime"]["strict_inputs"])
-        or run.summary.get("status") == "failed"
-        or final_version < 3 * ATTEMPT_COUNT * count_attempt_versions(run)
-    ):
+    if run.summary.get(
+        "status"
+    ) == "failed" or final_version < 3 * ATTEMPT_COUNT * count_attempt_versions(run):
         return
     served = {entry["relay"] for version, entry in run.entries if version <= final_version}
-    served |= {r["client"] for r in run.events["contribution_refused"] if r["reason"] != "stale"}
+    wait_starts_s = list_wait_starts(run, fleet.commit_times_s)
     for relay in sorted(set(run.relays) - served):
         passes_s = {span[0] for spans in fleet.routes.links[relay].values() for span in spans}
-        uploaded_s = -1
+        start_s = max((s for s in wait_starts_s[relay] if s < fleet.stop_s), default=0)
+        uploaded_s = math.nextafter(start_s, -1)
         for _ in range(ATTEMPT_COUNT + 1):
             fetched_s = min((s for s in passes_s if s > uploaded_s), default=math.inf)
             trained_s = fleet.finish_training(relay, fetched_s)
             uploaded_s = min((s for s in passes_s if s >= trained_s), default=math.inf)
         if uploaded_s < fleet.stop_s:
-            yield f"{relay} waited from 0 s until training stopped, and is in no version"
+            yield f"{relay} waited from {start_s} s until training stopped, and is in no version"
 
 
 def check_resources(run):

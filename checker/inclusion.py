@@ -124,7 +124,7 @@ def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
         busy_s = max((b - a for a, b, _ in near), default=0)
         return min(ends_s) + max(delays_s, default=0), min(starts_s) + busy_s
 
-    def finish_attempt(time_s):
+    def finish_attempt(time_s, limit_s):
         step_s = (round(window_s * 1e6) // SAMPLES_PER_WINDOW + 1) / 1e6
         for first_s in np.arange(math.ceil(min(time_s, end_s) / step_s) * step_s, end_s, step_s):
             fetched_s = send_bytes(downlink, first_s, 2 * fetch_count, 0)[0]
@@ -136,9 +136,7 @@ def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
                 for trained_s in finish_training(fetched_s)
             )
             last_s = max(fastest_s, min(real_s, first_s + max_real_s))
-            if fastest_s - first_s <= max_attempt_s and not is_in_contact(
-                excluded, first_s, last_s
-            ):
+            if fastest_s - first_s <= limit_s and not is_in_contact(excluded, first_s, last_s):
                 return last_s
         return math.inf
 
@@ -146,22 +144,22 @@ def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
         index = bisect.bisect_right(commits_s, time_s) + count - 1
         return commits_s[index] if index < len(commits_s) else math.inf
 
-    for _ in range(ATTEMPT_COUNT):
-        time_s = max(
-            add_commits(finish_attempt(time_s), 1), add_commits(time_s, count_attempt_versions(run))
-        )
-    return time_s
+    def add_attempts(time_s, count, limit_s):
+        for _ in range(count):
+            time_s = max(
+                add_commits(finish_attempt(time_s, limit_s), 1),
+                add_commits(time_s, count_attempt_versions(run)),
+            )
+        return time_s
 
-
-def has_wait_bound(run):
-    admission = run.scenario["admission"]
-    return admission["policy"] == "longest_unserved" and not admission.get("factory")
+    return min(
+        add_attempts(time_s, ATTEMPT_COUNT, max_attempt_s),
+        add_attempts(time_s, 2 * ATTEMPT_COUNT, end_s),
+    )
 
 
 def check_inclusion_waits(run):
-    """F2: under the default policy, a relay that can train is included within the stated bound."""
-    if not has_wait_bound(run):
-        return
+    """F2: a relay that can train is included within the stated bound."""
     coverage, commit_times_s, stop_s = Coverage(run), run.get_commit_times(), get_stop_s(run)
     commits_s = sorted(commit_times_s.values())
     forks = run.scenario.get("before_fork", ())  # The settings above are those of the last phase.

@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from harness import SCENARIO_DIRECTORY, Campaign, create_parser, open_campaign, print_result
+from harness import SCENARIO_DIRECTORY, Campaign, Job, create_parser, open_campaign, print_result
 
 import orbitsplit
 from orbitsplit.records.events import ContributionAcknowledged, UploadSent
@@ -81,12 +81,23 @@ def measure_fairness(run: Run) -> dict[str, Any]:
     }
 
 
+def has_only_starved_relays(job: Job) -> bool:
+    """Wait for the baseline's `job`. Return whether it finished, and violated only F2's bound."""
+    if job.wait_for_exit() != 1 or (job.run.summary or {}).get("status") != "finished":
+        return False
+    violations = [text for check in job.read_checks() for text in check["violations"]]
+    return bool(violations) and all("the bound on its wait" in text for text in violations)
+
+
 def run_job(
     campaign: Campaign, variants: dict[str, list[str]], key: tuple[int, str]
 ) -> dict[str, Any] | None:
     seed, variant = key
     with campaign.start_job(f"{variant}-{seed}", (f"seed={seed}", *variants[variant])) as job:
-        if not campaign.expect_success(job):
+        if not (
+            (variant == "first_come" and has_only_starved_relays(job))
+            or campaign.expect_success(job)
+        ):
             return None
         result = print_result(
             seed=seed,

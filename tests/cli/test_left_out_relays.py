@@ -8,6 +8,10 @@ from tests.seeded.agreement import list_checker_violations
 
 from orbitsplit import load_run, plan_job
 from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.records.events import ContributionRefused
+from orbitsplit.units import SECOND_US
+from orbitsplit.verify.checker import judge_records
+from orbitsplit.verify.run_records import RunRecords
 
 # Eight rings without stations. The replicas' ring first passes over relays 2 and 3 after 6.2 hours.
 NETWORK_SECTIONS = """seed = 1
@@ -26,6 +30,7 @@ first_node_longitude_deg = 0
 crosslink_topology = "intra_plane"
 """
 LEFT_OUT_RELAYS = ["relay-2", "relay-3"]
+PLATEAU = "stop.plateau_versions=13", "stop.plateau_min_improvement=0.99"
 
 
 @pytest.fixture
@@ -54,8 +59,7 @@ def test_limit_before_a_first_merge_is_refused(start_job, tmp_path, limit):
 
 
 def test_stop_that_no_forecast_shows_violates_f2(start_job, tmp_path):
-    plateau = "stop.plateau_versions=13", "stop.plateau_min_improvement=0.99"
-    output = start_job("stop.max_versions=1000", *plateau).expect_exit(1).stdout
+    output = start_job("stop.max_versions=1000", *PLATEAU).expect_exit(1).stdout
     assert "F2 VIOLATED" in output
     assert all(f"{relay} had at least 10 passes" in output for relay in LEFT_OUT_RELAYS)
     findings = list_checker_violations(tmp_path / "run")
@@ -71,10 +75,23 @@ def test_planned_first_merge_includes_every_relay(start_job, scenario_path, tmp_
     assert "Verdict: no violation\n" in output and "Warning" not in output
 
 
-def test_accepted_omission_is_named(start_job, tmp_path):
-    output = start_job("stop.max_versions=14", "runtime.strict_inputs=false").expect_exit(0).stdout
-    assert "lists 2 unmerged_relays" in output and "only partly checked: F2" in output
+@pytest.mark.parametrize(
+    "setting", ["runtime.strict_inputs=false", "admission.policy='first_come'"]
+)
+def test_no_setting_excuses_a_relay_in_no_version(start_job, tmp_path, setting):
+    output = start_job("stop.max_versions=1000", *PLATEAU, setting).expect_exit(1).stdout
+    assert "lists 2 unmerged_relays" in output and "F2 VIOLATED" in output
     assert load_run(tmp_path / "run").summary["unmerged_relays"] == LEFT_OUT_RELAYS
+    assert len(list_checker_violations(tmp_path / "run")) == 2
+
+
+@pytest.mark.parametrize(("refusal_s", "expected_count"), [(100, 2), (6000, 1)])
+def test_invalid_result_only_starts_the_wait_again(start_job, tmp_path, refusal_s, expected_count):
+    start_job("stop.max_versions=1000", *PLATEAU).expect_exit(1)
+    records = RunRecords(load_run(tmp_path / "run"))
+    refusal = ContributionRefused(refusal_s * SECOND_US, 2, 0, b"", "non_finite")
+    records.work.outcomes.invalid_results.append(refusal)
+    assert judge_records(records, False).get_check("F2").violation_count == expected_count
 
 
 def test_job_without_any_merge_names_every_relay(start_job, tmp_path):

@@ -33,7 +33,7 @@ SUBJECTS = {
     "the wait of relay-{} from {} s": (
         r"relay-(\d+) had contact, but was in no version from ([\d.]+) s",
         r"relay-(\d+) waited from ([\d.]+) s",
-        r"relay-(\d+) had at least \d+ passes from (0) s",
+        r"relay-(\d+) had at least \d+ passes from ([\d.]+) s",
     ),
 }
 

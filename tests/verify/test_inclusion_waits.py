@@ -45,9 +45,10 @@ def test_a_relay_with_contact_must_be_included_within_four_attempts(starved):
     assert violation.endswith("ended at 1000 s")
 
 
-def test_another_admission_policy_has_no_bound(starved):
-    starved.settings["admission"] = {"policy": "first_come"}
-    assert not list_late_waits(starved)
+@pytest.mark.parametrize("admission", [{"policy": "first_come"}, {"factory": "own.py:Policy"}])
+def test_every_admission_policy_has_the_bound(starved, admission):
+    starved.settings["admission"] = admission
+    assert list_late_waits(starved)
 
 
 @pytest.mark.parametrize(("end_s", "is_late"), [(1500, True), (2500, False)])
@@ -57,9 +58,11 @@ def test_no_attempt_counts_while_the_relay_is_down(starved, kind, end_s, is_late
     assert bool(list_late_waits(starved)) == is_late
 
 
-def test_an_attempt_that_outlasts_the_staleness_limit_does_not_count(starved):
-    starved.set_training_duration(500.0)
-    assert not list_late_waits(starved)
+def test_relay_whose_attempts_outlast_the_staleness_limit_has_eight(starved):
+    starved.settings["round"] = {"max_staleness_versions": 0}
+    starved.set_training_duration(120.0)
+    (violation,) = list_late_waits(starved)
+    assert violation.endswith("ended at 1800 s")
 
 
 @pytest.mark.parametrize("kind", ["crash", "pause"])

@@ -20,6 +20,7 @@ from orbitsplit.verify.links import FloatArray
 
 TURN_COUNT = 2
 ATTEMPT_COUNT = 4  # the one in progress, two that go stale, and one with a reservation
+LONG_ATTEMPT_COUNT = 2 * ATTEMPT_COUNT  # if those that P4 can make stale count too
 # An attempt has time for each transfer this many times, because a new version can restart it.
 TRANSFER_COUNT = 2
 # W over this is the longest tick. Each contact and each reply is charged one.
@@ -30,7 +31,7 @@ SAMPLES_PER_PASS_WINDOW = 16
 
 
 def has_inclusion_bound(scenario: Scenario) -> bool:
-    """Return whether the admission policy is the default one. Any other may starve a relay."""
+    """Return whether the admission policy is the default one. Any other may violate the bound."""
     return scenario.admission.policy == "longest_unserved" and not scenario.admission.factory
 
 
@@ -104,6 +105,8 @@ class InclusionBound:
         count if it overlaps one of the merged periods in `excluded`. Each of
         a wait's `lost_turn_counts` adds the turns again. `add_real_training`, with the sensors
         that the relay chose, can prolong an attempt up to a limit, but not keep it from counting.
+        With it, the wait also ends after `LONG_ATTEMPT_COUNT` attempts of any length. A forecast
+        omits those, because the protocol cannot ensure that one of them is merged.
         """
         fetch_count = loss_factor * self._costs.fetch_byte_count
         upload_count = loss_factor * self._costs.upload_byte_count
@@ -124,16 +127,23 @@ class InclusionBound:
             return uplink.compute_end_s(trained_s + self._reply_s, TRANSFER_COUNT * upload_count)
 
         ends_s = add_upload(add_training(fetched_s))
-        ends_s[ends_s - samples_s > self.max_attempt_s] = np.inf
+        is_long = ends_s - samples_s > self.max_attempt_s
         if add_real_training:
             real_ends_s = add_upload(add_real_training(fetched_s))
             ends_s = np.maximum(ends_s, real_ends_s.clip(max=samples_s + self._max_real_attempt_s))
         for first_us, last_us in excluded:
             ends_s[(samples_s < to_seconds(last_us)) & (to_seconds(first_us) < ends_s)] = np.inf
-        next_ends_s = np.append(np.minimum.accumulate(ends_s[::-1])[::-1], np.inf)
-        for _ in range(ATTEMPT_COUNT):
-            uploaded_s = next_ends_s[np.searchsorted(samples_s, times_s)]
-            times_s = np.maximum(
-                add_commits(uploaded_s, 1), add_commits(times_s, self._version_count)
-            )
-        return times_s
+
+        def add_attempts(times_s: FloatArray, ends_s: FloatArray, count: int) -> FloatArray:
+            next_ends_s = np.append(np.minimum.accumulate(ends_s[::-1])[::-1], np.inf)
+            for _ in range(count):
+                uploaded_s = next_ends_s[np.searchsorted(samples_s, times_s)]
+                times_s = np.maximum(
+                    add_commits(uploaded_s, 1), add_commits(times_s, self._version_count)
+                )
+            return times_s
+
+        deadlines_s = add_attempts(times_s, np.where(is_long, np.inf, ends_s), ATTEMPT_COUNT)
+        if add_real_training:
+            deadlines_s = np.minimum(deadlines_s, add_attempts(times_s, ends_s, LONG_ATTEMPT_COUNT))
+        return deadlines_s

@@ -28,7 +28,6 @@ from orbitsplit.verify.inclusion_bound import (
     ATTEMPT_COUNT,
     InclusionBound,
     count_attempt_versions,
-    has_inclusion_bound,
 )
 from orbitsplit.verify.intervals import (
     Interval,
@@ -66,10 +65,7 @@ def check_inclusion_waits(records: RunRecords, check: Check) -> None:
     ]
     periods = itertools.pairwise([0, *edges_us, records.stop_us])
     for phase, period in zip(scenario.list_phases(), periods, strict=True):
-        if has_inclusion_bound(phase):
-            _WaitChecker(records, contacts, phase).check_period(period, check)
-        else:
-            check.notes.append("no wait has a bound under this admission policy")
+        _WaitChecker(records, contacts, phase).check_period(period, check)
 
 
 def iterate_wait_edges_us(records: RunRecords, period: Interval) -> Iterator[IntArray]:

@@ -19,7 +19,7 @@ from orbitsplit.verify.carriers.disturbances import Attempt
 from orbitsplit.verify.carriers.left_out import check_left_out_relays
 from orbitsplit.verify.carriers.relay_progress import find_wait_end_us, iterate_idle_periods
 from orbitsplit.verify.carriers.waits import Wait
-from orbitsplit.verify.inclusion_bound import ATTEMPT_COUNT, has_inclusion_bound
+from orbitsplit.verify.inclusion_bound import ATTEMPT_COUNT
 from orbitsplit.verify.inclusion_waits import describe_wait, iterate_wait_edges_us
 from orbitsplit.verify.links import FloatArray
 from orbitsplit.verify.run_records import RunRecords
@@ -37,9 +37,6 @@ class CarriedInclusion:
 
     def check_waits(self, check: Check) -> None:
         records, fractions, unjudged_relays = self._records, [0.0], list[int]()
-        if not all(map(has_inclusion_bound, records.scenario.list_phases())):
-            check.notes.append("no wait has a bound under this admission policy")
-            return
         relays = range(records.node_table.relay_count)
         absent_relays = set(filter(records.availability.has_opportunity, relays)).difference(
             np.flatnonzero(records.count_inclusions(records.final_version)).tolist()

@@ -28,24 +28,19 @@ def check_left_out_relays(
     """`relays` could train, are in no version up to the final one, and have missed no deadline."""
     scenario = records.scenario
     min_version_count = count_complete_job_versions(scenario, records.node_table.relay_count)
-    if (
-        records.is_finished
-        and scenario.runtime.strict_inputs
-        and records.final_version >= min_version_count
-    ):
-        invalid_relays = {row.relay for row in records.work.outcomes.invalid_results}
-        left_out = [
-            relay
-            for relay in relays
-            if relay not in invalid_relays and _has_cycles(records, bounds, relay)
-        ]
+    if records.is_finished and records.final_version >= min_version_count:
+        starts_us = dict.fromkeys(relays, 0)  # A wait begins again after an invalid result.
+        for row in records.work.outcomes.invalid_results:
+            if row.relay in starts_us and row.time_us < records.stop_us:
+                starts_us[row.relay] = max(starts_us[row.relay], row.time_us)
+        left_out = [item for item in relays if _has_cycles(records, bounds, item, starts_us[item])]
         for relay in left_out:
             check.add_violation(
-                f"relay-{relay} had at least {2 * CYCLE_COUNT} passes from 0 s on, but is in none of the "
+                f"relay-{relay} had at least {2 * CYCLE_COUNT} passes from "
+                f"{format_time(starts_us[relay])} on, but is in none of the "
                 f"{records.final_version} versions, because training stopped at "
                 f"{format_time(records.stop_us)}, before the bound of its carriers; "
-                "extend [stop], raise round.max_staleness_versions, add stations or crosslinks, "
-                "or set runtime.strict_inputs = false"
+                "extend [stop], raise round.max_staleness_versions, or add stations or crosslinks"
             )
         relays = sorted(set(relays).difference(left_out))
     if relays:
@@ -55,11 +50,12 @@ def check_left_out_relays(
         )
 
 
-def _has_cycles(records: RunRecords, bounds: DeliveryBounds, relay: int) -> bool:
+def _has_cycles(records: RunRecords, bounds: DeliveryBounds, relay: int, start_us: int) -> bool:
     """Return whether a pass, a training and a later pass fit `CYCLE_COUNT` times before the stop."""
     sensors = records.availability.select_relay(relay, assumes_sensors=False)
     starts_s = np.append(bounds.list_pass_starts_us(relay) / SECOND_US, [np.inf] * 2)
-    planned_s, index = np.array([records.facts.training_duration_s]), 0
+    planned_s = np.array([records.facts.training_duration_s])
+    index = int(np.searchsorted(starts_s, start_us / SECOND_US))
     for _ in range(CYCLE_COUNT):
         (trained_s,) = sensors.compute_results_s(starts_s[index : index + 1], planned_s)
         index = int(np.searchsorted(starts_s, trained_s)) + 1
