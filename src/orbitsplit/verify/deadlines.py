@@ -161,6 +161,10 @@ class Deadlines:
             time_us = next_us
         return None
 
+    def has_coverage(self, start_us: int, end_us: int) -> bool:
+        """Return whether an interval that starts in the range has the contacts of rule 2."""
+        return find_time_inside(self._links.covered_starts, start_us) < end_us
+
     def has_continuous_coverage(self, start_us: int, end_us: int) -> bool:
         """Return whether an interval that starts in the range meets rule 1's conditions."""
         return any(

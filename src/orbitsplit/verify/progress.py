@@ -16,6 +16,13 @@ from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.availability import describe_unlogged_findings
 from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.deadlines import Deadline, Deadlines
+from orbitsplit.verify.excused_gaps import (
+    EXEMPTION,
+    NO_COVERAGE,
+    NO_CYCLE,
+    UNLOGGED,
+    report_long_gaps,
+)
 from orbitsplit.verify.intervals import Interval, group_by_period
 from orbitsplit.verify.measures import list_commit_times
 from orbitsplit.verify.messages import describe_earlier_contacts, format_time
@@ -66,9 +73,13 @@ class _RuleChecker:
         times_us = sorted({time for time in records.commit_times_us.values() if time < stop_us})
         gaps = list(itertools.pairwise([*times_us, stop_us]))
         eligible_gaps_us, ineligible_count = [], 0
-        for (start_us, end_us), deadline in zip(gaps, self._find_gap_deadlines(gaps), strict=True):
+        causes: dict[Interval, str | None] = {}
+        for (start_us, end_us), (unexempted, cause) in zip(
+            gaps, self._find_gap_deadlines(gaps), strict=True
+        ):
+            counts = self._exempt_count, len(self._unlogged_findings)
             deadline = self._judge_deadline(
-                deadline,
+                unexempted,
                 partial(Deadlines.find_commit_deadline, start_us=start_us, end_us=end_us),
                 start_us,
                 end_us,
@@ -79,6 +90,13 @@ class _RuleChecker:
             ineligible_count += end_us - start_us > limit_us and (
                 deadline is None or deadline.time_us >= end_us
             )
+            if self._exempt_count > counts[0]:
+                cause = EXEMPTION
+            elif len(self._unlogged_findings) > counts[1]:
+                cause = UNLOGGED
+            if end_us - start_us > limit_us:
+                causes[start_us, end_us] = cause
+        report_long_gaps(records, check, causes)
         if 1 in self._applied_rules:  # Such an interval meets the conditions of rule 2 as well.
             self._applied_rules.add(2)
         median_s = worst_s = None
@@ -177,13 +195,24 @@ class _RuleChecker:
         results |= dict.fromkeys(self._violated_rules, "violated") | off_rules
         check.measures["rule_results"] = {str(rule): result for rule, result in results.items()}
 
-    def _find_gap_deadlines(self, gaps: list[Interval]) -> list[Deadline | None]:
-        """Return them without exemptions. Also record whether rule 1 applied anywhere."""
-        records = self._records
+    def _find_gap_deadlines(self, gaps: list[Interval]) -> list[tuple[Deadline | None, str | None]]:
+        """Return them without exemptions, each with the reason if it excuses a gap over 3W.
 
-        def find_deadlines(group: list[Interval]) -> tuple[list[Deadline | None], bool]:
+        Also record whether rule 1 applied anywhere.
+        """
+        records, window_us = self._records, self._records.pass_window_us
+
+        def judge_gap(deadlines: Deadlines, gap: Interval) -> tuple[Deadline | None, str | None]:
+            deadline, last_us = deadlines.find_commit_deadline(*gap), gap[1] - 3 * window_us
+            if last_us <= gap[0] or (deadline and deadline.time_us < gap[1]):
+                return deadline, None
+            return deadline, NO_CYCLE if deadlines.has_coverage(gap[0], last_us) else NO_COVERAGE
+
+        def find_deadlines(
+            group: list[Interval],
+        ) -> tuple[list[tuple[Deadline | None, str | None]], bool]:
             deadlines = self._create_unexempted(period := (group[0][0], group[-1][1]))
-            found = [deadlines.find_commit_deadline(*gap) for gap in group]
+            found = [judge_gap(deadlines, gap) for gap in group]
             return found, deadlines.has_continuous_coverage(*period)
 
         records.prepare_deadlines()

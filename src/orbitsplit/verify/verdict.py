@@ -27,6 +27,7 @@ class Check:
     `unconfirmed` lists the first of the `unconfirmed_count` findings that would be violations, had
     the rows that could refute them been synced before the job was interrupted. `applies` is
     false if the job never met the promise's conditions, so that nothing could have violated it.
+    `excuses` lists every delay beyond the promise's plain words that is no violation.
     """
 
     promise: str
@@ -39,6 +40,7 @@ class Check:
     unconfirmed: list[str] = field(default_factory=list)
     unconfirmed_count: int = 0
     applies: bool = True
+    excuses: list[str] = field(default_factory=list)
 
     @property
     def passed(self) -> bool:
@@ -89,7 +91,7 @@ class Check:
         lines += [f"    {message}" for message in printed]
         if self.violation_count > len(printed):
             lines.append(f"    and {self.violation_count - len(printed)} more")
-        return lines
+        return lines + [f"    excused: {message}" for message in self.excuses]
 
 
 @dataclass
@@ -127,6 +129,10 @@ class Verdict:
             parts.append("the job failed" if self.state == "failed" else "the job has not ended")
         if partial_promises := [check.promise for check in self.checks if check.omissions]:
             parts.append(f"only partly checked: {', '.join(partial_promises)}")
+        measures = {key: value for check in self.checks for key, value in check.measures.items()}
+        covered_s = max((gap["covered_s"] for gap in measures.get("excused_gaps", ())), default=0)
+        if covered_s > measures.get("limit_s", 0):
+            parts.append(f"P4 excuses {covered_s:,.0f} s of coverage without a commit")
         if idle := [check.promise for check in self.checks if check.result == "not_applicable"]:
             parts.append(f"did not apply: {', '.join(idle)}")
         return "; ".join(parts)

@@ -18,6 +18,13 @@ from orbitsplit.verify.deadlines import (
     list_relay_outages,
     measure_cycle_costs,
 )
+from orbitsplit.verify.excused_gaps import (
+    EXEMPTION,
+    NO_COVERAGE,
+    NO_CYCLE,
+    RESTARTED_CYCLE,
+    report_long_gaps,
+)
 from orbitsplit.verify.intervals import add_running_time, measure_overlap_us
 from orbitsplit.verify.links import BoolArray, FloatArray
 from orbitsplit.verify.messages import format_time
@@ -48,10 +55,18 @@ class CarriedProgress:
         times_us = {time for time in records.commit_times_us.values() if time < records.stop_us}
         edges_us = np.array([*sorted(times_us), records.stop_us], np.float64)
         starts_us = np.arange(0, records.stop_us, window_us / STARTS_PER_PASS_WINDOW)
+        long_gaps = np.flatnonzero(np.diff(edges_us) > 3 * window_us)
+        starts_us = np.union1d(starts_us, edges_us[long_gaps])
         ends_us = self._add_time(starts_us, 3 * window_us)
         gaps = np.searchsorted(edges_us, starts_us, "right") - 1
         late = np.flatnonzero(edges_us[gaps + 1] > ends_us)
-        rules, late_cycles = self._find_eligible_rules(starts_us, ends_us, late)
+        rules, is_covered, late_cycles = self._find_eligible_rules(starts_us, ends_us, late)
+        causes: dict[int, str | None] = {}
+        for gap in long_gaps.tolist():
+            is_exempt = measure_overlap_us(self._exempt_periods, *edges_us[gap : gap + 2])
+            causes[gap] = EXEMPTION if is_exempt else NO_COVERAGE
+        causes |= dict.fromkeys(gaps[late[is_covered[late]]].tolist(), NO_CYCLE)
+        causes |= dict.fromkeys(gaps[late[rules[late] > 0]].tolist(), RESTARTED_CYCLE)
         for rule in set(rules[ends_us <= records.stop_us].tolist()) - {0}:
             results.apply_rule(rule)
             results.apply_rule(2)
@@ -72,7 +87,10 @@ class CarriedProgress:
                         f"{format_time(last_us)}, although the interval of 3W from "
                         f"{format_time(start_us)} was eligible",
                     )
+                    causes[gap] = None
                     break
+        periods = {(int(edges_us[gap]), int(edges_us[gap + 1])): causes[gap] for gap in causes}
+        report_long_gaps(records, results.check, periods)
         limit_s, max_gap_s = to_seconds(3 * window_us), to_seconds(np.diff(edges_us).max(initial=0))
         results.check.notes.append(f"longest commit gap {max_gap_s:.0f} s, 3W = {limit_s:.0f} s")
         results.check.measures.update(limit_s=limit_s, max_gap_s=max_gap_s)
@@ -161,10 +179,11 @@ class CarriedProgress:
 
     def _find_eligible_rules(
         self, starts_us: FloatArray, ends_us: FloatArray, selected: np.ndarray
-    ) -> tuple[np.ndarray, BoolArray]:
+    ) -> tuple[np.ndarray, BoolArray, BoolArray]:
         """Return for each interval the first rule that requires a commit in it, or 0.
 
-        Also return by relay whether it has a cycle in each of the `selected` intervals.
+        Also return whether half of the relays get contact in its first W, and by relay whether it
+        has a cycle in each of the `selected` intervals.
         """
         records, bounds = self._records, self._bounds
         relay_count = records.node_table.relay_count
@@ -192,8 +211,8 @@ class CarriedProgress:
                 fits[delayed] = delayed_us <= ends_us[delayed]
             has_cycle |= fits
             cycles[relay] = fits[selected]
-        is_eligible = has_cycle & (2 * covered_counts >= relay_count)
-        return np.where(is_eligible, 2 - is_continuous, 0), cycles
+        is_covered = 2 * covered_counts >= relay_count
+        return np.where(has_cycle & is_covered, 2 - is_continuous, 0), is_covered, cycles
 
     def _finish_cycles_us(self, relay: int, starts_us: FloatArray) -> FloatArray:
         records = self._records
