@@ -57,3 +57,8 @@ A job with an unplanned fault or an earlier format's part cannot replay, so it c
 ## Wrong guesses
 
 The checker reads the backup during a replay, as every reader does. A random schedule then truncated a new log of a worker's replay, and the job's failure was accepted as final. The receiver now checks that watermark too.
+
+CRCs do not show the loss of whole frames. A schedule truncated `events.log` at a frame's end, the job appended to it, and the verdict had false violations. A writer already asks for the log's length
+before each frame, so it now restores a shortened log with zeros, which fail their CRCs. A writer that had closed its log to save descriptors relies on the watermark instead.
+
+A damaged input in `snapshot/files/` was published beside an intact checkpoint, and failed the job on the next machine too. Its name is its hash, so the copy now checks that.

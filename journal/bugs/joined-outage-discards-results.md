@@ -15,6 +15,7 @@ The check of the data files and the fetch were outside the outage's monitor.
 ## Fix
 
 Ended tasks wait while a data file is absent, and one that failed meanwhile counts as interrupted. A fetch is repeated under the same lease. An error that names a local path is no outage.
+A random schedule then found that an unmount during the first checks exited with 2. Once a command has opened the sweep, any error while that is absent is retried.
 
 ## Test
 

@@ -14,6 +14,8 @@ from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
 from orbitsplit.experiment.continuation.received_records import find_result_defect
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.checksums import RecordChecker
+from orbitsplit.records.events import TrainingStopped
+from orbitsplit.records.log import LogWriter
 
 PAYLOADS = ["record.payloads=true"]
 
@@ -142,6 +144,18 @@ def test_local_job_repeats_what_was_damaged(
     command.expect_exit(0)
     assert_same_record(directory, complete_directory)
     assert RecordChecker(directory).list_defects() == set()
+
+
+@pytest.mark.parametrize("later_count", [0, 2])
+def test_log_that_lost_whole_frames_is_damaged(tmp_path, later_count):
+    with LogWriter(path := tmp_path / "events.log") as writer:
+        writer.write([TrainingStopped(1, "max_time")])
+        byte_count = path.stat().st_size
+        writer.write([TrainingStopped(2, "max_time")])
+        os.truncate(path, byte_count)
+        for _ in range(later_count):
+            writer.write([TrainingStopped(3, "max_time")])
+    assert RecordChecker(tmp_path).list_defects() == {"events.log"}
 
 
 def test_disk_of_an_interrupted_job_is_checked_by_its_extents(killed_directory, tmp_path):

@@ -1,10 +1,13 @@
 """No outage, failure or refusal of a joined sweep costs a result or a user's file."""
 
 import errno
+import hashlib
 import os
 import signal
+from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 from tests.experiment.studies import (
     MODEL_SETTINGS,
@@ -140,6 +143,23 @@ def test_full_output_directory_only_delays_a_fetch(study, monkeypatch):
     monkeypatch.setattr(held_job.HeldJob, "inherit_checkpoint", fail_twice)
     assert study.run_sweep().verdict.passed
     assert not failures and len(study.read_entries("claimed")) == 2
+
+
+@pytest.mark.parametrize("damage", [flip_bit, os.unlink])
+def test_damaged_input_reaches_no_successor_and_no_result(study, version_gate, damage):
+    source = format_strategy('GAIN = float(Path("gain.txt").read_text())')
+    write_files(study.directory, {"strategy.py": source, "gain.txt": "0.5"})
+    study.write_sweep([1], 3, STRATEGY_SETTINGS + FREQUENT_CHECKPOINTS)
+    version_gate.allow_versions(1)
+    command = study.start_command(environment=version_gate.environment)
+    command.wait_until(version_gate.blocked_path.exists)
+    name = f"jobs/seed-1/snapshot/files/{hashlib.sha256(b'0.5').hexdigest()}"
+    paths = (Path(item.path) for item in psutil.Process(command.process.pid).open_files())
+    local_lock = next(path for path in paths if path.match("orbitsplit-jobs-*/jobs/seed-1/*"))
+    damage(local_lock.parents[2] / name)
+    version_gate.allow_versions()
+    command.expect_exit(0)
+    assert (study.output / name).read_text() == "0.5"
 
 
 def test_unreadable_local_summary_is_no_invalid_input(study, monkeypatch):

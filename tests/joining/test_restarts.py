@@ -11,6 +11,7 @@ import pytest
 
 from orbitsplit import InputError, load_run
 from orbitsplit.errors import StorageUnavailableError
+from orbitsplit.experiment.joining.checks import JoinedChecks
 from orbitsplit.experiment.joining.outages import OutageMonitor
 from orbitsplit.scenario.sections.control import Runtime
 
@@ -54,6 +55,19 @@ def test_restart_starts_no_sweep_on_an_empty_mount_point(study):
     unmount = fail_once(lambda: study.output.rename(study.directory / "unmounted"))
     with pytest.raises(StorageUnavailableError):
         study.run_sweep(progress_callback=unmount)
+    assert not study.output.exists()
+
+
+def test_unmount_during_the_checks_is_no_invalid_input(study, monkeypatch):
+    study.write_sweep([1], 2, SHORT_LEASE)
+
+    def unmount_and_refuse(_):
+        study.output.rename(study.directory / "unmounted")
+        raise InputError("data.npz: No such file or directory")
+
+    monkeypatch.setattr(JoinedChecks, "check_first_jobs", unmount_and_refuse)
+    with pytest.raises(StorageUnavailableError):
+        study.run_sweep()
     assert not study.output.exists()
 
 

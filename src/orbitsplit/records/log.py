@@ -330,7 +330,7 @@ class LogWriter:
 
     def write_payload(self, payload: bytes) -> None:
         """Append a result of `encode_rows` as one frame."""
-        start = os.lseek(self._descriptor, 0, os.SEEK_END)
+        start = self._restore_length()
         if self._compressor:
             if start != self._end:  # A write has failed, or the node was in another process.
                 self._compressor.end_segment()
@@ -347,7 +347,18 @@ class LogWriter:
         os.fsync(self._descriptor)
 
     def close(self) -> None:
+        with contextlib.suppress(OSError):
+            self._restore_length()
         os.close(self._descriptor)
+
+    def _restore_length(self) -> int:
+        """Return the log's length. Frames that another program has cut off come back as zeros.
+
+        Their CRCs then show the loss. Later frames would otherwise hide it, if it began at a frame's end.
+        """
+        if (length := os.lseek(self._descriptor, 0, os.SEEK_END)) < self._end:
+            os.ftruncate(self._descriptor, length := self._end)
+        return length
 
     def __enter__(self) -> Self:
         return self

@@ -156,7 +156,11 @@ def _copy_changed_files(
         with (source / name).open("rb") as stream:
             status = os.fstat(stream.fileno())
             if stamps.get(name) != _get_stamp(status):
-                install_file(stream, target / name, read_access(stream.fileno()))
+                digest = install_file(stream, target / name, read_access(stream.fileno()))
+                if name.startswith(f"{layout.SNAPSHOT_STORE}/") and not name.endswith(digest):
+                    (
+                        target / name
+                    ).unlink()  # It is damaged. An attempt stores an absent input again.
                 stamps[name] = _get_stamp(status)
 
 

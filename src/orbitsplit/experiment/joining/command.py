@@ -4,6 +4,7 @@ import contextlib
 import errno
 import json
 import logging
+import os
 import shutil
 import time
 from collections.abc import Sequence
@@ -111,6 +112,10 @@ class JoinedCommand:
                     isinstance(item, OSError) and not isinstance(item, PermissionError)
                     for item in (error, cause)
                 )
+                # An unmount hides the study too, so any refusal may be its effect.
+                is_transient |= bool(self._store) and not os.path.exists(
+                    self.directory / layout.LOCK_FILE
+                )
                 if not (is_transient or is_caused_by_storage(error)):
                     raise
                 if self._restart_count == MAX_RESTART_COUNT:
@@ -123,8 +128,8 @@ class JoinedCommand:
                 time.sleep(delay_s)
 
     def _take_part(self, stack: contextlib.ExitStack) -> SweepResult:
-        if self._has_begun:  # No new sweep may start in the mount point of a lost file system.
-            (self.directory / layout.SWEEP_FILE).stat()
+        if self._store:  # No new sweep may start in the mount point of a lost file system.
+            (self.directory / (layout.SWEEP_FILE if self._has_begun else layout.LOCK_FILE)).stat()
         remove_orphans(LOCAL_KIND)
         local_directory = stack.enter_context(contextlib.closing(PrivateDirectory(LOCAL_KIND))).path
         (local_directory / layout.CACHE_DIRECTORY).mkdir()

@@ -11,7 +11,7 @@ import os
 import shutil
 from pathlib import Path
 
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InputError, is_caused_by_storage
 from orbitsplit.experiment.joining.journal import Lease, Published
 from orbitsplit.experiment.joining.replacement import (
     SETTING_NAMES,
@@ -25,6 +25,7 @@ from orbitsplit.records.checksums import hash_bytes
 from orbitsplit.records.files import hash_file, link_or_copy_file, sync_directory, sync_tree
 from orbitsplit.records.ownership import list_entries, remove_entries
 from orbitsplit.scenario import format_scenario
+from orbitsplit.user_code.comparison import read_stored_files
 
 RESULT_NAME = "result"
 _FORMER_JOB_NAME = "previous"  # where format 5 kept the job's directory during an installation
@@ -112,15 +113,32 @@ def find_setting_defect(job: ScheduledJob, source: Path, directory: Path) -> str
         layout.INPUTS_FILE: hash_bytes(json.dumps(job.inputs, indent=2).encode() + b"\n"),
     }
     for name, digest in expected.items():
-        if not (directory / name).is_file() or hash_file(directory / name) != digest:
+        if not _has_digest(directory / name, digest):
             return f"lacks an intact {name}"
-    for path in directory.glob(f"{layout.SNAPSHOT_STORE}/{'[0-9a-f]' * 64}"):
-        stored = source / (name := f"{layout.SNAPSHOT_STORE}/{path.name}")
-        if hash_file(path) != path.name and not (
-            stored.exists() and hash_file(stored) != path.name
-        ):
-            return f"lacks an intact {name}"
-    return None
+    if lost_names := _list_damaged_inputs(directory):
+        lost_names -= _list_damaged_inputs(source)
+    return f"lacks an intact {min(lost_names)}" if lost_names else None
+
+
+def _list_damaged_inputs(directory: Path) -> set[str]:
+    """Return the paths of those that the job has read from its snapshot."""
+    try:
+        stored = read_stored_files(directory, {})
+    except InputError as error:
+        if is_caused_by_storage(error):
+            raise
+        return {layout.SNAPSHOT_MANIFEST_FILE}
+    digests = (
+        {entry.sha256 for entry in stored.snapshot.files.values()} if stored.snapshot else set()
+    )
+    names = (
+        f"{layout.SNAPSHOT_STORE}/{item}" for item in digests.intersection(stored.inputs.values())
+    )
+    return {name for name in names if not _has_digest(directory / name, os.path.basename(name))}
+
+
+def _has_digest(path: Path, digest: str) -> bool:
+    return path.is_file() and hash_file(path) == digest
 
 
 def install_result(sweep_directory: Path, result: Published) -> None:
