@@ -117,6 +117,7 @@ def test_damaged_checkpoint_is_not_copied(killed_directory, tmp_path, pattern):
     [
         ("metrics.csv", truncate_file),
         ("metrics.csv", flip_bit),
+        ("run.json", truncate_file),
         ("history/reader.log", flip_bit),
         ("history/sensors-0.log", flip_bit),
         ("audit/000001.safetensors", flip_bit),

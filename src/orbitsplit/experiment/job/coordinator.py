@@ -60,7 +60,7 @@ from orbitsplit.experiment.job.checkpointer import Checkpointer
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.evaluator import count_evaluators
 from orbitsplit.experiment.job.final_check import repeat_first_computations
-from orbitsplit.experiment.job.final_records import check_final_records
+from orbitsplit.experiment.job.final_records import check_final_records, restore_fixed_files
 from orbitsplit.experiment.job.prefetcher import PlanPrefetcher
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
@@ -196,6 +196,7 @@ class JobCoordinator:
         """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
         self._directory = run_directory
+        self._run_file = (run_directory / RUN_FILE).read_bytes()
         self._store = store
         self._start = start
         self._replay = start.replay  # until it has caught up
@@ -314,6 +315,7 @@ class JobCoordinator:
         self._event_log.close()
         self._availability_log.close()
         remove_own_entries(self._directory, SNAPSHOT_DIRECTORY)
+        restore_fixed_files(world, self._directory, self._run_file)
         if not failure:
             self._store.retain_checkpoints(select_start_points(self._store.checkpoints))
             release_rewound_records(self._directory, None)

@@ -4,8 +4,15 @@ import os
 from pathlib import Path
 
 from orbitsplit.errors import RestartError
+from orbitsplit.experiment.job.summary import record_arrivals
 from orbitsplit.records import layout
-from orbitsplit.records.checksums import DAMAGED, RecordChecker, read_checksums
+from orbitsplit.records.checksums import (
+    DAMAGED,
+    RecordChecker,
+    hash_bytes,
+    read_checksums,
+    write_record,
+)
 from orbitsplit.records.disk_reader import DISK_FILE
 from orbitsplit.records.log import measure_valid_frames
 from orbitsplit.simulation.world import World
@@ -16,6 +23,17 @@ _REWRITTEN_PREFIXES = (
     *(layout.CONTACTS_FILE, layout.MACHINE_FILE, layout.CLOCK_FILE),
 )
 _REPLAYED_PREFIXES = (*layout.REPLAYED_ENTRIES, layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY)
+
+
+def restore_fixed_files(world: World, run_directory: Path, run_file: bytes) -> None:
+    """Repair the files that no later attempt would write. `run_file` is run.json at this one's start."""
+    checker = RecordChecker(run_directory)
+    is_intact = checker.matches_checksum(layout.RUN_FILE, hash_bytes(run_file))
+    if is_intact and checker.hash_record(layout.RUN_FILE) != hash_bytes(run_file):
+        write_record(run_directory, layout.RUN_FILE, run_file)
+    if checker.hash_record(layout.ARRIVALS_FILE) == DAMAGED:
+        (run_directory / layout.ARRIVALS_FILE).unlink(missing_ok=True)
+        record_arrivals(world, run_directory)
 
 
 def check_final_records(
