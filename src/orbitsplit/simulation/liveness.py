@@ -139,6 +139,20 @@ class LivenessMonitor:
 
     def describe_wait(self, now_us: int, is_stopped: bool) -> str:
         """Return what the round is waiting for, as a noun phrase for a status or an error."""
+        table, silent = self._world.node_table, self._supervisor.list_silent_nodes()
+        tiers = {"relays": table.relays, "satellites": table.satellites}
+        tiers |= {"stations": table.stations, "servers": table.servers}
+        outages = [
+            f"{count:,} of {len(nodes):,} {name}"
+            for name, nodes in tiers.items()
+            if (count := sum(node in nodes for node in silent))
+        ]
+        subject = self._describe_round(now_us, is_stopped)
+        if not outages:
+            return subject
+        return f"{subject}, during an outage: {' and '.join(outages)} are down or cut off"
+
+    def _describe_round(self, now_us: int, is_stopped: bool) -> str:
         progress, aggregator = self._progress, self._progress.get_aggregator()
         if (
             progress.confirmed is None
@@ -146,7 +160,7 @@ class LivenessMonitor:
             or self._supervisor.is_unavailable(aggregator)
         ):
             return "an aggregator"
-        relays = f"{progress.count_relays('training')} relays training, {progress.count_relays('submitting')} uploading"
+        relays = f"{progress.count_relays('training')} relays training, {progress.count_relays('submitting')} with a result to upload"
         if is_stopped:
             return f"the drain ({relays})"
         if not progress.confirmed.contribution_count:

@@ -20,6 +20,7 @@ class Supervisor:
         self._incarnations: dict[int, int] = {}  # of the satellites that are up
         self._link_fault_ends: list[tuple[int, int]] = []
         self._link_fault_count = 0
+        self._outage_nodes: dict[int, Collection[int]] = {}  # by the number of an active link fault
         self._next_us = self._next_ground_us = NEVER_US
         self.command_log: list[tuple[int, ConditionCommand]] = []  # for a restored host
 
@@ -42,6 +43,10 @@ class Supervisor:
 
     def is_unavailable(self, node: int) -> bool:
         return node in self.down_until_us or node in self._paused_until_us
+
+    def list_silent_nodes(self) -> set[int]:
+        """Return those that are down, paused or in a total link outage."""
+        return {*self.down_until_us, *self._paused_until_us}.union(*self._outage_nodes.values())
 
     def hold_nodes(self, nodes: Iterable[int], until_us: int) -> None:
         """Mark `nodes` as not running, and start them at `until_us`, or when their last fault ends."""
@@ -69,6 +74,8 @@ class Supervisor:
         self, now_us: int, kind: str, nodes: Collection[int], rate_factor: float, until_us: int
     ) -> None:
         self._link_fault_count += 1
+        if kind == "link_outage" and not rate_factor:
+            self._outage_nodes[self._link_fault_count] = nodes
         heapq.heappush(self._link_fault_ends, (until_us, self._link_fault_count))
         self._update_times()
         self.apply_commands(
@@ -79,9 +86,9 @@ class Supervisor:
     def end_due_faults(self, now_us: int, first_commands: Iterable[Command] = ()) -> None:
         commands = list(first_commands)
         while self._link_fault_ends and self._link_fault_ends[0][0] <= now_us:
-            commands.append(
-                control.SetLinkFault(heapq.heappop(self._link_fault_ends)[1], "", [], 1.0)
-            )
+            _, number = heapq.heappop(self._link_fault_ends)
+            self._outage_nodes.pop(number, None)
+            commands.append(control.SetLinkFault(number, "", [], 1.0))
         if resumed := _pop_due(self._paused_until_us, now_us):
             commands.append(control.SetPaused(pack_nodes(resumed), is_paused=False))
         if started := _pop_due(self.down_until_us, now_us):

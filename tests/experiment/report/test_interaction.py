@@ -65,9 +65,13 @@ def measure_position_error_deg(browser, run, time_s):
 def test_slider_shows_the_recorded_contacts_and_sgp4s_positions(browser, job_report, user_names):
     open_map(browser, job_report)
     run, counts = orbitsplit.load_run(job_report.parent), []
+    (crash,) = (row for row in run.read_events() if isinstance(row, events.FaultFired))
+    (victim,) = map(run.node_table.format_name, crash.nodes)
     for time_s in (0, 333, 700, 901):
         assert measure_position_error_deg(browser, run, time_s) < 0.4
         expected = list_open_contacts(run.path, time_s)
+        if crash.time_us <= time_s * 10**6 < crash.end_us:
+            expected = {pair for pair in expected if victim not in pair}
         assert read_contacts_in_view(browser) == expected
         relays = {relay for relay, _ in expected}
         assert set(browser.list_texts(".map > circle.in-view")) == relays

@@ -23,6 +23,9 @@ def describe_status(
         "version": max(len(results.versions) - 1, 0),
         "macro_recall": None if final_version is None else evaluations[final_version].macro_recall,
         "evaluated_version": final_version,
+        "evaluated_time_s": None
+        if final_version is None
+        else results.versions[final_version]["time_s"],
         "aggregator": None if aggregator is None else node_table.format_name(aggregator),
         "replicas": [node_table.format_name(node) for node in replicas],
         "waiting_for": simulation.describe_wait() if simulation and backend else None,

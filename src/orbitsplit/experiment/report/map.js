@@ -31,14 +31,17 @@ function locateSatellite(orbits, satellite, timeS) {
   return [Math.atan2(Math.sin(longitude), Math.cos(longitude)) * DEGREES, -latitude * DEGREES];
 }
 
-// Returns by satellite the relays that have a contact with it.
+// Returns by satellite the relays that have a contact with it, unless a fault silences either.
 function listRelaysInView(data, timeS) {
   const { starts_ms: startsMs, durations_ms: durationsMs, satellites, groups } = data.contacts;
   const [timeMs, relays] = [timeS * 1000, new Map()];
+  const outages = data.outages.filter(([startS, endS]) => startS <= timeS && timeS < endS);
+  const [silentSatellites, silentRelays] = [2, 3].map(column => new Set(outages.flatMap(outage => outage[column])));
   for (let row = 0; row < startsMs.length && startsMs[row] <= timeMs; row++) {
-    if (timeMs >= startsMs[row] + durationsMs[row]) continue;
-    if (!relays.has(satellites[row])) relays.set(satellites[row], new Set());
-    for (const relay of data.groups[groups[row]]) relays.get(satellites[row]).add(relay);
+    if (timeMs >= startsMs[row] + durationsMs[row] || silentSatellites.has(satellites[row])) continue;
+    for (const relay of data.groups[groups[row]].filter(relay => !silentRelays.has(relay))) {
+      relays.set(satellites[row], (relays.get(satellites[row]) ?? new Set()).add(relay));
+    }
   }
   const sortNumbers = numbers => [...numbers].sort((first, second) => first - second);
   return new Map(sortNumbers(relays.keys()).map(satellite => [satellite, sortNumbers(relays.get(satellite))]));
@@ -63,6 +66,13 @@ function addShape(parent, tag, attributes, text) {
   return parent.appendChild(shape);
 }
 
+// Moves a label that would leave the map back inside it.
+function addLabel(parent, attributes, text) {
+  const label = addShape(parent, "text", attributes, text);
+  const { x, width } = label.getBBox();
+  label.setAttribute("x", attributes.x + Math.max(Math.min(180 - x - width, 0), -180 - x));
+}
+
 // A line that crosses the antimeridian leaves the map at one edge, and enters at the other.
 function addLine(parent, [x1, y1], [x2, y2], className) {
   const shift = 360 * Math.round((x1 - x2) / 360);
@@ -75,10 +85,10 @@ function drawGround(svg, data) {
   for (let x = -150; x < 180; x += 30) addShape(svg, "line", { x1: x, x2: x, y1: -90, y2: 90 });
   for (let y = -60; y < 90; y += 30) addShape(svg, "line", { x1: -180, x2: 180, y1: y, y2: y });
   for (const [name, x, latitude] of data.stations) {
-    addShape(svg, "text", { x, y: 1 - latitude, dx: -1.2, class: "place" }, `▲ ${name}`);
+    addLabel(svg, { x, y: 1 - latitude, dx: -1.2, class: "place" }, `▲ ${name}`);
   }
   for (const [name, x, latitude] of data.regions) {
-    addShape(svg, "text", { x, y: 4.5 - latitude, "text-anchor": "middle", class: "place" }, name);
+    addLabel(svg, { x, y: 4.5 - latitude, "text-anchor": "middle", class: "place" }, name);
   }
   return data.relays.map(([cx, latitude], relay) => {
     const marker = addShape(svg, "circle", { cx, cy: -latitude, r: 0.6 });
@@ -105,7 +115,7 @@ function drawSatellites(layer, data, timeS, inView, aggregator, handoff) {
     addShape(marker, "title", {}, data.satellite_names[satellite]);
     if (name === aggregator || ends.includes(position) || (className ? inView : positions).size <= MAX_LABELED_COUNT) {
       const isInUse = name === aggregator || ends.includes(position);
-      addShape(layer, "text", { x: x + 1.6, y: y + 1, class: className }, isInUse ? name : satellite);
+      addLabel(layer, { x: x + 1.6, y: y + 1, class: className }, isInUse ? name : satellite);
     }
   });
 }

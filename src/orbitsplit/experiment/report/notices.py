@@ -8,6 +8,7 @@ from orbitsplit.experiment.migration.formulas import CURRENT_FORMULAS, describe_
 from orbitsplit.experiment.report.comparisons import has_identical_jobs, is_time_a_round_count
 from orbitsplit.experiment.report.page import join_names
 from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult
+from orbitsplit.experiment.report.verdicts import Verdict
 from orbitsplit.records.events import ColdStarted
 from orbitsplit.records.run import Run
 from orbitsplit.units import to_seconds
@@ -49,11 +50,15 @@ def list_job_notices(run: Run, summary: Mapping[str, Any]) -> list[str]:
     return notices
 
 
-def list_sweep_notices(jobs: Sequence[JobResult], groups: Sequence[JobGroup]) -> list[str]:
+def list_sweep_notices(
+    jobs: Sequence[JobResult], groups: Sequence[JobGroup], verdicts: Mapping[str, Verdict]
+) -> list[str]:
     def name_jobs(is_named: Callable[[JobResult], object]) -> str:
         return join_names([job.name for job in jobs if is_named(job)], MAX_NAME_COUNT)
 
     notices = []
+    if names := name_jobs(lambda job: job.name in verdicts and not verdicts[job.name]["passed"]):
+        notices.append(f"{names} violated a promise or could not be checked; see Promises below.")
     reached_jobs = [job for job in jobs if job.target_time_s and not is_central(job.inputs)]
     count = sum(map(is_time_a_round_count, reached_jobs))
     if len(groups) > 1 and 2 * count > len(reached_jobs):

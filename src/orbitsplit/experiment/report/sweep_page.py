@@ -123,7 +123,7 @@ def build_sweep_page(
             build_sweep_verdict_table(verdicts, len(jobs)),
         ],
         listings={},
-        notices=list_sweep_notices(jobs, groups),
+        notices=list_sweep_notices(jobs, groups, verdicts),
     )
 
 

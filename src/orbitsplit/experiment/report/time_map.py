@@ -21,10 +21,12 @@ from orbitsplit.experiment.report.world_map import MAX_LABELED_REGION_COUNT, rea
 from orbitsplit.fleet.geodesy import wrap_longitude
 from orbitsplit.orbits.constellation import EARTH_ROTATION_RAD_S, Orbits, build_orbits
 from orbitsplit.orbits.elements import compute_julian_date
+from orbitsplit.records.events import FaultFired
 from orbitsplit.records.layout import CONTACTS_FILE
 from orbitsplit.records.run import Run
-from orbitsplit.units import DAY_S
+from orbitsplit.units import DAY_S, to_seconds
 from orbitsplit.verify.contact_table import ContactTable
+from orbitsplit.verify.faults import is_disconnecting
 
 MAX_CONTACT_COUNT = 300_000
 MAX_CONTACT_FILE_BYTE_COUNT = 2**25  # A larger one is not read a second time.
@@ -37,6 +39,7 @@ def build_time_map(run: Run, entries: Sequence[TimelineEntry], end_s: float) -> 
     names = [f"satellite-{index}" for index in range(run.node_table.satellite_count)]
     caption = (
         "Green marks the relays and satellites in contact, and red the aggregator and its handoff. "
+        "A node that is down, paused or cut off by a fault has no contact. "
     )
     orbits = None
     try:
@@ -82,6 +85,7 @@ def build_time_map(run: Run, entries: Sequence[TimelineEntry], end_s: float) -> 
         ],
         "groups": groups,
         "contacts": contacts,
+        "outages": _list_outages(run, end_s),
         "terms": [
             (entry.start_s, entry.end_s, entry.nodes, causes.get(entry.start_s, "restart"))
             for entry in entries
@@ -91,6 +95,21 @@ def build_time_map(run: Run, entries: Sequence[TimelineEntry], end_s: float) -> 
     }
     encoded = base64.b64encode(zlib.compress(msgspec.json.encode(data), 3)).decode("ascii")
     return TimeMap("time_map", "The fleet over time", caption, encoded)
+
+
+def _list_outages(run: Run, end_s: float) -> list[tuple[float, float, list[int], list[int]]]:
+    """Return the start and end of each fault that silences nodes, with its satellites and relays."""
+    table = run.node_table
+    return [
+        (
+            to_seconds(row.time_us),
+            min(to_seconds(row.end_us), end_s + 1),
+            list(filter(table.is_satellite, row.nodes)),
+            [table.get_relay_index(node) for node in row.nodes if table.is_relay(node)],
+        )
+        for row in run.read_events()
+        if isinstance(row, FaultFired) and is_disconnecting(row)
+    ]
 
 
 def _list_positions(info: dict[str, Any], tier: str) -> list[list[float]]:

@@ -66,7 +66,7 @@ def build_job_verdict_table(verdict: Verdict) -> Table:
             "Promise": Cell(check["promise"]),
             "Check": Cell(check["title"]),
             "Verdict": _format_result([check]),
-            "Detail": Cell("; ".join([check["detail"], *check["violations"][:MAX_SHOWN_COUNT]])),
+            "Detail": Cell("; ".join(_list_details(check))),
         }
         for check in verdict["checks"]
     ]
@@ -74,6 +74,18 @@ def build_job_verdict_table(verdict: Verdict) -> Table:
     if "error" in verdict:
         caption = f"The run could not be checked: {verdict['error']}"
     return Table("promises", "Promises", caption, rows)
+
+
+def _list_details(check: Mapping[str, Any]) -> list[str]:
+    details = [check["detail"]]
+    for label, texts, count in (
+        ("", check["violations"], check["violation_count"]),
+        ("excused: ", excuses := check.get("excuses", ()), len(excuses)),
+    ):
+        details += [label + text for text in texts[:MAX_SHOWN_COUNT]]
+        if count > MAX_SHOWN_COUNT:
+            details.append(f"{label}and {count - MAX_SHOWN_COUNT:,} more (see orbitsplit verify)")
+    return details
 
 
 def build_sweep_verdict_table(verdicts: Mapping[str, Verdict], job_count: int) -> Table:

@@ -12,11 +12,7 @@ from matplotlib.ticker import MaxNLocator
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.report.charts import (
-    BLUE,
     GRAY,
-    LIGHT_BLUE,
-    ORANGE,
-    RED,
     Chart,
     create_figure,
     shorten_label,
@@ -34,7 +30,9 @@ TRACK_POINT_COUNT = 200
 MAX_LABELED_REGION_COUNT = 12
 MAX_DETAIL_COUNT = 6
 TRACK_COLOR = "#A9B8C9"
-INCLUSION_COLORS = LinearSegmentedColormap.from_list("inclusions", [RED, ORANGE, LIGHT_BLUE, BLUE])
+# No region has this hue.
+INCLUSION_COLORS = LinearSegmentedColormap.from_list("inclusions", ["#CBB2F5", "#3F007D"])
+EDGE_LONGITUDE_DEG = 150  # Beyond it, a centred label could leave the map.
 
 
 def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
@@ -66,12 +64,13 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
     for region, name in enumerate(names[:MAX_LABELED_REGION_COUNT]):
         if (members := np.flatnonzero(regions == region)).size:
             top = members[latitudes[members].argmax()]
+            edge_alignment = "right" if longitudes[top] > 0 else "left"
             axes.annotate(
                 shorten_label(name, 20),
                 (longitudes[top], latitudes[top]),
                 (0, 4),
                 textcoords="offset points",
-                ha="center",
+                ha="center" if abs(longitudes[top]) < EDGE_LONGITUDE_DEG else edge_alignment,
                 va="bottom",
                 fontsize=7,
                 bbox={"facecolor": "white", "alpha": 0.8, "linewidth": 0, "pad": 0.8},

@@ -1,7 +1,9 @@
 """The content of the live pages. They only read the directory."""
 
+import contextlib
+import functools
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -28,10 +30,17 @@ from orbitsplit.experiment.report.targets import (
     select_common_target,
     select_target,
 )
+from orbitsplit.experiment.saved_verdict import read_intact_verdict
 from orbitsplit.experiment.status import describe_pending_job, read_status
 from orbitsplit.experiment.watch.samples import sample_metrics
-from orbitsplit.records.layout import JOB_DIRECTORY, METRICS_FILE, RUN_FILE, SWEEP_FILE
-from orbitsplit.records.run import Run
+from orbitsplit.records.layout import (
+    JOB_DIRECTORY,
+    METRICS_FILE,
+    RUN_FILE,
+    SWEEP_FILE,
+    VERDICT_FILE,
+)
+from orbitsplit.records.run import COMPLETE_STATUSES, Run
 
 MAX_CURVE_COUNT = 200
 MAX_REGION_COUNT = 24
@@ -51,12 +60,16 @@ def build_live_page(directory: Path, job_name: str | None) -> Page | None:
             return None
         job_directory = _find_metrics_directory(directory, "", status)
         return _build_job_page(
-            directory.name, job_directory, status, _describe_wait(status, status)
+            directory.name,
+            job_directory,
+            _add_verdict(directory, status),
+            _describe_wait(status, status),
         )
     if job_name is None:
         return _build_sweep_page(directory, status)
     if (job := status["jobs"].get(job_name)) is None:
         return None
+    job = _add_verdict(directory / JOB_DIRECTORY / job_name, job)
     parent = Cell(f"Sweep {directory.name}", link="/")
     job_directory = _find_metrics_directory(directory, f"{JOB_DIRECTORY}/{job_name}", job)
     return _build_job_page(job_name, job_directory, job, _describe_wait(job, status), parent)
@@ -92,7 +105,10 @@ def _build_job_page(
 
 
 def _build_sweep_page(directory: Path, status: Status) -> Page:
-    jobs = status["jobs"]
+    jobs = {
+        name: _add_verdict(directory / JOB_DIRECTORY / name, job)
+        for name, job in status["jobs"].items()
+    }
     paths = {
         name: _find_metrics_directory(directory, f"{JOB_DIRECTORY}/{name}", job)
         for name, job in jobs.items()
@@ -118,7 +134,7 @@ def _build_sweep_page(directory: Path, status: Status) -> Page:
         | {"Machine": Cell(", ".join(job["machines"])), "Detail": Cell(_describe_wait(job, status))}
         for name, job in jobs.items()
     ]
-    facts = {"State": _format_state(status["state"]), "Jobs": format_number(len(jobs))}
+    facts = {"State": _format_sweep_state(status["state"], jobs), "Jobs": format_number(len(jobs))}
     for state, count in sorted(Counter(job["state"] for job in jobs.values()).items()):
         facts[f"Jobs: {state.replace('_', ' ')}"] = format_number(count)
     is_common = len({item.value for item in targets if item.value}) == 1
@@ -196,15 +212,48 @@ def _create_curve(
     return Curve(label, color, hours, [row.get(column) for row in metrics], title)
 
 
-def _format_state(state: str) -> Cell:
-    return Cell(state) if state in ("running", "pending") else format_state(state.replace("_", " "))
+def _add_verdict(directory: Path, status: Status) -> Status:
+    """Add the `violated_promises` of a job that has ended, once it has a verdict."""
+    if status["state"] in (*COMPLETE_STATUSES, "failed"):
+        with contextlib.suppress(FileNotFoundError):
+            stat = (directory / VERDICT_FILE).stat()
+            promises = _read_violated_promises(directory, (stat.st_ino, stat.st_mtime_ns))
+            return {**status, "violated_promises": promises}
+    return status
+
+
+@functools.lru_cache(maxsize=2**14)
+def _read_violated_promises(directory: Path, stamp: tuple[int, int]) -> list[str] | None:
+    """`stamp` is part of the cache's key."""
+    if (verdict := read_intact_verdict(directory)) is None:
+        return None
+    return [check["promise"] for check in verdict["checks"] if not check["passed"]]
+
+
+def _format_state(state: str, violated: Sequence[str] | None) -> Cell:
+    """`violated` is None without a verdict."""
+    cell = format_state(state.replace("_", " "))
+    if violated:
+        return Cell(f"{cell.text}, violated: {', '.join(violated)}", style="bad")
+    is_unjudged = state in ("running", "pending") or (violated is None and cell.style == "good")
+    return Cell(cell.text) if is_unjudged else cell
+
+
+def _format_sweep_state(state: str, jobs: Mapping[str, Status]) -> Cell:
+    results = [job.get("violated_promises") for job in jobs.values()]
+    violated = list(dict.fromkeys(promise for items in results for promise in items or ()))
+    is_open = None in results or any(job["state"] == "failed" for job in jobs.values())
+    return _format_state(state, violated or (None if is_open else []))
 
 
 def _format_progress(status: Status) -> dict[str, Cell]:
+    """The version is the recall's own. The drain's and those that await evaluation follow it."""
+    version = status["evaluated_version"]
     return {
-        "State": _format_state(status["state"]),
-        "Version": format_number(status["version"]),
+        "State": _format_state(status["state"], status.get("violated_promises")),
         "Simulated time": format_number(status["time_s"], "{:,.2f} h", HOUR_S),
+        "Version": format_number(status["version"] if version is None else version),
+        "Version's time": format_number(status.get("evaluated_time_s"), "{:,.2f} h", HOUR_S),
         "Macro recall": format_recall(status["macro_recall"]),
     }
 
