@@ -16,17 +16,23 @@ def list_groups(run, time_s, faults):
     silent = {node for row in faults if row["kind"] != "partition" for node in row["nodes"]}
     sides = [row["nodes"] for row in faults if row["kind"] == "partition"]
     neighbors, remaining, groups = defaultdict(set), set(run.satellites) - silent, []
+    senders = defaultdict(set)
     for (source, destination), spans in run.crosslinks.items():
         if all((source in side) == (destination in side) for side in sides) and is_in_contact(
             spans, time_s, time_s
         ):
             neighbors[source].add(destination)
-    while remaining:
+            senders[destination].add(source)
+
+    def find_reachable(graph):
         group = {min(remaining)}
-        while added := {other for node in group for other in neighbors[node]} & remaining - group:
+        while added := {other for node in group for other in graph[node]} & remaining - group:
             group |= added
-        groups.append(group)
-        remaining -= group
+        return group
+
+    while remaining:
+        groups.append(find_reachable(neighbors) & find_reachable(senders))
+        remaining -= groups[-1]
     return groups
 
 

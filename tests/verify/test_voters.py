@@ -37,3 +37,14 @@ def test_restarted_replica_votes_only_in_its_new_incarnation(stalled, incarnatio
     stalled.events.append(events.ReplicasChanged(310 * SECOND_US, list(OLD)))
     stalled.events[5].end_us = 595 * SECOND_US  # The replacement is overdue from 600 s on.
     assert list_violated_rules(stalled) == rules
+
+
+@pytest.mark.parametrize(("victim", "rules"), [(5, []), (None, [1, 3])])
+def test_quorum_needs_routes_in_both_directions(create_builder, victim, rules):
+    """The crosslinks are a one-way ring, which one paused satellite turns into a chain."""
+    builder = create_builder(round_starts_s=(0, 200, 400, 900))
+    ring = {(f"satellite-{index}", f"satellite-{(index + 1) % 6}") for index in range(6)}
+    builder.contacts = [row for row in builder.contacts if row[4] != 10000 or row[:2] in ring]
+    if victim:
+        builder.add_fault("pause", [victim], 420, 880)
+    assert list_violated_rules(builder) == rules

@@ -7,6 +7,7 @@ A partition that the contacts have without any fault exempts nothing.
 
 import itertools
 from collections.abc import Collection, Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -147,10 +148,14 @@ def iterate_quorum_sides(
 
 
 def split_satellites(crosslinks: Contacts, time_us: int, satellites: set[int]) -> list[set[int]]:
-    remaining = set(satellites)
-    neighbors, components = crosslinks.list_neighbors(time_us, remaining), []
+    """Return the sets whose members reach each other in both directions."""
+    remaining, components = set(satellites), []
+    reversed_links = replace(
+        crosslinks, source=crosslinks.destination, destination=crosslinks.source
+    )
+    graphs = [links.list_neighbors(time_us, remaining) for links in (crosslinks, reversed_links)]
     while remaining:
-        components.append(remaining.intersection(count_hops(neighbors, min(remaining))))
+        components.append(remaining.intersection(*(count_hops(g, min(remaining)) for g in graphs)))
         remaining -= components[-1]
     return components
 
