@@ -365,17 +365,23 @@ def check_open_links(run):
         if not any(
             start_s <= row["start_s"] and row["end_s"] <= end_s + 1e-5
             for start_s, end_s, _ in spans
-        ) and not (row["start_s"] < earlier_end_s and was_crosslink_open_at_hour(row, spans)):
+        ) and not (row["start_s"] < earlier_end_s and was_queued_at_hour(run, row, spans)):
             yield f"no open contact: {row}"
     if run.summary["handoff_count"] and not run.counts["handoff transmissions"]:
         yield "handoff_count is positive, but no transmission has kind handoff"
 
 
-def was_crosslink_open_at_hour(row, spans):
+def was_queued_at_hour(run, row, spans):
     """Before format 5, a crosslink that failed at a full hour still sent the messages in its queue."""
     hour_s = min(row["end_s"], row["start_s"] + 3600) // 3600 * 3600
     is_crosslink = all(row[key].startswith("satellite") for key in ("source", "destination"))
-    return is_crosslink and any(start_s < hour_s <= end_s for start_s, end_s, _ in spans)
+    idle_s = (row["start_s"] - hour_s) - sum(
+        max(min(other["end_s"], row["start_s"]) - max(other["start_s"], hour_s), 0)
+        for other in run.links
+        if (other["source"], other["destination"]) == (row["source"], row["destination"])
+    )
+    was_open = any(start_s < hour_s <= end_s for start_s, end_s, _ in spans)
+    return is_crosslink and was_open and idle_s <= run.scenario["links"]["slot_ms"] / 1000
 
 
 def check_rates(run):

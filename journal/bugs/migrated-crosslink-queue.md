@@ -12,7 +12,7 @@ The earlier releases gave each message the end of the row that accepted it. So t
 
 ## Fix
 
-In a job with contact faults, a crosslink's transmission from before the migration also counts as inside a contact that was open at the last full hour. Its rate is still judged. Both checkers have that rule.
+In a job with contact faults, a crosslink's transmission from before the migration also counts as inside a contact that was open at the last full hour, if the link has been busy since then. Without that condition, which came later, the rule passed a transmission 55 minutes after the contact. Its rate is still judged. Both checkers have that rule.
 
 Setting `contacts_start_us` would have been one line, but leaves P3, P4, F1 and F2 of the whole earlier part unchecked.
 Keeping the earlier rows fails for an interrupted job, which has no complete `contacts.csv`.

@@ -273,19 +273,30 @@ def test_planted_violation(checker, records, plant_violation, check_name, expect
 
 
 @pytest.mark.parametrize(
-    ("migration_s", "close_s", "is_violation"),
-    [(3700, 3600, False), (3700, 3599, True), (3500, 3600, True)],
+    ("migration_s", "close_s", "queue_end_s", "is_violation"),
+    [
+        (3700, 3600, 3605, False),
+        (3700, 3600, 3604, True),
+        (3700, 3599, 3605, True),
+        (3500, 3600, 3605, True),
+    ],
 )
 def test_earlier_release_emptied_a_crosslink_queue_after_the_full_hour(
-    checker, records, migration_s, close_s, is_violation
+    checker, records, migration_s, close_s, queue_end_s, is_violation
 ):
     run = copy.deepcopy(records)
-    run.info |= {"initial_format_version": 4, "migration": {"time_us": migration_s * 10**6}}
+    run.info |= {
+        "initial_format_version": 4,
+        "migration": {"first_version": 1, "time_us": migration_s * 10**6},
+    }
     run.scenario["links"]["contact_failure_fraction"] = 0.1
     run.summary["handoff_count"] = 0
     link = {"source": "satellite-0", "destination": "satellite-1"}
     run.contacts = {tuple(link.values()): [(0, close_s, 10000)]}
-    run.links = [link | {"kind": "control", "start_s": 3605, "end_s": 3610}]
+    run.links = [
+        link | {"kind": "control", "start_s": start_s, "end_s": end_s}
+        for start_s, end_s in ((3595, queue_end_s), (3605, 3610))
+    ]
     assert bool(run_check(checker, "check_open_links", run)) == is_violation
 
 

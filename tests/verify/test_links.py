@@ -239,7 +239,7 @@ def test_f2_outside_contact(builder, transmission):
     builder.assert_violation("F2", "is outside every contact")
 
 
-@pytest.mark.parametrize("start_s", [3590, 3605])
+@pytest.mark.parametrize(("start_s", "queue_end_s"), [(3590, None), (3605, 3605), (3605, 3604)])
 @pytest.mark.parametrize(
     ("migration_s", "failure_fraction", "source", "close_s", "is_violation"),
     [
@@ -252,7 +252,7 @@ def test_f2_outside_contact(builder, transmission):
     ],
 )
 def test_f2_earlier_release_emptied_a_crosslink_queue_after_the_full_hour(
-    builder, start_s, migration_s, failure_fraction, source, close_s, is_violation
+    builder, start_s, queue_end_s, migration_s, failure_fraction, source, close_s, is_violation
 ):
     builder.settings = {"links": {"contact_failure_fraction": failure_fraction}}
     builder.facts |= {
@@ -262,6 +262,9 @@ def test_f2_earlier_release_emptied_a_crosslink_queue_after_the_full_hour(
     builder.contacts.append(("satellite-0", "satellite-1", 3550, close_s, 10000))
     builder.add_ground_contact(0, 1, 3550, close_s)
     builder.add_transmission(source, 1, start_s, 3610, 1000)
+    if queue_end_s:
+        builder.add_transmission(source, 1, 3595, queue_end_s, 1000)
+        is_violation |= queue_end_s < start_s
     assert ("is outside every contact" in builder.verify_files().format_text()) == is_violation
 
 

@@ -17,7 +17,7 @@ from orbitsplit.records.events import FaultFired
 from orbitsplit.records.layout import LINK_LOG_PATTERN
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.contact_table import ContactTable
-from orbitsplit.verify.intervals import split_groups
+from orbitsplit.verify.intervals import Interval, measure_overlap_us, merge_intervals, split_groups
 from orbitsplit.verify.links import BoolArray, Contacts, FloatArray, IntArray, Transmissions
 from orbitsplit.verify.messages import describe_earlier_contacts, format_time
 from orbitsplit.verify.progress import report_missing_contacts
@@ -218,7 +218,22 @@ def _find_contacts(
         links.start_us < migration_us
     )
     hour_indices = _match_contacts(records, contacts, at_hours)
-    return contacts, np.where((indices < 0) & is_earlier, hour_indices, indices)
+    for index in np.flatnonzero((indices < 0) & is_earlier & (hour_indices >= 0)).tolist():
+        link = links.source[index], links.destination[index]
+        if _was_busy(records, link, int(hours_us[index]), int(links.start_us[index])):
+            indices[index] = hour_indices[index]
+    return contacts, indices
+
+
+def _was_busy(records: RunRecords, link: tuple[int, int], start_us: int, end_us: int) -> bool:
+    """Return whether `link` was idle for at most a slot in the range, as while it has a queue."""
+    periods: list[Interval] = []
+    for window in records.plan.list_windows(start_us, max(start_us, end_us)):
+        rows = records.read_transmissions(window)
+        rows = rows.select_rows((rows.source == link[0]) & (rows.destination == link[1]))
+        periods += zip(rows.start_us.tolist(), rows.end_us.tolist(), strict=True)
+    busy_us = measure_overlap_us(merge_intervals(periods), start_us, end_us)
+    return end_us - start_us - busy_us <= records.slot_us
 
 
 def _match_contacts(records: RunRecords, contacts: Contacts, links: Transmissions) -> IntArray:
