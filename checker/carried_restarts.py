@@ -168,9 +168,12 @@ class Restarts:
                 ):
                     yield fault["index"], fault["end_s"]
         if (planned_s := self.plan.compute_download_s(relay, bound.issued_s)) < bound.deadline_s:
-            for items in self.disturbed.values():
-                for _, a, b, cause in items:
-                    if a <= planned_s and bound.issued_s < b:
+            first_times_s = self.plan.list_idle_receptions_s(bound.issued_s)
+            last_times_s = self.plan.list_last_departures_s(relay, bound.issued_s, planned_s)
+            for source, items in self.disturbed.items():
+                for peer, a, b, cause in items:
+                    sent_s = max(a, first_times_s.get(source, math.inf))
+                    if bound.issued_s < b and sent_s <= min(b, last_times_s.get(peer, -1)):
                         yield cause, max(a, bound.arrival_s)
 
     def list_holders(self, relay, ready_s, bound, is_header):

@@ -306,13 +306,34 @@ class Routes:
             arrivals_s.append(arrival_s)
         return min(arrivals_s)
 
-    def flood_status(self, issued_s, portion_count):
-        origins = [
+    def list_idle_receptions_s(self, issued_s):
+        """Return by router when it can have a status, if no hop takes time."""
+        holders = self.iterate_holders(self.list_origins(issued_s), None, None)
+        return {node: time_s for time_s, _, node, _ in holders}
+
+    def list_last_departures_s(self, relay, issued_s, deadline_s):
+        """Return by node until when it can get a status, and still pass it on to `relay` in time."""
+        times_s, pending = {relay: deadline_s}, {relay}
+        while pending:
+            node = pending.pop()
+            for source in [name for name in self.links if not is_relay(name)]:
+                for first_s, last_s, *_ in self.links[source].get(node, ()):
+                    time_s = min(last_s, times_s[node])
+                    if max(first_s, issued_s) <= time_s > times_s.get(source, -1):
+                        times_s[source] = time_s
+                        pending.add(source)
+        return times_s
+
+    def list_origins(self, issued_s):
+        return [
             (max(first_s, issued_s), 0, node)
             for node, periods in self.sinks.items()
             for first_s, last_s in periods
             if issued_s < last_s
         ]
+
+    def flood_status(self, issued_s, portion_count):
+        origins = self.list_origins(issued_s)
         return list(self.iterate_holders(origins, "version", (portion_count, 1)))
 
     def compute_download_s(self, relay, issued_s):

@@ -9,10 +9,13 @@ from tests.seeded.promises import ViolationError
 from tests.seeded.trial import Trial
 from tests.verify.test_carriers import postpone_method, run_trial
 
+from orbitsplit import load_run
 from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.protocol.custody.relay import CarriedRelay
 from orbitsplit.units import SECOND_US
 from orbitsplit.verify import verify_run
+from orbitsplit.verify.carriers.attempts import Attempts
+from orbitsplit.verify.run_records import RunRecords
 
 SATELLITES = [f"satellite-{index}" for index in range(6)]
 FAULTS = {
@@ -110,3 +113,21 @@ def test_stall_is_reported_if_a_hop_barely_fits_its_contact(tmp_path, monkeypatc
 def test_checkers_agree_if_a_route_of_several_hops_barely_fits():
     """Only `checker/` reports the delivery of version 3."""
     Trial(3510000155).run(compares_checkers=True)
+
+
+def test_fault_off_the_way_back_starts_no_bound_again(tmp_path):
+    """The first outage closes relay 0's pass at D. The second, of relay 1, is on none of its routes."""
+    faults = [
+        {
+            "kind": "link_outage",
+            "targets": [name],
+            "at_s": 0.5 * WINDOW_S,
+            "duration_s": 8 * WINDOW_S,
+        }
+        for name in ("relay-0", "relay-1")
+    ]
+    run_trial(tmp_path, {"faults": faults})
+    records = RunRecords(load_run(tmp_path / "run"))
+    attempts = Attempts(records, records.contacts.select_all())
+    found = attempts.disturbances.list_route_disturbances(attempts.create_attempt(0, 0), False)
+    assert {cause for _, cause in found} == {0}

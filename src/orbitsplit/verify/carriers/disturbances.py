@@ -150,15 +150,45 @@ class Disturbances:
             )
 
     def _list_status_disturbances(self, attempt: Attempt) -> list[Disturbance]:
-        """A status takes every route. So those of its time count, if they delay D beyond the plan's."""
+        """A status takes every route. Those on one that meets the plan's D count, if D is later."""
         relay, *_, issued_us, deadline_us = attempt
         (planned_us,) = self._planned_bounds.compute_download_us(relay, np.array([issued_us]))
         if planned_us + self._step_us >= deadline_us:  # A fault also shifts the sampled starts.
             return []
-        rows = self._rows
-        rows = select_rows(rows, (rows["start_us"] <= planned_us) & (issued_us < rows["end_us"]))
+        period = int(issued_us), int(planned_us)
+        planned = select_overlapping(self._links.planned, *period)
+        first_us, last_us = self._find_status_times_us(planned, relay, *period)
+        rows = select_overlapping(self._rows, *period)
+        rows = select_rows(rows, self._records.node_table.is_router(rows["source"]))
+        sent_us = np.maximum(rows["start_us"], first_us[rows["source"]])
+        rows = select_rows(
+            rows, sent_us <= np.minimum(rows["end_us"], last_us[rows["destination"]])
+        )
         times_us = np.maximum(rows["start_us"], attempt.arrival_us)
         return list(map(Disturbance, times_us.tolist(), rows["cause"].tolist()))
+
+    def _find_status_times_us(
+        self, rows: Rows, relay: int, issued_us: int, deadline_us: int
+    ) -> tuple[IntArray, IntArray]:
+        """Return by node when it can first have the status, and last pass it on to the relay in time."""
+        node_table = self._records.node_table
+        rows = select_rows(rows, node_table.is_router(rows["source"]))
+        sources, destinations = rows["source"], rows["destination"]
+        first_us, last_us = (np.full(node_table.disk_node_limit, t) for t in (NEVER_US, -1))
+        for node, start_us, end_us in self._core.sinks:
+            if issued_us < end_us:
+                first_us[node] = min(first_us[node], max(start_us, issued_us))
+        last_us[node_table.get_relay_node(relay)] = deadline_us
+        while True:
+            previous = np.array([first_us, last_us])
+            sent_us = np.maximum(rows["start_us"], first_us[sources])
+            np.minimum.at(
+                first_us, destinations, np.where(sent_us <= rows["end_us"], sent_us, NEVER_US)
+            )
+            sent_us = np.minimum(rows["end_us"], last_us[destinations])
+            np.maximum.at(last_us, sources, np.where(rows["start_us"] <= sent_us, sent_us, -1))
+            if np.array_equal(previous, [first_us, last_us]):
+                return first_us, last_us
 
     def _iterate_returned_stations(self, attempt: Attempt) -> Iterator[Disturbance]:
         """Yield the ended faults of stations that U needs, if no status could show the relay that end."""
