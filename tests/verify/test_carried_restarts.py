@@ -109,10 +109,17 @@ def test_stall_is_reported_if_a_hop_barely_fits_its_contact(tmp_path, monkeypatc
     assert any("was ready at" in text for text in findings)
 
 
-@pytest.mark.xfail(reason="D has a grid of W/64", raises=ViolationError, strict=True)
-def test_checkers_agree_if_a_route_of_several_hops_barely_fits():
-    """Only `checker/` reports the delivery of version 3."""
-    Trial(3510000155).run(compares_checkers=True)
+@pytest.mark.parametrize("seed", [3010000041, 3510000155])
+def test_checkers_agree_if_a_route_of_several_hops_barely_fits(seed):
+    try:
+        Trial(seed).run(compares_checkers=True)
+    except ViolationError as error:
+        assert "disagreement" not in str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known miss of rule 4")
+def test_version_takes_a_route_that_barely_fits():
+    Trial(3510000155).run()
 
 
 def test_fault_off_the_way_back_starts_no_bound_again(tmp_path):

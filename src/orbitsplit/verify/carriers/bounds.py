@@ -20,7 +20,12 @@ from orbitsplit.units import to_microseconds
 from orbitsplit.verify.carriers.core import Core
 from orbitsplit.verify.carriers.relay_hop import RelayHop, find_minimum_from, spread_portions
 from orbitsplit.verify.carriers.remaining_links import LinkLosses, index_router_tiers
-from orbitsplit.verify.carriers.route_table import RouteTable, create_grid, expand_counts
+from orbitsplit.verify.carriers.route_table import (
+    RouteTable,
+    create_grid,
+    create_route_grid,
+    expand_counts,
+)
 from orbitsplit.verify.cycle import ROUND_TRIP_BYTE_COUNT, compute_loss_factor
 from orbitsplit.verify.links import FloatArray, IntArray
 from orbitsplit.verify.run_records import RunRecords
@@ -122,7 +127,7 @@ class DeliveryBounds:
 
     def _search_table(self, is_upload: bool, portion_count: int) -> RouteTable:
         records, node_table = self._records, self._node_table
-        table = RouteTable(records, self._grid, self._core, is_upload)
+        table = RouteTable(records, create_route_grid(records), self._core, is_upload)
         for fault in records.faults.faults if self._has_crashes else ():
             for node in filter(node_table.is_router, fault.nodes if fault.kind == "crash" else ()):
                 table.add_crash(node, fault.time_us)
@@ -218,13 +223,16 @@ class DeliveryBounds:
     def _sample_passes(
         self, relay: int, is_upload: bool, transfers_us: FloatArray, loss_factor: float
     ) -> tuple[IntArray, FloatArray, FloatArray]:
-        """Return the pass, start and end of a transfer from each step of a pass that it fits."""
+        """Return the pass, start and end of a transfer from each step of a pass, and its last start."""
         rows, (step_us, step_count) = self._select_passes(relay, is_upload), self._grid
         mean_us = transfers_us * loss_factor + self._margin_us
         last_us = np.minimum(rows["end_us"] - mean_us, step_count * step_us)
-        counts = ((last_us - rows["start_us"]) // step_us + 1).clip(min=0).astype(np.int64)
-        passes, offsets = expand_counts(counts)
+        counts = np.where(
+            last_us < rows["start_us"], 0, (last_us - rows["start_us"]) // step_us + 2
+        )
+        passes, offsets = expand_counts(counts.astype(np.int64))
         starts_us = rows["start_us"][passes] + offsets * float(step_us)
+        starts_us = np.minimum(starts_us, np.floor(last_us)[passes])
         node, plain_us = self._node_table.get_relay_node(relay), transfers_us + self._margin_us
         real_us = self._losses.add_losses(node, is_upload, starts_us, plain_us[passes], 1)
         ends_us = starts_us + np.maximum(real_us, mean_us[passes])

@@ -18,6 +18,7 @@ from orbitsplit.verify.run_records import RunRecords
 
 STEPS_PER_PASS_WINDOW = 64
 MAX_CELL_COUNT = 2**25  # of a table; a larger job has longer steps
+MAX_FINE_CELL_COUNT = 2**21  # of a table whose steps are shorter than W/64
 _UNREACHABLE = 2**31 - 1
 
 # It returns the durations of the hops of a router over links by index, from or until given times.
@@ -35,6 +36,14 @@ def create_grid(records: RunRecords) -> Grid:
     cell_us = end_us * len(records.node_table.routers) // MAX_CELL_COUNT
     step_us = max(window_us // STEPS_PER_PASS_WINDOW, cell_us, 1)
     return Grid(step_us, end_us // step_us + 1)
+
+
+def create_route_grid(records: RunRecords) -> Grid:
+    """Return steps of a slot, which is when nodes act, or as near that as the job's size permits."""
+    step_us, step_count = create_grid(records)
+    cell_count = step_count * len(records.node_table.routers)
+    factor = max(min(-(-step_us // records.slot_us), MAX_FINE_CELL_COUNT // cell_count), 1)
+    return Grid(-(-step_us // factor), step_count * factor)
 
 
 class RouteTable:

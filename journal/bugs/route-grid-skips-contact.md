@@ -1,0 +1,22 @@
+# The verdict's grid passed a late delivery
+
+## Found by
+
+Seeded trials that compare the checkers (3010000041 and 3510000155).
+
+## Symptom
+
+Only `checker/` reported rule 4. `verify` had D 116 s and 454 s later.
+
+## Cause
+
+It rounded each hop up to W/64, and started a relay's transfer only on that grid. A route that fitted its contacts by less was skipped.
+
+## Fix
+
+A relay's transfer can also start at the last moment at which it fits. The routes' grid is a slot, as far as a table of 2 million cells permits, and W/64 at worst.
+So a long job of a large fleet can still skip a hop between carriers that fits by less than its step.
+
+## Test
+
+`test_checkers_agree_if_a_route_of_several_hops_barely_fits`
