@@ -49,7 +49,11 @@ class Restarts:
         for link, spans in list_failed_contacts(run).items():
             self.disturbed[link[0]] += [(link[1], a, b, (*sorted(link), b)) for a, b, _ in spans]
         self.transfers, self.buffers = defaultdict(list), defaultdict(list)
+        self.relay_messages = defaultdict(list)
         for row in sorted(run.links, key=itemgetter("start_s")):
+            if is_relay(row["source"]):
+                message = itemgetter("destination", "start_s", "end_s")(row)
+                self.relay_messages[row["source"]].append(message)
             self.transfers[row["kind"]].append(
                 itemgetter("source", "destination", "start_s", "end_s")(row)
             )
@@ -184,10 +188,10 @@ class Restarts:
             row[3] + margin_s for row in uploads if row[0] == relay and bound.start_s <= row[3]
         ]
         holders = {(relay, ready_s, end_s if is_header else max(sent_s, default=end_s))}
-        for peer, spans in self.plan.links[relay].items() if is_header else ():
-            holders |= {
-                (peer, max(a, ready_s), end_s) for a, b, *_ in spans if ready_s < b and a <= end_s
-            }
+        for peer, first_s, last_s in self.relay_messages[relay] if is_header else ():
+            is_new = all(name != peer for name, *_ in holders)
+            if is_new and ready_s <= last_s and first_s <= end_s:  # It may have been the header.
+                holders.add((peer, max(first_s, ready_s), end_s))
         for source, node, first_s, last_s in uploads:
             if any(name == source and a <= last_s and first_s <= b for name, a, b in holders):
                 later = (row for row in self.buffers[node] if row[0] >= last_s)

@@ -19,3 +19,7 @@ In both checkers, a link counts only if the plan lets the status reach it, and g
 ## Test
 
 `test_fault_off_the_way_back_starts_no_bound_again`
+
+## The same for headers
+
+If only a header may have travelled, every satellite that the relay could see counted as its holder. Now only one to which the relay sent a message does: `test_satellite_that_got_no_message_holds_no_header`.

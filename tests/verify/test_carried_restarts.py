@@ -138,3 +138,16 @@ def test_fault_off_the_way_back_starts_no_bound_again(tmp_path):
     attempts = Attempts(records, records.contacts.select_all())
     found = attempts.disturbances.list_route_disturbances(attempts.create_attempt(0, 0), False)
     assert {cause for _, cause in found} == {0}
+
+
+def test_satellite_that_got_no_message_holds_no_header(tmp_path):
+    """Satellite 1 is over the relays in the second window, and down from just before it."""
+    faults = [
+        {"kind": "pause", "targets": ["satellite-1"], "at_s": WINDOW_S - 5, "duration_s": 130},
+        {"kind": "crash", "targets": ["satellite-1"], "at_s": 2.1 * WINDOW_S, "duration_s": 1},
+    ]
+    run_trial(tmp_path, {"faults": faults})
+    records = RunRecords(load_run(tmp_path / "run"))
+    attempts = Attempts(records, records.contacts.select_all())
+    found = attempts.disturbances.list_route_disturbances(attempts.create_attempt(0, 0), True)
+    assert 1 not in {cause for _, cause in found}

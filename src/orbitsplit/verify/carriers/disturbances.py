@@ -118,7 +118,7 @@ class Disturbances:
         if not len(self._rows):
             return found
         needed_until_us = {node: end_us}
-        transfers = self._select_transfers(node, False, start_us, end_us)
+        transfers = self._select_transfers(node, "version", start_us, end_us)
         for source, destination, first_us, last_us in reversed(transfers):
             if first_us <= needed_until_us.get(destination, -1):
                 needed_until_us.setdefault(source, last_us)
@@ -211,7 +211,7 @@ class Disturbances:
         """The relay needs its own links until its last upload since the restart has ended."""
         start_us, end_us = attempt.first_ready_us, attempt.deadline_us
         node = self._records.node_table.get_relay_node(attempt.relay)
-        transfers = self._select_transfers(node, True, start_us, end_us)
+        transfers = self._select_transfers(node, "upload", start_us, end_us)
         sent_us = [
             last_us + self._margin_us
             for source, _, _, last_us in transfers
@@ -219,12 +219,11 @@ class Disturbances:
         ]
         holdings = defaultdict(list)  # by node
         holdings[node].append(Holding(node, start_us, max(sent_us, default=end_us)))
-        if is_header:
-            rows = select_rows(self._links.planned, self._links.planned["source"] == node)
-            for _, satellite, first_us, *_ in select_overlapping(
-                rows, int(start_us), int(end_us)
-            ).tolist():
-                holdings[satellite].append(Holding(satellite, max(first_us, start_us), end_us))
+        if is_header:  # Any message of the relay may have been the header.
+            messages = self._select_transfers(node, "relay", start_us, end_us)
+            for _, satellite, first_us, _ in messages:
+                if not holdings[satellite]:
+                    holdings[satellite].append(Holding(satellite, max(first_us, start_us), end_us))
         for source, destination, first_us, last_us in transfers:
             if any(
                 item.start_us <= last_us and first_us <= item.end_us for item in holdings[source]
@@ -270,20 +269,25 @@ class Disturbances:
         return select_rows(rows, (rows["start_us"] <= end_us) & (start_us < rows["end_us"]))
 
     def _select_transfers(
-        self, node: int, is_upload: bool, start_us: float, end_us: float
+        self, node: int, kind: str, start_us: float, end_us: float
     ) -> list[list[int]]:
         """Return by start the source, destination, start and end of those of `node` or of routers."""
         records = self._records
         windows = records.plan.list_windows(int(start_us), int(min(end_us, records.end_us)))
-        tables = [self._read_window(window)[is_upload] for window in windows]
+        tables = [self._read_window(window)[kind] for window in windows]
         rows = np.vstack([np.empty((0, 4), np.int64), *tables])
-        far_nodes = rows[:, 0 if is_upload else 1]
+        far_nodes = rows[:, 1 if kind == "version" else 0]
         is_near = (far_nodes == node) | records.node_table.is_router(far_nodes)
         rows = rows[is_near & (rows[:, 2] <= end_us) & (start_us <= rows[:, 3])]
         transfers: list[list[int]] = rows[np.argsort(rows[:, 2], kind="stable")].tolist()
         return transfers
 
-    def _read_transfers(self, window: int) -> dict[bool, IntArray]:
+    def _read_transfers(self, window: int) -> dict[str, IntArray]:
+        """Return by kind those of uploads, those of versions, and all that a relay sent."""
         links = self._records.read_transmissions(window)
         rows = np.stack([links.source, links.destination, links.start_us, links.end_us], axis=1)
-        return {True: rows[links.is_upload], False: rows[links.is_version]}
+        return {
+            "upload": rows[links.is_upload],
+            "version": rows[links.is_version],
+            "relay": rows[self._records.node_table.is_relay(links.source)],
+        }
