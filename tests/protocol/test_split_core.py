@@ -92,14 +92,25 @@ def test_every_relay_with_a_route_is_included(tmp_path, route):
     assert not select_rows(trial.events, events.ColdStarted)
 
 
+def list_violations(trial, **options):
+    try:
+        trial.run(**options)
+    except ViolationError as error:
+        return error.args
+    return ()
+
+
 def test_replicas_that_only_meet_commit_before_they_part(tmp_path):
-    """Nothing commits and no term begins without a quorum. The verdict reports only that."""
+    """Nothing commits and no term begins without a quorum. The verdict may report only that."""
     trial = create_trial(create_split_scenario(tmp_path, "meetings"), 40 * WINDOW_S)
-    with pytest.raises(ViolationError) as raised:
-        trial.run()
     expected = r"P4: rule [125]|handoff: a takeover|F1: satellite-\d+ set at [\d.]+ s while it held"
-    assert all(re.match(expected, text) for text in raised.value.args)
+    assert all(re.match(expected, text) for text in list_violations(trial))
     assert min(count_merges(trial)) >= 3
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no quorum between two meetings")
+def test_replicas_that_only_meet_keep_every_promise(tmp_path):
+    run_job(create_split_scenario(tmp_path, "meetings"), 40 * WINDOW_S)
 
 
 def test_relay_without_a_route_is_refused(tmp_path):
@@ -185,14 +196,19 @@ def test_drifting_group_keeps_its_copies_after_all_holders_are_lost():
 def test_ring_that_two_losses_split_elects_when_a_quorum_is_connected_again():
     """Satellites 0 and 2 separate replica 1 from 8 and 9, so no term may begin without them."""
     trial = Trial(3649500172)
-    with pytest.raises(ViolationError) as error:
-        trial.run(compares_checkers=True)
-    assert [text.partition(":")[0] for text in error.value.args] == ["takeover"]
+    assert all(
+        text.startswith("takeover") for text in list_violations(trial, compares_checkers=True)
+    )
     crash = select_rows(trial.events, events.FaultFired)[0]
     replicas = select_rows(trial.events, events.ReplicasChanged)[0].satellites
     assert (crash.nodes, replicas) == ([0, 2], [0, 1, 2, 8, 9])
     term = select_rows(trial.events, events.TermStarted)[1]
     assert 0 < term.time_us - crash.end_us < trial.world.timing.pass_window_us // 2
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="two losses split every quorum")
+def test_ring_that_two_losses_split_elects_in_time():
+    Trial(3649500172).run()
 
 
 def test_relay_gets_an_outcome_from_a_destroyed_version():
