@@ -1,4 +1,4 @@
-"""A planted stall and a starved relay are reported, whatever else could have hindered the sensors."""
+"""A planted stall and a starved relay are reported, whatever else could have hindered the job."""
 
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial
@@ -24,6 +24,10 @@ def repeat_fault(kind, targets, **settings):
             {"kind": kind, "targets": targets, "at_s": 5, "every_s": 110} | duration | settings
         ]
     }
+
+
+def strike_once(kind, targets, **settings):
+    return {"faults": [{"kind": kind, "targets": targets, "at_s": 30, "duration_s": 40} | settings]}
 
 
 def impair_sensors(**settings):
@@ -57,6 +61,16 @@ CONDITIONS = {
     "relay_restarts": repeat_fault("crash", ["relay-0"], every_s=250),
     "relay_pauses": repeat_fault("pause", ["relay-0"], every_s=250),
     "relay_outages": repeat_fault("link_outage", ["relay-0"]),
+    "outage_of_all_relays": strike_once("link_outage", ["relays"], duration_s=1.1 * WINDOW_S),
+    "lost_aggregator": strike_once("crash", ["aggregator"]),
+    "third_loss": strike_once("crash", ["satellite-1", "satellite-5", "satellite-6"]),
+    "no_quorum": strike_once("pause", [f"satellite-{index}" for index in range(5)]),
+    "outage_of_replicas": strike_once("link_outage", ["successor", "replica"], at_s=0.5),
+    "slow_satellites": strike_once("link_outage", ["satellites"], rate_factor=0.5),
+    "corrupt_relays": strike_once("corrupt_update", ["relays"], at_s=0, scale=1e30),
+    "lossy_relays": {"links.impairments": [{"tier": "relay", "loss_fraction": 0.2}]},
+    "early_contact_ends": {"links.contact_early_end_fraction": 0.05},
+    "first_come": {"admission.policy": "first_come"},
 }
 
 
