@@ -12,7 +12,6 @@ import msgspec
 
 from orbitsplit.backends.termination import TerminationRequest
 from orbitsplit.backends.watchdog import compute_silence_timeout_s
-from orbitsplit.data.datasets import has_private_moments
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.capacity import (
     MIN_STANDING_HOST_COUNT,
@@ -361,7 +360,7 @@ class Scheduler:
                 not data.factory,
             ),
             scenario.model.get_initial_moments(),
-            has_private_moments(scenario),
+            scenario.has_private_moments(),
         )
         return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 

@@ -138,6 +138,13 @@ class Scenario(Section):
         ground, is_csv = self.ground, self.constellation.format == "csv"
         return bool(ground.stations or ground.stations_path or ground.station_nodes or is_csv)
 
+    def has_private_moments(self) -> bool:
+        """Those of the synthetic calls follow from the scenario, whichever of them a relay holds."""
+        privacy, data = self.privacy, self.data
+        return bool(
+            privacy.clip_norm and not privacy.public_moments and (data.path or data.factory)
+        )
+
     def has_local_epochs(self) -> bool:
         return any(phase.training.local_epochs for phase in self.list_phases())
 
