@@ -341,7 +341,7 @@ def _format_timeline(costs: dict[str, Any]) -> str:
 
 def _format_wait_bound(bound: dict[str, Any] | None) -> str:
     if bound is None:
-        return "none under this admission policy"
+        return "not forecast under this admission policy, which can violate it"
     text = (
         f"{bound['turn_count']} turns, then {bound['attempt_count']} attempts of a cycle and at least "
         f"{_format_count(bound['versions_per_attempt'], 'version')}"
