@@ -31,6 +31,7 @@ class Candidate:
     info: VersionInfo | None = None
     disks: list[Reader] = field(default_factory=list)  # that have `info`
     position: Position = NO_POSITION  # of the highest record that has it
+    is_archived: bool = False
     is_committed: bool = False
     proof_mask: int = 0  # a bit for each disk on which it, or a descendant, implies its commit
 
@@ -113,7 +114,7 @@ def _collect_candidates(
     while number < end or number - 1 in by_number:
         for disk in disks:
             if info := read_archived_info(disk, number):
-                add_disk(info, disk, is_committed=True)
+                add_disk(info, disk, is_committed=True).is_archived = True
         number += 1
     for record, disk in records:
         for info in record.round.versions:
@@ -171,6 +172,7 @@ def _select_versions(
             key=lambda item: (
                 item.digest == seen,
                 item.proof_mask.bit_count(),
+                item.is_archived,
                 item.is_committed,
                 item.position,
             ),
