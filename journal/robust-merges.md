@@ -10,7 +10,7 @@ The open round was one int64 sum. A median needs every payload, and an acknowled
 |---|---|---|
 | Replicating the payloads | One blob for the round, one for each payload, or one for each write | One for each write. The first would send all earlier payloads again with every write. The second adds a digest to every record, and a stored value, for each relay. |
 | The sum | Drop it, or keep it too | Keep it. The relays' checksums still show that it holds exactly the manifest. It costs two payloads. |
-| When the replicas drop a version's payloads | With the next commit, as its sum, or after its publication | After its publication. Otherwise each handoff would carry two rounds. If a job is killed before it saves that version, and then starts cold, `verify` reports an omission. |
+| When the replicas drop a version's payloads | With the next commit, as its sum, or after its publication | After its publication. Otherwise each handoff would carry two rounds. A cold start [takes them from another replica](bugs/robust-payloads-lost-in-cold-start.md) if the version was not saved. |
 | Evidence | `record.payloads`, or the version's file under `audit/` | `audit/`. The former takes four times a payload's size, and a fork does not copy it. |
 | Krum's distances | A float64 Gram matrix, or exact integers | Exact. A matrix product rounds by the CPU's type, and a near tie would then select another relay on another machine. Words are split into 16-bit limbs, for which BLAS is exact. |
 | A variance with a high word | The median of each word, or of the value | Of the value. The words' medians can come from different relays. |

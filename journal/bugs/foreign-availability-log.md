@@ -21,8 +21,10 @@ no `contacts.csv` either, so none of its delays is judged.
 | A random identifier in `run.json` | A fork inherits it, and equal jobs would have different logs. |
 | The digest of the file | Its bytes depend on when its writer restarted. |
 
-A log that is replaced before a resume or an extension becomes part of the continued job.
+A log that was replaced before a resume or an extension used to become part of the continued job.
+`clock.json` now has its length and CRC-32, and a resume empties a log that differs
+([the clock](../clock-describes-logs.md)).
 
 ## Test
 
-`tests/verify/test_foreign_availability.py`.
+`tests/verify/test_foreign_availability.py`, and `tests/experiment/test_mixed_records.py` for a resume.
