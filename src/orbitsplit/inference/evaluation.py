@@ -20,6 +20,7 @@ from orbitsplit.records.run import Run, load_run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.tables.names import normalize_name
+from orbitsplit.tables.reader_rules import ReaderRules, use_reader_rules
 from orbitsplit.user_code.stored_code import open_stored_code
 
 SPLIT_NAMES = ("test", "validation", "train")
@@ -98,7 +99,12 @@ def read_run_split(
     ) as code:
 
         def convert_split() -> tuple[StoredSplit, tuple[str, ...] | None, ClipOrigin | None]:
-            with convert_datasets(code.scenario.data, None, [split]) as directory:
+            with (
+                use_reader_rules(
+                    ReaderRules(format_version=run.settings["runtime"]["reader_format"])
+                ),
+                convert_datasets(code.scenario.data, None, [split]) as directory,
+            ):
                 return read_split(directory, split, is_strict=False)
 
         stored, names, origin = code.call_function(convert_split)

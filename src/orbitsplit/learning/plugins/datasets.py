@@ -19,6 +19,7 @@ from orbitsplit.data.array_files import SPLITS
 from orbitsplit.data.datasets import Dataset, load_dataset
 from orbitsplit.data.recording import SPLIT_NAMES
 from orbitsplit.errors import InputError, format_user_error
+from orbitsplit.learning.plugins.dataset_classes import find_class_names
 from orbitsplit.learning.process_settings import isolate_caller
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.process_pool import map_in_pool
@@ -27,6 +28,7 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.system_limits import count_workers
 from orbitsplit.tables.names import normalize_name
+from orbitsplit.tables.reader_rules import get_reader_rules, use_reader_rules
 from orbitsplit.user_code.factories import Factory
 from orbitsplit.user_code.workspace import get_workspace, watch_call
 
@@ -39,7 +41,10 @@ _Result = tuple[NDArray[Any], set[str]]
 def load_job_dataset(scenario: Scenario, cache_directory: Path | None) -> Dataset:
     if not scenario.data.factory:
         return load_dataset(scenario)
-    with convert_datasets(scenario.data, cache_directory) as directory:
+    with (
+        use_reader_rules(scenario.runtime.get_reader_rules()),
+        convert_datasets(scenario.data, cache_directory) as directory,
+    ):
         return load_dataset(scenario, directory)
 
 
@@ -79,7 +84,8 @@ class _Source:
             "data.factory", str(settings.factory), settings.arguments, len(self._roots), copy_index
         )
         digests = sorted(self.factory.modules.sources.digests.items())
-        identity = repr((settings.factory, settings.arguments, self._roots, digests))
+        rules = get_reader_rules().format_version
+        identity = repr((settings.factory, settings.arguments, self._roots, digests, rules))
         self.key = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._pid = 0
         self._datasets: dict[str, Any] = {}
@@ -131,11 +137,7 @@ def _parse_result(result: object) -> tuple[dict[str, Any], list[str] | None]:
         datasets[split] = result[name]
     if not datasets.keys() >= {"train", "test"}:
         raise InputError(f"expected the keys 'train' and 'test', not {list(result)}")
-    # `ImageFolder` numbers the classes of each split by itself.
-    lists = [list(item.classes) for item in datasets.values() if hasattr(item, "classes")]
-    if any(names != lists[0] for names in lists):
-        raise InputError("the splits' `classes` differ, so equal labels would name other classes")
-    names = result.get("class_names", lists[0] if lists else None)
+    names = find_class_names(datasets, result.get("class_names"))
     return datasets, None if names is None else list(map(str, names))
 
 

@@ -1,0 +1,88 @@
+"""Compares the `classes` of a factory's data sets, also within the data sets that wrap them."""
+
+import sys
+from collections.abc import Iterator, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from orbitsplit.errors import InputError
+from orbitsplit.tables.reader_rules import get_reader_rules
+
+_WRAPPER_FORMAT = 6  # Earlier jobs read only the outermost data set's `classes`.
+_COMPARED_LABEL_COUNT = 32
+
+
+class _ClassList(NamedTuple):
+    names: list[Any]
+    owner: str  # the expression of its data set
+    is_certain: bool  # whether the split is known to have that data set's labels
+
+
+def find_class_names(datasets: Mapping[str, Any], given_names: Any) -> Any:
+    """Return `given_names`, or else the splits' `classes`, or None.
+
+    `ImageFolder` numbers the classes of each directory by itself, so raise InputError if they differ.
+    """
+    lists = [
+        each
+        for split, dataset in datasets.items()
+        for each in _iterate_class_lists(dataset, split, True, ())
+        if each.is_certain or given_names is None
+    ]
+    for other in lists:
+        if other.names != lists[0].names:
+            raise InputError(
+                f"the splits' `classes` differ between {lists[0].owner} and {other.owner}, so equal "
+                "labels would name other classes; give each the same list. A data set that "
+                "renumbers another's labels needs its own `classes`"
+            )
+    certain_names = (each.names for each in lists if each.is_certain)
+    return next(certain_names, None) if given_names is None else given_names
+
+
+def _iterate_class_lists(
+    dataset: Any, owner: str, is_certain: bool, parent_ids: tuple[int, ...]
+) -> Iterator[_ClassList]:
+    if hasattr(dataset, "classes"):
+        yield _ClassList(list(dataset.classes), owner, is_certain)
+        return
+    if get_reader_rules().format_version < _WRAPPER_FORMAT or id(dataset) in parent_ids:
+        return
+    for name, inner in _iterate_inner_datasets(dataset):
+        lists = list(
+            _iterate_class_lists(inner, f"{owner}.{name}", is_certain, (*parent_ids, id(dataset)))
+        )
+        if not lists or _is_standard_wrapper(dataset):
+            yield from lists
+        elif len(inner) != len(dataset):  # It may select items, and may renumber their labels.
+            yield from (each._replace(is_certain=False) for each in lists)
+        elif _has_same_labels(dataset, inner):  # It transforms the clips.
+            yield from lists
+
+
+def _iterate_inner_datasets(dataset: Any) -> Iterator[tuple[str, Any]]:
+    def is_dataset(value: object) -> bool:
+        is_indexable = hasattr(type(value), "__getitem__") and hasattr(type(value), "__len__")
+        return is_indexable and bool(getattr(value, "__dict__", None))
+
+    for name, value in getattr(dataset, "__dict__", {}).items():
+        if is_dataset(value):
+            yield name, value
+        elif isinstance(value, list | tuple) and all(map(is_dataset, value)):
+            yield from ((f"{name}[{index}]", item) for index, item in enumerate(value))
+
+
+def _is_standard_wrapper(dataset: Any) -> bool:
+    data = sys.modules.get("torch.utils.data")
+    methods = (data.Subset.__getitem__, data.ConcatDataset.__getitem__) if data else ()
+    return type(dataset).__getitem__ in methods
+
+
+def _has_same_labels(first: Any, second: Any) -> bool:
+    indices = np.linspace(0, len(first) - 1, min(len(first), _COMPARED_LABEL_COUNT), dtype=int)
+    items = ((first[index], second[index]) for index in indices.tolist())
+    return all(
+        isinstance(inner, tuple | list) and len(inner) > 1 and np.array_equal(outer[1], inner[1])
+        for outer, inner in items
+    )

@@ -1,0 +1,60 @@
+"""The `classes` of a factory's data sets are compared through the data sets that wrap them."""
+
+import pytest
+from torch.utils.data import ConcatDataset, Subset, random_split
+
+from orbitsplit.errors import InputError
+from orbitsplit.learning.plugins.datasets import _parse_result
+from orbitsplit.tables.reader_rules import ReaderRules, use_reader_rules
+
+
+class Clips:
+    def __init__(self, classes):
+        self.classes = list(classes)
+
+    def __len__(self):
+        return 12
+
+    def __getitem__(self, index):
+        return [0.0], index % len(self.classes)
+
+
+class Transformed:
+    def __init__(self, source, label_offset=0, item_count=None):
+        self.source, self.label_offset = source, label_offset
+        self.item_count = item_count or len(source)
+
+    def __len__(self):
+        return self.item_count
+
+    def __getitem__(self, index):
+        return [1.0], self.source[index][1] + self.label_offset
+
+
+WRAPPERS = [
+    lambda clips: random_split(clips, [8, 4])[0],
+    lambda clips: ConcatDataset([Clips("abcd"), clips]),
+    lambda clips: Subset(ConcatDataset([Subset(clips, [0, 1]), Clips("abcd")]), [0, 5]),
+    lambda clips: Transformed(Subset(clips, [0, 1, 2])),
+]
+
+
+@pytest.mark.parametrize("wrap", [*WRAPPERS, lambda clips: Transformed(clips, item_count=5)])
+def test_other_classes_within_a_wrapper_are_refused(wrap):
+    with pytest.raises(InputError, match=r"`classes` differ between .*train\."):
+        _parse_result({"train": wrap(Clips("bcd")), "test": Clips("abcd")})
+
+
+@pytest.mark.parametrize("wrap", WRAPPERS)
+def test_wrapped_classes_name_the_labels_except_in_a_stored_job(wrap):
+    result = {"train": wrap(Clips("abcd")), "test": wrap(Clips("abcd"))}
+    assert _parse_result(result)[1] == list("abcd")
+    with use_reader_rules(ReaderRules(format_version=5)):
+        assert _parse_result(result)[1] is None
+
+
+def test_wrapper_may_renumber_the_labels():
+    result = {"train": Transformed(Clips("bcd"), 1), "test": Clips("abcd")}
+    assert _parse_result(result)[1] == list("abcd")
+    result |= {"train": Transformed(Clips("bcd"), 1, 5), "class_names": "ABCD"}
+    assert _parse_result(result)[1] == list("ABCD")
