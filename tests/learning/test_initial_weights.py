@@ -1,5 +1,6 @@
 """Initial weights keep their meaning on a data set with other classes or values."""
 
+import contextlib
 import json
 import shutil
 
@@ -27,6 +28,18 @@ class Offsets(Module):
         self.values = Parameter(torch.zeros(1, count))
     def forward(self, logits):
         return logits + self.values
+
+class Heads(Module):
+    def __init__(self, count, code):
+        super().__init__()
+        self.other, self.code = Linear(4, count), code
+        self.register_buffer("counts", torch.zeros(count, dtype=torch.int64))
+        self.classifier, self.gate = Linear(4, count), Parameter(torch.zeros(()))
+        self.register_buffer("pairs", torch.eye(count))
+    def forward(self, maps):
+        frames = maps.mean(2).mT
+        other, logits = self.other(frames), self.classifier(frames)
+        return eval(self.code).mean(1)
 
 def create(shape, count):
     return Sequential(Conv2d(1, 4, 3), {head})
@@ -134,7 +147,13 @@ def test_run_without_preprocessing_needs_its_own_data(create_world, source, tmp_
         (f"{POOLING}, Linear(4, 4), Linear(4, count), LogSoftmax(1)", "4"),
         (f"Conv2d(4, count, 1), BatchNorm2d(count), {POOLING}", "12"),
         (f"{POOLING}, utils.parametrizations.weight_norm(Linear(4, count))", "3"),
-        (f"{POOLING}, Linear(4, count), Offsets(count)", None),
+        (f"{POOLING}, Linear(4, count), Offsets(count)", "34"),
+        ("Heads(count, '(other / 1000).softmax(1) * logits')", "1"),
+        ("Heads(4, '(other / 1000).softmax(1) * logits')", "1"),
+        ("Heads(count, 'logits + self.gate * other')", "1"),
+        ("Heads(count, 'logits + other if self.training else logits')", "1"),
+        ("Heads(count, 'logits @ self.pairs + other + self.counts.clamp(min=1).log()')", "1"),
+        (f"{POOLING}, Linear(4, 2 * count), Unflatten(1, (1, -1)), MaxPool1d(2), Flatten()", None),
     ],
 )
 def test_outputs_of_a_users_model_follow_the_names(create_world, tmp_path, head, class_layers):
@@ -142,7 +161,10 @@ def test_outputs_of_a_users_model_follow_the_names(create_world, tmp_path, head,
     exec(code, namespace := {})
     generator, path = np.random.default_rng(0), tmp_path / "weights.safetensors"
     trained = {
-        name: np.array(generator.random(value.shape), value.numpy().dtype)
+        name: np.array(
+            generator.uniform(0, 1 if value.is_floating_point() else 99, value.shape),
+            value.numpy().dtype,
+        )
         for name, value in namespace["create"](None, 4).state_dict().items()
     }
     safetensors.numpy.save_file(trained, path)
@@ -156,8 +178,33 @@ def test_outputs_of_a_users_model_follow_the_names(create_world, tmp_path, head,
         return
     tensors = create_world(overrides=overrides, path=path).learner.parse_initial_tensors()
     for name, value in trained.items():
+        axes = {"values": (1,), "pairs": (0, 1)}.get(name[2:], (0,))
         is_reversed = value.ndim and name[0] in class_layers
-        assert np.array_equal(tensors[name], value[::-1] if is_reversed else value), name
+        assert np.array_equal(tensors[name], np.flip(value, axes) if is_reversed else value), name
+
+
+@pytest.mark.parametrize("excluded", [[], ["1.classifier"]])
+def test_every_per_class_tensor_follows_other_classes(create_world, tmp_path, excluded):
+    (tmp_path / "model.py").write_text(code := MODEL.format(head="Heads(count, 'logits + other')"))
+    exec(code, namespace := {})
+    trained = {
+        name: each.numpy() for name, each in namespace["create"](None, 4).state_dict().items()
+    }
+    trained["1.counts"] += [5, 6, 7, 8]
+    trained["1.pairs"] += np.arange(16).reshape(4, 4)
+    safetensors.numpy.save_file(trained, path := tmp_path / "weights.safetensors")
+    overrides = {
+        "model.factory": f"{tmp_path}/model.py:create",
+        "model.initial_origin.class_names": SPECIES,
+        "model.initial_weights_exclude": excluded,
+    }
+    world = create_world(["swift", "wren", "cuckoo"], overrides, path)
+    tensors = world.learner.parse_initial_tensors()
+    assert tensors["1.counts"].tolist() == [8, 0, 6]
+    assert tensors["1.pairs"].tolist() == [[16, 0, 13], [0, 1, 0], [7, 0, 6]]
+    for name in ("1.other.weight", "1.classifier.weight"):
+        is_loaded = np.array_equal(tensors[name][[0, 2]], trained[name][[3, 1]])
+        assert is_loaded == (name.removesuffix(".weight") not in excluded)
 
 
 def test_job_keeps_the_standardisation_without_the_source_run(source, tmp_path):
@@ -186,3 +233,45 @@ def test_jobs_of_a_sweep_have_their_own_standardisation(source, tmp_path):
     for job in map(Run, list_job_directories(tmp_path / "sweep")):
         single = run_job(job.path / "scenario.toml", tmp_path / job.path.name, **OPTIONS)
         assert single.summary["final_digest"] == job.summary["final_digest"]
+
+
+def test_job_and_sweep_continue_after_the_file_has_left_its_run(source, tmp_path):
+    overrides = write_data(tmp_path / "data.npz", SPECIES[::-1], offset=40)
+    overrides["model.initial_weights_path"] = str(source.get_version_path(1))
+    (sweep_path := tmp_path / "sweep.toml").write_text(
+        f'base = "{TINY_SCENARIO_PATH}"\n[grid]\nseed = [1]'
+    )
+    first = run_job(TINY_SCENARIO_PATH, tmp_path / "run", overrides=overrides, **OPTIONS)
+    run_sweep(sweep_path, tmp_path / "sweep", overrides=overrides, **OPTIONS)
+    origin, version_count = first.settings["model"]["initial_origin"], len(first.list_manifest_paths())
+    path = shutil.copy(source.get_version_path(1), tmp_path / "best.safetensors")
+    overrides |= {"model.initial_weights_path": str(path), "stop.max_versions": 5}
+    run = run_job(TINY_SCENARIO_PATH, first.path, overrides=overrides, resume=True, **OPTIONS)
+    assert len(run.list_manifest_paths()) > version_count
+    sweep_path.write_text(f'base = "{TINY_SCENARIO_PATH}"\n[grid]\nseed = [1, 2]')
+    run_sweep(sweep_path, tmp_path / "sweep", overrides=overrides, **OPTIONS)
+    runs = [run, *map(Run, list_job_directories(tmp_path / "sweep"))]
+    assert [each.settings["model"]["initial_origin"] for each in runs] == [origin] * 3
+
+
+@pytest.mark.parametrize(
+    ("order", "overrides", "is_refused"),
+    [
+        ([0, 1, 2, 3, 4], {}, False),
+        ([1, 2, 3, 4, 0], {}, True),
+        ([0, 1, 2, 4, 3], {}, True),
+        ([1, 2, 3, 4, 0], {"model.match_initial_weights": False}, False),
+    ],
+)
+def test_file_whose_outputs_detect_other_classes_is_refused(
+    create_learner, write_model, tmp_path, order, overrides, is_refused
+):
+    settings = {"model.factory": write_model("Sequential(Flatten(), Linear(240, 5))")}
+    dataset = create_learner(settings).dataset
+    means = [dataset.train_images[dataset.train_labels == label].mean(0) for label in order]
+    tensors = {"1.weight": np.reshape(means, (5, 240)), "1.bias": np.zeros(5, np.float32)}
+    safetensors.numpy.save_file(tensors, path := tmp_path / "copy.safetensors")
+    settings |= overrides | {"model.initial_weights_path": str(path)}
+    message = "detects the test clips"
+    with pytest.raises(InputError, match=message) if is_refused else contextlib.nullcontext():
+        create_learner(settings)

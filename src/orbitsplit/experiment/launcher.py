@@ -44,6 +44,7 @@ from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.scenario.link_budget import refuse_exclusion
 from orbitsplit.scenario.loading import StoredInputs, build_scenario, read_assignments
+from orbitsplit.scenario.weights_origin import restore_weights_origin
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 from orbitsplit.user_code.task_workspace import write_plan
 
@@ -106,6 +107,7 @@ def run_job(
             scenario, read_kept_defaults(stored_directory), assigned_keys
         )
         scenario = restore_ignored_keys(scenario, stored_inputs)
+        scenario = restore_weights_origin(scenario, [stored_inputs])
     if (fork is None) != (at_version is None):
         raise InputError("--fork RUN and --at-version K must be given together")
     source = None

@@ -33,6 +33,7 @@ from orbitsplit.records.run import check_format_version
 from orbitsplit.scenario import Overrides, Scenario, Sweep
 from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.sweep import SweepJob, apply_sweep_overrides, read_sweep
+from orbitsplit.scenario.weights_origin import restore_weights_origin
 
 if TYPE_CHECKING:
     from orbitsplit.verify import SweepVerdict
@@ -130,6 +131,8 @@ def load_jobs(
 
     def apply_defaults(job: SweepJob, defaults: Settings) -> Scenario:
         scenario = apply_kept_defaults(job.scenario, defaults, job.assigned_keys)
+        stored_jobs = [record.jobs[job.name]] if job.name in record.jobs else record.jobs.values()
+        scenario = restore_weights_origin(scenario, (each.inputs for each in stored_jobs))
         return restore_ignored_keys(scenario, shared_inputs)
 
     def resolve_scenario(job: SweepJob) -> Scenario:

@@ -38,6 +38,7 @@ from orbitsplit.learning.plugins.instances import HiddenStateError, PluginError
 from orbitsplit.learning.relay_models import BatchMapper, RelayModels
 from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.repeatability import RepeatedTrial
+from orbitsplit.learning.shifted_outputs import check_output_order
 from orbitsplit.learning.step_times import compute_step_times
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
 from orbitsplit.learning.training.losses import decode_labels, encode_labels
@@ -59,6 +60,7 @@ from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import list_factories
 from orbitsplit.scenario.sections.learning import Strategy
+from orbitsplit.tables.reader_rules import use_reader_rules
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
@@ -608,7 +610,13 @@ def build_learner(
     """
     if relay_count is None:
         relay_count = build_relays(scenario).count
-    learner = Learner(scenario, dataset, partition, relay_count, initial_tensors)
+    with use_reader_rules(scenario.runtime.get_reader_rules()):
+        learner = Learner(scenario, dataset, partition, relay_count, initial_tensors)
+    check_output_order(
+        scenario,
+        dataset,
+        lambda images: learner.compute_logits(learner.parse_initial_tensors(), images),
+    )
     # In the later rounds, each witness has what another round or node left in it.
     keys = [key for key in list_factories(scenario) if key in _ROUND_FACTORY_KEYS]
     for _ in range(TRIAL_ROUND_COUNT - 1 if keys else 0):

@@ -3,7 +3,9 @@
 So a worker and a resume need only that file, and not its run.
 """
 
+import json
 import os
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +20,8 @@ from orbitsplit.scenario.keys import create_value_error
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.scenario.sections.learning import WeightsOrigin
+
+_KEY_PREFIX = "model.initial_origin."
 
 
 def add_weights_origin(scenario: Scenario) -> Scenario:
@@ -39,6 +43,34 @@ def add_weights_origin(scenario: Scenario) -> Scenario:
     except (InputError, LookupError, TypeError, ValueError) as error:
         cause = f"its run's {RUN_FILE} is damaged: {error}"
         raise create_value_error(("model", "initial_weights_path"), str(path), cause) from None
+    return replace(scenario, model=replace(model, initial_origin=origin))
+
+
+def restore_weights_origin(
+    scenario: Scenario, stored_inputs: Iterable[Mapping[str, str]]
+) -> Scenario:
+    """Return `scenario` with the origin that its weights' file had in the stored jobs, if they agree.
+
+    The file may since have been moved out of its run. `stored_inputs` are from `describe_inputs`.
+    """
+    model = scenario.model
+    if model.initial_weights_path is None or not model.match_initial_weights:
+        return scenario
+    digest = json.dumps(hash_input(Path(os.path.realpath(model.initial_weights_path))))
+    origins = {
+        frozenset(item for item in inputs.items() if item[0].startswith(_KEY_PREFIX))
+        for inputs in stored_inputs
+        if inputs.get(f"{_KEY_PREFIX}sha256") == digest
+    }
+    if len(origins) != 1:
+        return scenario
+    table: dict[str, Any] = {}
+    for key, text in sorted(*origins):
+        name, _, setting = key.removeprefix(_KEY_PREFIX).partition(".")
+        value = json.loads(text)
+        table[name] = table.get(name, {}) | {setting: value} if setting else value
+    table |= convert_to_toml(model.initial_origin or WeightsOrigin())
+    origin = msgspec.convert(table, WeightsOrigin)
     return replace(scenario, model=replace(model, initial_origin=origin))
 
 

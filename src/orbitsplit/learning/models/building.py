@@ -44,7 +44,10 @@ def build_split_model(
     """
     load_tensors = None
     if settings.initial_weights_path is not None:
-        load_tensors = functools.partial(load_initial_tensors, settings, class_names, images)
+        list_shapes = functools.partial(_list_shapes, settings, images.shape[1:], seed)
+        load_tensors = functools.partial(
+            load_initial_tensors, settings, class_names, images, list_shapes
+        )
     if settings.factory is not None:
         from orbitsplit.learning.models.torch_checks import split_user_model
 
@@ -112,6 +115,23 @@ def _build_builtin_model(
         model = traced.split(Division(frozen_names=tuple(frozen_names)))
         keep_channels_last(model)
     return dataclasses.replace(model, flop_counts=count_builtin_flops(children, cut, names))
+
+
+def _list_shapes(
+    settings: Model, input_shape: tuple[int, ...], seed: int, class_count: int
+) -> dict[str, tuple[int, ...]] | None:
+    """Return those of the model for `class_count` classes, or None if its factory has no such model."""
+    if settings.factory is None:
+        tensors = _build_builtin_model(settings, input_shape, class_count, seed).initial_tensors
+        return {name: value.shape for name, value in tensors.items()}
+    from orbitsplit.learning.models.torch_model import TracedModel, create_user_module
+
+    try:
+        module = create_user_module(settings, input_shape, class_count, seed)
+        TracedModel(module, 0, input_shape, class_count)  # It checks the logits' shape.
+    except InputError:
+        return None
+    return {name: tuple(value.shape) for name, value in module.state_dict().items()}
 
 
 def _select_frozen_names(settings: Model, children: list[Child]) -> set[str]:

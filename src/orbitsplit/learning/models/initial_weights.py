@@ -12,17 +12,22 @@ from orbitsplit.data.origin_check import check_trained_classes
 from orbitsplit.errors import InputError
 from orbitsplit.learning.layout import STORED_TYPES, Array, Tensors
 from orbitsplit.learning.models.name_patterns import select_names
-from orbitsplit.learning.models.output_classes import has_output_layer, match_classes
+from orbitsplit.learning.models.output_classes import ShapeLister, find_class_axes, match_classes
 from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.records.layout import omit_broadcast
 from orbitsplit.scenario.sections.learning import Model
+from orbitsplit.tables.names import normalize_name
 
 _MAX_LISTED_NAME_COUNT = 8
 _HINT = "to keep a submodule's own initial values, list it in model.initial_weights_exclude"
 
 
 def load_initial_tensors(
-    settings: Model, class_names: Sequence[str], images: Images, model: SplitModel
+    settings: Model,
+    class_names: Sequence[str],
+    images: Images,
+    list_shapes: ShapeLister,
+    model: SplitModel,
 ) -> Tensors:
     path, origin = Path(str(settings.initial_weights_path)), settings.initial_origin
     source, own_tensors = f"model.initial_weights_path = '{path}'", model.initial_tensors
@@ -42,11 +47,13 @@ def load_initial_tensors(
     _complete_tied_tensors(source, tensors, model.tied_names)
     kept_tensors = {name: own_tensors[name].copy() for name in own_tensors if name in excluded}
     trained_names = origin.class_names if origin else None
-    if trained_names is not None and not (
-        kept_tensors and has_output_layer(kept_tensors, model, len(class_names), images)
+    if trained_names is not None and list(map(normalize_name, trained_names)) != list(
+        map(normalize_name, class_names)
     ):
-        check_trained_classes(settings, class_names)
-        tensors = match_classes(tensors, trained_names, class_names, model, images)
+        axes = find_class_axes(model, tensors, len(class_names), images, list_shapes)
+        if not axes.has_new_output_layer(excluded):
+            check_trained_classes(settings, class_names)
+        tensors |= match_classes(tensors, trained_names, class_names, own_tensors, axes, excluded)
     tensors |= kept_tensors
     for prefix in model.batch_norm_momenta:  # As in PyTorch, an old file may lack the counter.
         if (name := f"{prefix}.num_batches_tracked") in own_tensors:

@@ -1,0 +1,31 @@
+# Finding the tensors that have an entry for each class
+
+## Problem
+
+Initial weights follow the classes by name, so every axis that is indexed by class must be reordered. The first rule rotated the last tensors with as many rows as classes, on untrained weights, until the logits rotated within 1%.
+An untrained attention head is almost uniform, so it stayed in its former order, and recall fell from 1 to 0.56. A head behind a gate of zero and a buffer of counts have no effect at all, so no tolerance finds them.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Probe the trained weights, with a tolerance of 1e-4 | It finds the attention head, but nothing that does not affect the logits in evaluation. |
+| Call the factory with one more class, and take each axis whose size changes | It finds all of them, also columns and square matrices. It includes a hidden layer whose width is the class count, and fails for a factory with a constant count. |
+| Both | Chosen. The shapes give the candidates, or equal sizes do if the factory has no other count. The shortest set from the last layer that rotates the logits is taken, and then each candidate whose rotation changes nothing. |
+
+With a constant count, the first version grew the set by rows and columns together, and so also permuted a hidden layer of the same width. That keeps the function, but a new class would have replaced a feature. Rows alone are now tried first.
+
+An axis with several entries for each class has no known layout, and is refused. The cost is one more call of the factory and one pass of two clips for each candidate, only if the class lists differ.
+
+## A version that is copied out of its run
+
+Its file has no class names.
+
+| Option | Decision |
+|---|---|
+| Names in the file's metadata | The only complete fix. The file is what the links carry and what the digest covers, so it would change every job's transfer sizes and digests, and it does nothing for stored runs. Not built. |
+| An extended attribute, or an index of digests in the user's cache | `cp` and `scp` drop the first. With the second, one scenario gives other results on another machine. |
+| Refuse each file without an origin | That refuses all foreign weights. |
+| Evaluate the file | Chosen. It is refused if an output has an F1 score of 0.7 for another class, and at most 0.2 for its own, on up to 12 test clips of each of the first 64 classes. |
+
+Only predictions with a probability above 0.7 count, because an untrained head can separate distinct classes by chance. So barely trained weights, and weights from another domain, are still loaded by index.
