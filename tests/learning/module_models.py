@@ -239,3 +239,51 @@ class Gated(Scripted):
         super().__init__(input_shape, class_count, code)
         self.gate, self.back_gate = Gate(), Gate()
         self.first = nn.utils.spectral_norm(self.first)
+
+
+class Reading(Scripted):
+    """It divides by `gain`, which the expression `is_rare` chooses before `first`."""
+
+    def __init__(self, input_shape, class_count, is_rare):
+        super().__init__(input_shape, class_count, "0")
+        source = (
+            "def forward(self, x):\n"
+            f"    gain = 2 if {is_rare} else 1\n"
+            "    return self.classify(self.first(x * gain)) / gain"
+        )
+        exec(source, globals(), names := {})
+        self.function = names["forward"]
+
+
+class Appending(nn.Conv2d):
+    def forward(self, x, outputs):
+        outputs.append(y := super().forward(x))
+        return y
+
+
+class Collecting(Scripted):
+    """It returns the layers' outputs beside the logits, and adds `code` to those."""
+
+    def __init__(self, input_shape, class_count, code, has_hook):
+        super().__init__(input_shape, class_count, "0")
+        self.layers = nn.ModuleList(Appending(3, 3, 1) for _ in range(3))
+        self.has_hook, self.function = has_hook, eval(f"lambda x, outputs: {code}")
+
+    def forward(self, x):
+        assert torch.isfinite(x).all()
+        outputs = []
+        handle = self.first.register_forward_hook(lambda *each: outputs.append(each[2]))
+        try:
+            x = self.first(x)
+            for layer in self.layers:
+                x = layer(x, [] if self.has_hook else outputs)
+        finally:
+            handle.remove()
+        return {"logits": self.classify(x) + self.function(x, outputs), "outputs": tuple(outputs)}
+
+
+class PartlyScripted(Scripted):
+    def __init__(self, input_shape, class_count):
+        code = "self.classify(self.second(self.first(x.roll(random.randint(0, 0), -1))))"
+        super().__init__(input_shape, class_count, code)
+        self.first = torch.jit.script(self.first)

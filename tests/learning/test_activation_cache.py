@@ -82,6 +82,9 @@ def test_memory_is_bounded(create_learner, monkeypatch, row_count, expected):
         ("Function(lambda x: torch.where(x.max() > 100, 0, x))", False),
         ("Function(lambda x: x + torch.arange(x.shape[0]).view(-1, 1, 1, 1))", False),
         ("Function(lambda x: -x if x.max() > 1e6 else x)", False),
+        ("Function(lambda x: -x if x.numpy().max() > 1e6 else x)", False),
+        ("Function(lambda x: -x if max(x.flatten().tolist()) > 1e6 else x)", False),
+        ("Function(lambda x: x * torch.ones(1).tolist()[0])", True),
     ],
 )
 def test_only_a_function_of_the_clip_is_cached(create_layer_learner, layer, is_cached):

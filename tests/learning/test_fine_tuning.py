@@ -12,6 +12,7 @@ import orbitsplit
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.models.architecture import draw_initial_tensors, list_children
 from orbitsplit.learning.models.cut_costs import list_builtin_cuts
 from orbitsplit.learning.models.torch_cut_costs import list_module_cuts
@@ -45,6 +46,7 @@ def count_values(model, names):
         ("ResNet", "layer1", ["stem", "layer1"], None),
         ("ResNet", "layer1.0", ["layer?"], ["layer1", "layer2"]),
         ("ResNet", "stem", ["*.norm"], ["layer1.0.norm", "layer1.1.norm", "layer2.norm"]),
+        ("ResNet", "stem", ["*.norm.*"], ["layer1.0.norm", "layer1.1.norm", "layer2.norm"]),
         ("Transformer", "layers.0", ["token", "patches.bias", "head"], None),
     ],
 )
@@ -74,6 +76,29 @@ def test_frozen_builtin_layers_equal_pytorch(create_learner, train_version, name
 def test_invalid_frozen_name_is_refused(create_learner, model, pattern, message):
     with pytest.raises(InputError, match=message):
         create_learner(model | {"model.frozen": [pattern]})
+
+
+def test_frozen_statistics_are_constant_while_the_scale_trains(create_learner, train_version):
+    learner = create_learner(describe_model("ResNet", "stem") | {"model.frozen": ["*.running_*"]})
+    initial, trained = learner.parse_initial_tensors(), parse_tensors(train_version(learner)[0])
+    for key in ("running_mean", "running_var", "weight"):
+        name = f"layer2.norm.{key}"
+        assert np.array_equal(initial[name], trained[name]) == (key != "weight")
+
+
+@pytest.mark.parametrize(
+    ("name", "cut", "pattern"),
+    [("ResNet", "stem", "layer2.norm.running_mean"), ("Transformer", "layers.0", "level")],
+)
+def test_frozen_buffer_that_training_changes_is_refused(create_learner, name, cut, pattern):
+    with pytest.raises(InputError, match=f"the buffer {pattern}, but training changes it"):
+        create_learner(describe_model(name, cut) | {"model.frozen": [pattern]})
+
+
+def test_stored_job_keeps_the_payload_of_its_frozen_pattern(create_learner):
+    settings = describe_model("ResNet", "stem") | {"model.frozen": ["layer2.norm.*"]}
+    learner = create_learner(settings | {"runtime.reader_format": 5})
+    assert learner.version_format.frozen_names == ["layer2.norm.bias", "layer2.norm.weight"]
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """Any `nn.Module` trains as in PyTorch when it is cut at a submodule, or the cut is refused."""
 
+import contextlib
 import copy
 import random
 
@@ -13,8 +14,10 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.models.architecture import list_children
 from orbitsplit.learning.models.torch_calls import get_logits
-from orbitsplit.learning.models.torch_cuts import trace_model
+from orbitsplit.learning.models.torch_cuts import divide_model, trace_model
 from orbitsplit.learning.models.torch_model import create_builtin_module
+from orbitsplit.learning.models.torch_placeholders import CrossingError
+from orbitsplit.learning.seeding import seed_generators
 from orbitsplit.learning.training.sampler import BatchSampler
 
 SHAPE, CLASS_COUNT, SENSORS = (2, 12, 10), 5, (0, 1, 2)
@@ -327,3 +330,55 @@ def test_attribute_that_only_its_submodule_loads_does_not_cross(create_learner):
     model = create_learner(describe_model("Gated", "first", code="1"))
     clips = model.dataset.test_images[:4] * 1e4
     assert model.compute_logits(model.parse_initial_tensors(), clips).all()
+
+
+@pytest.mark.parametrize(
+    "is_rare", ["len(x[x > 100])", "len((x > 100).nonzero())", "len(x.clamp(min=100).unique()) > 1"]
+)
+def test_shape_that_depends_on_the_clips_ends_the_job(create_learner, is_rare):
+    model = create_learner(describe_model("Reading", "first", is_rare=is_rare))
+    tensors, clips = model.parse_initial_tensors(), model.dataset.test_images[:4]
+    model.compute_logits(tensors, clips)
+    with pytest.raises(JobError, match=r"the variable 'gain' .* crosses"):
+        model.compute_logits(tensors, clips * 1e4)
+
+
+@pytest.mark.parametrize(
+    "draw", ["torch.rand(1).tolist()[0]", "torch.rand(1).numpy()[0]", "random.random()"]
+)
+def test_each_rare_draw_of_either_half_is_noticed(draw):
+    model = module_models.Reading(SHAPE, CLASS_COUNT, f"{draw} < 0.2")
+    [(_, front)], [(_, back)] = divide_model(model, "first", SHAPE)
+    rare_count = 0
+    for seed in range(20):
+        seed_generators(seed)
+        rare_count += (is_rare := eval(draw) < 0.2)
+        for half, shape in ((front, SHAPE), (back, (3, 10, 8))):
+            seed_generators(seed)
+            with pytest.raises(CrossingError) if is_rare else contextlib.nullcontext():
+                half(torch.ones(2, *shape))
+    assert 0 < rare_count < 20
+
+
+@pytest.mark.parametrize("has_hook", [False, True])
+def test_collected_outputs_do_not_cross(create_learner, train_version, has_hook):
+    arguments = {"code": "len(outputs)", "has_hook": has_hook}
+    learner = create_learner(describe_model("Collecting", "layers.1", **arguments))
+    model = module_models.Collecting(SHAPE, CLASS_COUNT, **arguments)
+    check_round(learner, train_version, model, "layers.1")
+
+
+def test_collected_output_that_a_rare_branch_uses_ends_the_job(create_learner):
+    code = "outputs[0].mean() if x.max() > 100 else 0"
+    model = create_learner(describe_model("Collecting", "first", code=code, has_hook=False))
+    tensors, clips = model.parse_initial_tensors(), model.dataset.test_images[:4]
+    model.compute_logits(tensors, clips)
+    with pytest.raises(JobError, match="crosses"):
+        model.compute_logits(tensors, clips * 1e4)
+
+
+def test_torchscript_layer_trains_beside_a_python_draw(create_learner, train_version):
+    learner = create_learner(describe_model("PartlyScripted", "second"))
+    model = module_models.PartlyScripted(SHAPE, CLASS_COUNT)
+    model.first = torch.nn.Conv2d(SHAPE[0], 3, 3)
+    check_round(learner, train_version, model, "second")

@@ -60,7 +60,7 @@ class LoadedAttributes:
             for base in type(module).__mro__
         }
         omitted_functions = {
-            id(type(module).forward)
+            id(inspect.getattr_static(type(module), "forward"))
             for module in model.modules()
             if called_classes.isdisjoint(
                 base for base in type(module).__mro__ if not is_library(base.__module__)

@@ -18,7 +18,7 @@ from orbitsplit.data.clip_array import Images
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.activation_cache import BLOCK_TOLERANCE
 from orbitsplit.learning.executor.stage import TiledStage
-from orbitsplit.learning.layout import Tensors
+from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.merge.sentinels import has_large_value
 from orbitsplit.learning.merge.step_gains import ParameterRoles
 from orbitsplit.learning.models.architecture import describe_cut
@@ -29,11 +29,12 @@ from orbitsplit.learning.models.portability import reject_custom_layers
 from orbitsplit.learning.models.stages import Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_calls import join_layers, preserve_state
-from orbitsplit.learning.models.torch_cuts import call_model
-from orbitsplit.learning.models.torch_freezing import select_frozen_names
+from orbitsplit.learning.models.torch_cuts import call_model, call_modules
+from orbitsplit.learning.models.torch_freezing import check_frozen_buffers, select_frozen_names
 from orbitsplit.learning.models.torch_model import TracedModel, create_user_module
 from orbitsplit.learning.models.torch_reference import Reference, is_close
 from orbitsplit.learning.models.torch_state import describe_state
+from orbitsplit.learning.models.value_reads import ValueReadWatcher
 from orbitsplit.learning.seeding import digest_generators, seed_generators
 from orbitsplit.scenario.sections.learning import Model, Training
 
@@ -213,6 +214,8 @@ class _ModelCheck:
         seed_generators(0)
         digest = digest_generators()
         try:
+            if self._has_front_read(clips):
+                return False
             expected, first, last = (
                 model.front.forward(each.transpose(0, 2, 3, 1).copy(), tensors, 0)[0]
                 for each in map(np.concatenate, batches)
@@ -228,8 +231,20 @@ class _ModelCheck:
             )
         )
 
+    def _has_front_read(self, clips: FloatArray) -> bool:
+        """Return whether Python code reads a value of the clips, as `numpy` does without an operator."""
+        module, inputs = self._traced.module, torch.tensor(clips)
+        front, watcher = self._traced.divide_module(module).front, ValueReadWatcher([inputs])
+        with preserve_state(module), torch.no_grad():
+            for is_training in (False, True):
+                module.train(is_training)
+                with watcher.watch_reads():
+                    call_modules(front, inputs.copy_(torch.tensor(clips)))
+        return watcher.has_read
+
     def _select_division(self, reference: Reference) -> Division:
         names = select_frozen_names(self._traced.module, self._settings.frozen or ())
+        check_frozen_buffers(self._traced.module, names, reference.is_constant)
         names.update(self._traced.untrained_parameter_names)
         candidates = self._plain_model.buffer_names if self._settings.omit_frozen_parameters else []
         frozen_names = tuple(

@@ -14,10 +14,10 @@ from orbitsplit.learning.layout import FloatArray
 from orbitsplit.learning.models.cut_costs import CutCost
 from orbitsplit.learning.models.torch_calls import get_logits, intercept_calls, list_tensors
 from orbitsplit.learning.models.torch_cuts import is_plain_sequence, trace_model
+from orbitsplit.learning.models.torch_dispatch import identify_storage
 from orbitsplit.learning.models.torch_flops import FlopCounter
 from orbitsplit.learning.models.torch_halves import find_front_names
 from orbitsplit.learning.models.torch_stage import create_root, propagate_gradient
-from orbitsplit.learning.models.torch_trace import identify_storage
 from orbitsplit.learning.seeding import seed_generators
 
 

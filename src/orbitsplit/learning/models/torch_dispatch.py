@@ -23,3 +23,16 @@ def set_compiler_stance(**settings: Any) -> Iterator[None]:
     is_imported = "torch._dynamo" in sys.modules
     with torch.compiler.set_stance(**settings) if is_imported else contextlib.nullcontext():
         yield
+
+
+def is_value_read(operator: Any, arguments: Any) -> bool:
+    """Return whether the call's result is a Python value, or has a shape, that depends on values."""
+    if operator is torch.ops.aten.index.Tensor:  # Only a mask selects a number of elements.
+        indices = (index for index in arguments[1] if index is not None)
+        return any(index.dtype in (torch.bool, torch.uint8) for index in indices)
+    tags = getattr(operator, "tags", ())
+    return torch.Tag.data_dependent_output in tags or torch.Tag.dynamic_output_shape in tags
+
+
+def identify_storage(tensor: torch.Tensor) -> int:
+    return tensor.untyped_storage()._cdata if tensor.layout == torch.strided else id(tensor)

@@ -2,6 +2,9 @@
 
 The front ends `forward` at the output of the cut's submodule. The back starts `forward` on a
 placeholder, omits the front's submodules, and substitutes the activations for that output.
+
+If `forward` reads a tensor's value or draws from Python's generators, each half compares its Python
+variables at the cut with those of one reference: a pass on a placeholder, from a constant seed.
 """
 
 import contextlib
@@ -16,10 +19,12 @@ from torch import nn
 
 from orbitsplit.learning.models.live_variables import Variables, find_difference, read_variables
 from orbitsplit.learning.models.loaded_attributes import LoadedAttributes
+from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT
 from orbitsplit.learning.models.torch_calls import (
     get_logits,
     intercept_calls,
     list_tensors,
+    preserve_state,
     replace_activations,
 )
 from orbitsplit.learning.models.torch_placeholders import (
@@ -27,8 +32,9 @@ from orbitsplit.learning.models.torch_placeholders import (
     Placeholder,
     allow_placeholders,
 )
+from orbitsplit.learning.models.torch_stage import is_custom
 from orbitsplit.learning.models.torch_trace import ModelTrace, OutputTemplate
-from orbitsplit.learning.seeding import save_generators
+from orbitsplit.learning.seeding import digest_generators, save_generators, seed_generators
 
 _TABLE_NAMES = ("_parameters", "_buffers")
 _Entry = tuple[dict[str, Any], str, torch.Tensor]  # a module's table, a key, and its placeholder
@@ -60,9 +66,9 @@ class ModuleCut:
             for prefix, inner in reversed(list(self.front.named_modules(remove_duplicate=False)))
             if not isinstance(inner, _Part) and prefix not in self._called_after
         } | {self._module: name}
-        self._attributes = (
-            LoadedAttributes(model, omitted_modules) if trace.has_variable_scalars else None
-        )
+        self._placeholders = {
+            half.is_front: _list_entries(half) for half in (self.front, self.back)
+        }
         self._templates = {
             is_training: [
                 (inner, prefix, templates)
@@ -71,9 +77,35 @@ class ModuleCut:
             ]
             for is_training in (False, True)
         }
-        self._placeholders = {
-            half.is_front: _list_entries(half) for half in (self.front, self.back)
-        }
+        self._passes_without_draws: set[tuple[bool, int]] = set()  # modes and clip counts
+        self._attributes: LoadedAttributes | None = None
+        self._calls_user_code = False  # whether the relay omits only the front's standard layers
+        # A layer or hook of the front may collect outputs, which the relay lacks unless it calls it.
+        for calls_user_code in (False, True, False) if trace.has_variable_scalars else ():
+            self._calls_user_code = calls_user_code
+            self._attributes = LoadedAttributes(model, filter(self._is_omitted, omitted_modules))
+            if self._has_equal_variables(self._attributes):
+                break
+
+    def _is_omitted(self, module: nn.Module) -> bool:
+        """`forward` may add a hook for one pass, so the result can change."""
+        if not self._calls_user_code or isinstance(module, torch.jit.ScriptModule):
+            return True
+        return not any(map(is_custom, module.modules()))
+
+    def _has_equal_variables(self, attributes: LoadedAttributes) -> bool:
+        """Return whether the sensor's passes agree with the relay's. They leave nothing changed."""
+        with contextlib.ExitStack() as stack, contextlib.suppress(Exception, SystemExit):
+            stack.callback(save_generators())
+            stack.enter_context(attributes.use_state(attributes.save_state()))
+            stack.enter_context(preserve_state(self._model))
+            seed_generators(0)
+            for is_training in (False, True):
+                self._model.train(is_training)
+                with torch.no_grad():
+                    self.run_front(torch.zeros(PROBE_CLIP_COUNT, *self._input_shape))
+            return True
+        return False
 
     def _fill_part(self, part: "_Part", prefix: str, module: nn.Module, is_front: bool) -> None:
         """Give `part` the children and tensors of `module` that belong to one half."""
@@ -109,15 +141,37 @@ class ModuleCut:
             state = self._attributes.save_state() if self._attributes else {}
             reached = self._run_until_cut(lambda: self._model(clips))
             if self._attributes is not None:
-                back_ids = {id(each) for _, _, each in self._placeholders[False]}
-                with (
-                    self._attributes.use_state(state),
-                    self._omit_front(len(clips), None) as placeholder,
-                ):
-                    expected = self._run_until_cut(lambda: self._model(placeholder))
-                    if variable := find_difference(reached.variables, expected.variables, back_ids):
-                        raise CrossingError(f"{variable} crosses model.cut")
+                with self._attributes.use_state(state):
+                    self._check_variables(
+                        reached.variables, self._read_reference_variables(len(clips))
+                    )
         return list_tensors(reached.output)[0]
+
+    def _read_reference_variables(self, clip_count: int) -> Variables:
+        with self._omit_front(clip_count, None) as placeholder:  # It restores the generators.
+            seed_generators(0)
+            return self._run_until_cut(lambda: self._model(placeholder)).variables
+
+    def _check_relay_draws(self, attributes: LoadedAttributes, clip_count: int) -> None:
+        """The relay repeats the draws that precede the cut, so it can take a rare branch alone."""
+        if (key := (self._model.training, clip_count)) in self._passes_without_draws:
+            return
+        state = attributes.save_state()
+        with _replace_entries(self._placeholders[False]):
+            with attributes.use_state(state), self._omit_front(clip_count, None) as placeholder:
+                digest = digest_generators()
+                actual = self._run_until_cut(lambda: self._model(placeholder)).variables
+                if digest == digest_generators():
+                    self._passes_without_draws.add(key)
+                    return
+            with attributes.use_state(state):
+                self._check_variables(actual, self._read_reference_variables(clip_count))
+
+    def _check_variables(self, actual: Variables, expected: Variables) -> None:
+        back_ids = {id(each) for _, _, each in self._placeholders[False]}
+        with allow_placeholders():
+            if variable := find_difference(actual, expected, back_ids):
+                raise CrossingError(f"{variable} crosses model.cut")
 
     def _run_until_cut(self, run_model: Callable[[], object]) -> _CutReached:
         outer_frame = sys._getframe()
@@ -137,6 +191,8 @@ class ModuleCut:
         raise CrossingError("forward returned without a call of the submodule at model.cut")
 
     def run_back(self, activations: torch.Tensor) -> Any:
+        if self._attributes is not None:
+            self._check_relay_draws(self._attributes, len(activations))
         with self._omit_front(len(activations), activations) as placeholder:
             output = get_logits(self._model(placeholder))
         if isinstance(output, Placeholder):
@@ -159,7 +215,10 @@ class ModuleCut:
             is_constant = not any(type(each) is Placeholder for each in tensors)
             if module is not self._module and (is_constant or call_count):
                 return call(*arguments, **keywords)
-            output = next(templates).create_output(clip_count, f"the output of {name}")
+            if not self._is_omitted(module):
+                output = call(*arguments, **keywords)
+            else:
+                output = next(templates).create_output(clip_count, f"the output of {name}")
             if module is not self._module or activations is None:
                 return output
             if (call_count := call_count + 1) > 1:

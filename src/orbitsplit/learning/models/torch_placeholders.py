@@ -11,6 +11,8 @@ import torch
 from torch.utils import _pytree as pytree
 from torch.utils._python_dispatch import _disable_current_modes
 
+from orbitsplit.learning.models.torch_dispatch import is_value_read
+
 _MAX_CACHED_RESULT_COUNT = 4096
 _results: dict[object, Any] = {}  # by operator, and the arguments' shapes, types and first elements
 
@@ -58,7 +60,7 @@ class Placeholder(torch.Tensor):
         origin = next(leaf.origin for leaf in leaves if isinstance(leaf, Placeholder))
         if not (cls.is_allowed or reads_only_metadata(function)):
             raise CrossingError(f"{origin} crosses model.cut")
-        if torch.Tag.data_dependent_output in function.tags:
+        if is_value_read(function, arguments):
             frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
             cls.read_sites.update((frame.f_code, frame.f_lasti) for frame in frames)
         if function._schema.is_mutable and torch.Tag.inplace_view not in function.tags:

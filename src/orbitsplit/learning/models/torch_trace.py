@@ -21,9 +21,14 @@ from orbitsplit.learning.models.torch_calls import (
     list_tensors,
     preserve_state,
 )
-from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode, set_compiler_stance
+from orbitsplit.learning.models.torch_dispatch import (
+    EagerDispatchMode,
+    identify_storage,
+    set_compiler_stance,
+)
 from orbitsplit.learning.models.torch_placeholders import Placeholder, reads_only_metadata
 from orbitsplit.learning.models.torch_state import SCALAR_TYPES
+from orbitsplit.learning.models.value_reads import ValueReadWatcher
 from orbitsplit.learning.seeding import digest_generators, save_generators, seed_generators
 
 _CLIP_COUNTS = (PROBE_CLIP_COUNT, PROBE_CLIP_COUNT + 1)  # of each mode's two passes
@@ -89,7 +94,7 @@ class _Pass(EagerDispatchMode):  # type: ignore[no-untyped-call]
 
     def __init__(self, model: nn.Module, clips: torch.Tensor) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.clip_count, self.reads_values = len(clips), False
+        self.clip_count = len(clips)
         self.calls: dict[str, list[_Call]] = collections.defaultdict(list)
         self.values: dict[int, _Value] = {id(clips): _Value("the input", 0, 0)}
         self.state_values: dict[str, _Value] = {}  # by the name of a tensor that is used
@@ -151,7 +156,6 @@ class _Pass(EagerDispatchMode):  # type: ignore[no-untyped-call]
         is_operator = isinstance(function, torch._ops.OpOverload)
         inputs = [] if is_operator and reads_only_metadata(function) else (arguments, keywords)
         is_variable = sum(map(self._record_use, list_tensors(inputs)))
-        self.reads_values |= torch.Tag.data_dependent_output in tags
         if is_variable or torch.Tag.nondeterministic_seeded in tags:
             name = getattr(function, "overloadpacket", function).__name__
             description = f"the result of {name} in {self._callers[-1]}"
@@ -194,16 +198,16 @@ class ModelTrace:
         try:
             seed_generators(0)
             digest = digest_generators(includes_torch=False)
+            has_read = False
             with preserve_state(model), torch.no_grad():
                 for is_training in (False, True):
                     model.train() if is_training else model.eval()
                     self._passes[is_training] = [
                         _Pass(model, torch.rand(count, *input_shape)) for count in _CLIP_COUNTS
                     ]
+                    has_read = has_read or _has_value_read(model, input_shape)
             # Whether a Python value in `forward` can differ between two passes
-            self.has_variable_scalars = digest != digest_generators(includes_torch=False) or any(
-                each.reads_values for each in self._list_passes()
-            )
+            self.has_variable_scalars = has_read or digest != digest_generators(False)
         except (Exception, SystemExit) as error:
             raise describe_pass_failure(error, input_shape) from error
         finally:
@@ -298,6 +302,14 @@ class ModelTrace:
         return self._passes[False] + self._passes[True]
 
 
+def _has_value_read(model: nn.Module, input_shape: tuple[int, ...]) -> bool:
+    clips = torch.rand(PROBE_CLIP_COUNT, *input_shape)
+    watcher = ValueReadWatcher([clips, *model.parameters(), *model.buffers()])
+    with watcher.watch_reads():
+        model(clips)
+    return watcher.has_read
+
+
 def describe_pass_failure(error: BaseException, input_shape: tuple[int, ...]) -> InputError:
     return InputError(
         f"model.factory: the model fails on clips of shape {input_shape}: "
@@ -307,7 +319,3 @@ def describe_pass_failure(error: BaseException, input_shape: tuple[int, ...]) ->
 
 def _is_reproducible(leaf: object) -> bool:
     return isinstance(leaf, (_TensorType, *SCALAR_TYPES))
-
-
-def identify_storage(tensor: torch.Tensor) -> int:
-    return tensor.untyped_storage()._cdata if tensor.layout == torch.strided else id(tensor)
