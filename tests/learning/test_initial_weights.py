@@ -243,7 +243,10 @@ def test_job_and_sweep_continue_after_the_file_has_left_its_run(source, tmp_path
     )
     first = run_job(TINY_SCENARIO_PATH, tmp_path / "run", overrides=overrides, **OPTIONS)
     run_sweep(sweep_path, tmp_path / "sweep", overrides=overrides, **OPTIONS)
-    origin, version_count = first.settings["model"]["initial_origin"], len(first.list_manifest_paths())
+    origin, version_count = (
+        first.settings["model"]["initial_origin"],
+        len(first.list_manifest_paths()),
+    )
     path = shutil.copy(source.get_version_path(1), tmp_path / "best.safetensors")
     overrides |= {"model.initial_weights_path": str(path), "stop.max_versions": 5}
     run = run_job(TINY_SCENARIO_PATH, first.path, overrides=overrides, resume=True, **OPTIONS)
