@@ -2,9 +2,10 @@
 
 import contextlib
 import os
+import re
 import site
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from orbitsplit.user_code.imports import list_library_directories
@@ -19,14 +20,59 @@ _HOME_ENTRIES = (
     *(".keras", ".torch", ".triton", ".nv", ".gitconfig", ".terminfo"),
 )
 # In a directory of caches: the entries that are often symbolic links to a larger disk
-_CACHE_PATTERNS = ("*", "torch/*", "torch/hub/*", "huggingface/*")
-# Their values are paths of programs, or of libraries' caches and settings.
-_PATH_VARIABLES = (
-    *("PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", "SSL_CERT_FILE", "SSL_CERT_DIR", "MPLCONFIGDIR"),
-    *("XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "HF_HOME", "HF_HUB_CACHE"),
-    *("TORCH_HOME", "TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "NUMBA_CACHE_DIR"),
-    *("REQUESTS_CA_BUNDLE", "PYTHONPYCACHEPREFIX"),
+_CACHE_PATTERNS = ("*", "hub/*", "torch/*", "torch/hub/*", "huggingface/*")
+_CACHE_VARIABLE = re.compile(
+    "(HF|HUGGINGFACE|TRANSFORMERS|SENTENCE_TRANSFORMERS|PYTORCH|TORCH|TORCHINDUCTOR|TRITON|KERAS|"
+    r"TFHUB|KAGGLEHUB|LIBROSA|NUMBA)_\w*(CACHE|HOME|DIR)|XDG_CACHE_HOME|MPLCONFIGDIR"
 )
+# Their values are paths of programs or of settings.
+_PATH_VARIABLES = (
+    *("PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", "SSL_CERT_FILE", "SSL_CERT_DIR", "CURL_CA_BUNDLE"),
+    *("XDG_CONFIG_HOME", "XDG_DATA_HOME", "REQUESTS_CA_BUNDLE", "PYTHONPYCACHEPREFIX"),
+    *("HF_TOKEN_PATH", "CUDA_CACHE_PATH"),
+)
+
+
+def create_cache_directories() -> None:
+    """Landlock can permit only a directory that exists, and a library creates its cache on demand."""
+    for directory in _list_cache_directories():
+        with contextlib.suppress(OSError):  # The library reports it, if it needs the cache.
+            os.makedirs(os.path.realpath(directory), exist_ok=True)
+
+
+def _list_cache_directories() -> list[Path]:
+    values = [value for name, value in os.environ.items() if _CACHE_VARIABLE.fullmatch(name)]
+    paths = (os.path.expanduser(os.path.expandvars(value)) for value in ("~/.cache", *values))
+    return [Path(path) for path in paths if os.path.isabs(path)]
+
+
+def _list_link_targets(library_directory: str) -> Iterator[str]:
+    """Yield the trees to which an installer has linked packages, or their files as uv does."""
+    for entry in _list_entries(library_directory):
+        if entry.is_symlink():
+            yield entry.path
+        elif link := _find_first_link(entry.path):
+            target, name = os.path.realpath(link), link.removeprefix(library_directory)
+            # The target's tree has the link's layout, and with metadata it is one distribution.
+            root = target.removesuffix(name)
+            is_whole = root == target or entry.name.endswith(".dist-info")
+            yield root if is_whole else os.path.join(root, entry.name)
+
+
+def _find_first_link(directory: str) -> str | None:
+    """Only a directory without files, such as a namespace package, is searched further."""
+    entries = [entry for entry in _list_entries(directory) if entry.name != "__pycache__"]
+    links: Iterable[str | None] = [entry.path for entry in entries if entry.is_symlink()]
+    if not links and all(entry.is_dir() for entry in entries):
+        links = (_find_first_link(entry.path) for entry in entries)
+    return next(filter(None, links), None)
+
+
+def _list_entries(directory: str) -> list[os.DirEntry[str]]:
+    try:
+        return list(os.scandir(directory))
+    except OSError:
+        return []
 
 
 def list_software_paths() -> list[str]:
@@ -38,7 +84,10 @@ def list_software_paths() -> list[str]:
     if customization_file := getattr(sys.modules.get("sitecustomize"), "__file__", None):
         paths.append(os.path.dirname(customization_file))
     paths += (str(home / name) for name in _HOME_ENTRIES)
-    for cache in {home / ".cache", Path(os.environ.get("XDG_CACHE_HOME") or home / ".cache")}:
+    for directory in list_library_directories():
+        paths += _list_link_targets(directory)
+    for cache in _list_cache_directories():
+        paths.append(str(cache))
         with contextlib.suppress(OSError):
             for pattern in _CACHE_PATTERNS:
                 paths += map(str, filter(Path.is_symlink, cache.glob(pattern)))

@@ -13,7 +13,7 @@ import msgspec
 
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import WORKSPACE_PLAN_FILE
-from orbitsplit.user_code.access import ReadPolicy
+from orbitsplit.user_code.access import ReadPolicy, create_cache_directories
 from orbitsplit.user_code.kernel import restrict_reads
 from orbitsplit.user_code.snapshot import encode_json
 from orbitsplit.user_code.workspace import (
@@ -77,6 +77,7 @@ def _confine_process(workspace: Workspace, own_paths: list[str], listable_paths:
     (temporary_directory := workspace.directory / "tmp").mkdir()
     os.environ["TMPDIR"] = tempfile.tempdir = str(temporary_directory)
     snapshot = workspace.snapshot
+    create_cache_directories()
     workspace.policy = ReadPolicy(
         snapshot.directory, [*snapshot.external, str(workspace.directory)]
     )

@@ -1,0 +1,51 @@
+"""A factory reads installed packages and libraries' caches, wherever they are stored."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_files, write_study
+
+
+def run_header(tmp_path, header, variables):
+    files = {"strategy.py": format_strategy(header, "1")}
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
+    environment = {name: value for name, value in os.environ.items() if name != "XDG_CACHE_HOME"}
+    arguments = ["run", "scenario.toml", "--output=run", "--processes=1", "--no-report"]
+    result = subprocess.run(
+        [sys.executable, "-m", "orbitsplit", *arguments],
+        cwd=study,
+        env=environment | {name: str(value) for name, value in variables.items()},
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stderr
+
+
+def test_first_download_creates_its_cache(tmp_path):
+    (tmp_path / "home").mkdir()
+    names = ("TORCH_HOME", "HF_HOME", "HUGGINGFACE_HUB_CACHE", "TRANSFORMERS_CACHE")
+    variables = {name: tmp_path / "absent" / name for name in names}
+    variables |= {"HOME": tmp_path / "home", "HF_XET_CACHE": "~/xet"}
+    header = f"""
+import os
+for cache in ("~/.cache", "~/xet", *(os.environ[name] for name in {names})):
+    os.makedirs(directory := os.path.expanduser(cache + "/hub"), exist_ok=True)
+    Path(directory, "weights").write_text("1")
+    assert Path(directory, "weights").read_text() == "1"
+"""
+    run_header(tmp_path, header, variables)
+
+
+@pytest.mark.parametrize("link_level", ["files", "package"])
+def test_linked_package_is_imported(tmp_path, link_level):
+    files = {"heads/__init__.py": "from heads.nested import gain", "heads/nested/gain.py": ""}
+    store, site = write_files(tmp_path / "store", files), tmp_path / "site-packages"
+    write_files(site, {"heads-1.0.dist-info/METADATA": "Name: heads\nVersion: 1.0\n"})
+    if link_level == "files":
+        shutil.copytree(store / "heads", site / "heads", copy_function=os.symlink)
+    else:
+        (site / "heads").symlink_to(store / "heads")
+    run_header(tmp_path, "import heads", {"PYTHONPATH": site})
