@@ -261,3 +261,58 @@ def test_command_prints_each_class(tmp_path):
     assert {f"  owl: {counts[0]} training clips", f"  wren: {counts[1]} training clips"} < set(
         lines
     )
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["common cuckoo", "lesser cuckoo", "cuckoo", "magpie"],
+        ["cuckoo shrike", "cuckoo", "magpie"],
+        ["WOOD DUCK", "DUCK", "DOVE", "ROCK DOVE"],
+    ],
+)
+def test_directory_of_two_words_like_codes_is_one_species(tmp_path, names):
+    create_files(tmp_path, [f"{name}/a.wav" for name in names])
+    assert list_usable(tmp_path, "species") == [(name,) for name in sorted(names)]
+
+
+def test_label_of_two_words_like_codes_is_a_name_or_ambiguous(tmp_path):
+    lines = ["file,species", "a.wav,cuckoo", "b.wav,magpie", "c.wav,common cuckoo"]
+    assert list_usable(write_index(tmp_path, *lines), "species")[2:] == [("common cuckoo",)]
+    with pytest.raises(InputError, match="'cuckoo shrike' may be one species or several"):
+        find_recordings(write_index(tmp_path, *lines[:3], "d.wav,cuckoo shrike"))
+
+
+@pytest.mark.parametrize(
+    "dates",
+    ["2026/05,2026/06", "2026/5/1,2026/5/2", "2026/May,2025/June", "01-05-2026,02-06-2026",
+     "May 2026,June 2026", "20260501_0600,20260502_0600", "site_a/2026/0501,site_b/2026/0602",
+     "2026-05/01,2026-05/02", "week1,week2"],
+)  # fmt: skip
+def test_dates_above_the_species_are_no_species(tmp_path, dates):
+    create_files(tmp_path, [f"{d}/{s}/a.wav" for d in dates.split(",") for s in ("owl", "wren")])
+    assert list_usable(tmp_path, "species") == [("owl",), ("wren",)] * 2
+
+
+@pytest.mark.parametrize(
+    "parent", ["train_audio", "train_short_audio", "birdclef/train_audio", "audio"]
+)
+@pytest.mark.parametrize("sibling", ["unlabeled_soundscapes", "soundscapes", "unlabelled/site1"])
+def test_recordings_beside_the_directory_of_the_species_are_skipped(tmp_path, parent, sibling):
+    names = [f"{parent}/owl/a.wav", f"{parent}/wren/a.wav", f"{parent}/../{sibling}/b.wav"]
+    create_files(tmp_path, names)
+    assert list_usable(tmp_path, "species") == [("owl",), ("wren",)]
+
+
+@pytest.mark.parametrize(
+    "directories",
+    ["2026/05,2026/06", "05/owl,05/wren,06/owl,06/wren", "2026-05-01/owl,2026-05-01/wren,misc",
+     "train_audio/owl,train_audio/wren,extra/owl"],
+)  # fmt: skip
+def test_ambiguous_layout_needs_annotations(tmp_path, directories):
+    names = [f"{directory}/{index}.wav" for index, directory in enumerate(directories.split(","))]
+    create_files(tmp_path, names)
+    with pytest.raises(InputError, match=r"the directory .* an index"):
+        find_recordings(tmp_path)
+    (tmp_path / names[0]).with_suffix(".txt").write_text("0\t1\tlark\n")
+    assert list_usable(tmp_path, "species") == [("lark",)]

@@ -11,13 +11,30 @@ from orbitsplit.data.recording_finder import AUDIO_SUFFIXES
 from orbitsplit.errors import InputError
 from orbitsplit.tables.names import normalize_column
 
-_SPLIT_AFFIX = "(?:audio|clips|data|dataset|files|recordings|set|soundscapes|split|wavs?)?"
+_CONTAINER = "(?:audio|clips|data|dataset|files|recordings|set|soundscapes?|split|wavs?)"
+_SPLIT_AFFIX = f"(?:(?:short|long|raw|labell?ed)?{_CONTAINER})?"
 _SPLIT = re.compile(f"{_SPLIT_AFFIX}({'|'.join(SPLIT_NAMES)}){_SPLIT_AFFIX}")
-_GROUP = re.compile(
-    r"(batch|day|fold|location|part|plot|recorder|sensor|site|station)(\d+|[\W_].+)"
-    r"|(19|20)\d\d([-_.]?[01]\d([-_.]?[0-3]\d)?)?",
+_UNLABELLED = re.compile(f"{_SPLIT_AFFIX}un(labell?ed|annotated|sorted|classified){_SPLIT_AFFIX}")
+_MONTH = (
+    "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|"
+    "oct(ober)?|nov(ember)?|dec(ember)?|spring|summer|autumn|fall|winter)"
+)
+# Unlike a bare number, none of these is a taxon's id.
+_DATE = re.compile(
+    r"(19|20)\d\d[-_. ](w?\d\d?([-_. ]\d\d?)?|(19|20)\d\d)([-_ t][\d:._-]+)?"
+    r"|(19|20)\d\d[01]\d[0-3]\d[-_ t][\d:._-]+"
+    r"|\d\d?[-_. ](\d\d?[-_. ](19|20)?|19|20)\d\d"
+    rf"|[\d_. -]+{_MONTH}[\d_., -]*|{_MONTH}[\d_., -]+",
     re.IGNORECASE,
 )
+_GROUP = re.compile(
+    r"(batch|day|fold|location|month|night|part|plot|recorder|season|sensor|session|site|station"
+    r"|week|year)(\d+|[ _-]\d+)"
+    r"|(batch|day|fold|location|part|plot|recorder|sensor|site|station)[\W_].+"
+    rf"|(19|20)\d\d([01]\d([0-3]\d)?)?|{_MONTH}|{_DATE.pattern}",
+    re.IGNORECASE,
+)
+_DATE_PART = re.compile(r"\d\d?([-_.]?\d\d){0,2}")  # a month, a day or a time, below a date
 
 _Parts = tuple[str, ...]
 
@@ -28,22 +45,36 @@ def list_files(source: Path) -> list[Path]:
     return [source.joinpath(*parts, name) for parts, names in tree.items() for name in names]
 
 
-def label_by_directory(source: Path) -> list[Recording]:
-    """Return `list_files(source)`, each with the species that one of its directories names."""
+def label_by_directory(source: Path) -> tuple[list[Recording], InputError | None]:
+    """Return `list_files(source)`, each with the species that one of its directories names.
+
+    In an ambiguous layout, no file has a species. Its error applies unless annotations label them.
+    """
     tree = _read_tree(source)
     audio_directories = [parts for parts, names in tree.items() if any(map(_is_audio, names))]
-    depth = _find_species_depth(audio_directories or list(tree))
+    directories = audio_directories or list(tree)
+    try:
+        (depth, root), layout_error = _find_species_depth(directories), None
+    except InputError as error:
+        depth, root, layout_error = max(map(len, tree)), (), error
+    species = {
+        parts: parts[depth]
+        for parts in tree
+        if len(parts) > depth
+        and parts[: len(root)] == root
+        and not _is_unlabelled(parts[: depth + 1])
+    }
     return [
         Recording(
             source.joinpath(*parts, name),
             "/".join((*parts, name)),
-            parts[depth] if len(parts) > depth else "",
-            skip_reason="" if len(parts) > depth else "not in a species subdirectory",
+            species.get(parts, ""),
+            skip_reason="" if parts in species else "not in a species subdirectory",
             is_labelled_by_directory=True,
         )
         for parts, names in tree.items()
         for name in names
-    ]
+    ], layout_error
 
 
 def assign_directory_splits(recordings: list[Recording]) -> list[Recording]:
@@ -77,21 +108,86 @@ def _get_split(parts: _Parts, depth: int) -> str | None:
     return SPLIT_NAMES[match[1]] if match else None
 
 
-def _find_species_depth(directories: list[_Parts]) -> int:
-    """Return the level below those of splits and groups. Beside species, "train" is a sound."""
-    species_depth, level_count = 0, max(map(len, directories))
-    for depth in range(level_count):
-        names = {parts[depth] for parts in directories if len(parts) > depth}
+def _is_unlabelled(parts: _Parts) -> bool:
+    return any(_UNLABELLED.fullmatch(normalize_column(name)) for name in parts)
+
+
+def _is_container(name: str) -> bool:
+    """Return whether `name` is such as `audio` or `train_audio`."""
+    key = normalize_column(name)
+    return key not in ("", *SPLIT_NAMES) and bool(
+        _SPLIT.fullmatch(key) or re.fullmatch(_SPLIT_AFFIX, key)
+    )
+
+
+def _find_species_depth(directories: list[_Parts]) -> tuple[int, _Parts]:
+    """Return the level below those of splits and groups, and the directory with all species.
+
+    Beside species, "train" is a sound.
+    """
+    species_depth, is_below_date = 0, False
+    root: _Parts = ()
+    for depth in range(max(map(len, directories))):
+        directories = [parts for parts in directories if not _is_unlabelled(parts[: depth + 1])]
+        if not (names := {parts[depth] for parts in directories if len(parts) > depth}):
+            break
+        has_next_level = any(len(parts) > depth + 1 for parts in directories)
         splits = {_get_split((name,), 0) for name in names}
-        is_grouping = all(splits) or all(map(_GROUP.fullmatch, names))
-        if len(splits - {None}) > 1 or (is_grouping and depth + 1 < level_count):
+        are_date_parts = is_below_date and has_next_level and all(map(_DATE_PART.fullmatch, names))
+        is_grouping = are_date_parts or all(splits) or all(map(_GROUP.fullmatch, names))
+        is_grouping |= len(names) == 1 and _is_container(*names)
+        are_dates = all(map(_DATE.fullmatch, names))
+        if len(splits - {None}) > 1 or (is_grouping and has_next_level) or are_dates:
             if all(map(str.isdecimal, names)):
                 _check_numeric_groups(directories, depth)
             species_depth = depth + 1
+            is_below_date = are_dates or all(name[0].isdigit() for name in names)
         elif len(names) > 1:
             _check_unknown_splits(directories, depth)
+            if container := _find_container(directories, depth):
+                root, species_depth = container, depth + 1
+                directories = [parts for parts in directories if parts[: depth + 1] == root]
+                continue
+            _check_dates(directories, depth, is_below_date)
             break
-    return species_depth
+    return species_depth, root
+
+
+def _find_container(directories: list[_Parts], depth: int) -> _Parts | None:
+    """Return a directory such as `train_audio`, if only it has subdirectories at this level."""
+    parents = {parts[: depth + 1] for parts in directories if len(parts) > depth + 1}
+    for parent in sorted(parents):
+        if _is_container(parent[-1]):
+            if len(parents) == 1:
+                return parent
+            raise InputError(
+                f"the directory {'/'.join(parent)!r} is no species, but others beside it may be; "
+                "import the directory that holds the species, or an index"
+            )
+    return None
+
+
+def _check_dates(directories: list[_Parts], depth: int, is_below_date: bool) -> None:
+    """Refuse a date among the species, and numbers that may be months or days."""
+    names = sorted({parts[depth] for parts in directories if len(parts) > depth})
+    children = [
+        {
+            parts[depth + 1]
+            for parts in directories
+            if parts[depth:][:1] == (name,) and parts[depth + 1 :]
+        }
+        for name in names[:2]
+    ]
+    are_padded = all(re.fullmatch("[0-3][0-9]", name) for name in names) and names[0][0] == "0"
+    if are_padded and (is_below_date or len(children[0] & children[1]) > 1):
+        dates = names
+    else:
+        dates = list(filter(_DATE.fullmatch, names))
+    if dates:
+        raise InputError(
+            f"the directory {dates[0]!r} may be a date, but it is at the level of the species; "
+            "put each species in a directory below its date, or import an index"
+        )
 
 
 def _check_numeric_groups(directories: list[_Parts], depth: int) -> None:

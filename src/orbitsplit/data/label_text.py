@@ -18,6 +18,13 @@ _SEPARATOR = re.compile(rf"(?:[;|]|,(?!\s)){_OUTSIDE_PARENTHESES}")
 # These also occur within names, as in "Owl, Tawny".
 _POSSIBLE_SEPARATOR = re.compile(rf"(?:[,+&]|\sand\s){_OUTSIDE_PARENTHESES}")
 _SPECIES_CODE = re.compile(r"[a-z]{6}|[a-z]{0,6}\d+|[A-Z]{4}")  # eBird's, or a banding code
+# Words of species' names that have the form of a code.
+_ADJECTIVE = re.compile(
+    "common|lesser|little|golden|yellow|purple|silver|rufous|sombre|banded|barred|hooded|masked|"
+    "horned|tufted|alpine|arctic|desert|forest|jungle|island|meadow|garden|willow|indian|"
+    "barn|blue|bush|cave|gray|grey|king|pied|pine|reed|rock|sand|snow|song|tree|wood",
+    re.IGNORECASE,
+)
 _MIN_CODE_FRACTION = 0.8  # An eBird code can also be a word, such as "veery".
 
 
@@ -68,6 +75,10 @@ def _denies_call(name: str) -> bool:
     return normalize_name(name) in _NO_CALL_NAMES or bool(_COUNTEREXAMPLE.match(name))
 
 
+def _is_code(word: str) -> bool:
+    return bool(_SPECIES_CODE.fullmatch(word)) and not _ADJECTIVE.fullmatch(word)
+
+
 def _split_explicit_list(label: str) -> list[str]:
     if label.startswith("[") and label.endswith("]") and label != "[]":
         items = list(map("".join, _QUOTED_ITEM.findall(label))) or re.split("[,;]", label[1:-1])
@@ -83,16 +94,23 @@ class _Vocabulary:
         items = {i for label in labels for i in _split_explicit_list(label) if not _denies_call(i)}
         self._keys = set(map(normalize_name, items))
         words = {word for item in items for word in item.split()}
-        code_count = sum(bool(_SPECIES_CODE.fullmatch(word)) for word in words)
+        code_count = sum(map(_is_code, words))
         self.has_codes = code_count >= _MIN_CODE_FRACTION * len(words) and any(
             word != item and word in items for item in items for word in item.split()
+        )
+        # "cuckoo shrike" beside "cuckoo" has the form of codes too, but none of these signs.
+        self._has_certain_codes = self.has_codes and any(
+            len(item_words) > 2
+            or any(_is_code(word) and word[-1].isdigit() for word in item_words)
+            or (len(item_words) == 2 and all(map(self._is_known, item_words)))
+            for item_words in map(str.split, items)
         )
 
     def split_label(self, recording: Recording) -> list[str]:
         """Return the distinct names in `recording.species`."""
         names: dict[tuple[str, bool], str] = {}
         for item in _split_explicit_list(recording.species):
-            if (parts := self._split_item(item)) is None:
+            if (parts := self._split_item(item, recording.is_labelled_by_directory)) is None:
                 raise InputError(
                     f"{recording.label}: the label {item!r} may be one species or several; "
                     "separate species with ';', or write the name as "
@@ -102,15 +120,18 @@ class _Vocabulary:
                 names.setdefault((normalize_name(part), _denies_call(part)), part)
         return list(names.values())
 
-    def _split_item(self, item: str) -> list[str] | None:
+    def _split_item(self, item: str, is_directory: bool) -> list[str] | None:
         """Return None if `item` is ambiguous."""
         parts = [part.strip() for part in _POSSIBLE_SEPARATOR.split(item) if part.strip()]
         if len(parts) > 1 and any(map(self._is_known, parts)):
             return parts if all(map(self._is_known, parts)) else None
         words = item.split()
-        are_codes = [bool(_SPECIES_CODE.fullmatch(w)) or self._is_known(w) for w in words]
-        if self.has_codes and item in (item.lower(), item.upper()) and any(are_codes):
-            return words if all(are_codes) else None
+        are_codes = [_is_code(w) or self._is_known(w) for w in words]
+        is_name = len(words) > 1 and _ADJECTIVE.fullmatch(words[0]) and not self._is_known(words[0])
+        may_be_codes = self._has_certain_codes or (self.has_codes and not is_directory)
+        if may_be_codes and not is_name and item in (item.lower(), item.upper()) and any(are_codes):
+            is_list = all(are_codes) and (self._has_certain_codes or len(words) == 1)
+            return words if is_list else None
         if len(set(map(normalize_name, words))) > 1 and all(map(self._is_known, words)):
             return words if item.islower() else None
         return [item]

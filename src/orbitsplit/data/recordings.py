@@ -32,17 +32,19 @@ def find_recordings(
 ) -> list[Recording]:
     """Return every file or segment that `source` holds or lists, whether or not it is usable."""
     if source.is_dir():
-        recordings = label_by_directory(source)
+        recordings, layout_error = label_by_directory(source)
         if not ignore_annotations:
             paths = [recording.path for recording in recordings]
             recordings = _apply_annotations(source, recordings, paths, label_column)
+        if layout_error and all(recording.skip_reason for recording in recordings):
+            raise layout_error
     elif source.suffix.lower() in AUDIO_SUFFIXES:
         raise InputError(
             f"{source}: expected a directory with annotation files or one subdirectory per "
             "species, a Raven table, or a CSV file with the columns file and species"
         )
     elif file_format := detect_format(source):
-        files = label_by_directory(source.parent)
+        files, _ = label_by_directory(source.parent)
         recordings = _apply_annotations(source.parent, files, [source], label_column, False)
         if not recordings and file_format == "audacity":  # An index can also start with two times.
             recordings = _read_unmatched_labels(source)
