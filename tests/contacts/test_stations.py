@@ -10,6 +10,7 @@ from orbitsplit import InputError, load_scenario
 from orbitsplit.contacts import carrier_routes
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.carrier_routes import CarrierRoutes
+from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.rows import concatenate_contacts
 from orbitsplit.fleet.relays import build_relays
@@ -89,6 +90,51 @@ def test_exported_plan_gives_the_same_stations(tmp_path, format_name):
     actual, expected = (list_station_passes(item, BLOCK_US) for item in (imported, plan))
     assert [row[:5] for row in actual] == [row[:5] for row in expected] != []
     assert imported.get_contact(*plan.node_table.servers[:2], 10 * BLOCK_US).kbit_s == 100_000
+
+
+def import_plan(tmp_path, exported, settings, format_name="ion", path=SCENARIO_PATH):
+    exported.export_contacts(tmp_path / "plan.txt", format_name, 4 * BLOCK_US)
+    plan_settings = {"kind": "contact_plan", "format": format_name, "path": tmp_path / "plan.txt"}
+    return build_plan(settings | {"constellation": plan_settings}, path)
+
+
+def list_uplinks(plan):
+    table, rows = plan.node_table, list_contacts(plan, 3 * BLOCK_US)
+    return [(table.format_name(row[0]), *row[1:3]) for row in rows if table.is_relay(row[0])]
+
+
+@pytest.mark.parametrize("format_name", ["ion", "hdtn"])
+@pytest.mark.parametrize("sites", [("satellite", "ground"), ("ground", "satellite")])
+def test_exported_plan_keeps_its_relays_with_another_aggregator(tmp_path, format_name, sites):
+    regions = [{"name": "a", "latitude_deg": 40, "relay_count": 7, "radius_km": 500}]
+    before, after = ({"round.aggregator_site": site, "fleet.regions": regions} for site in sites)
+    exported = build_plan(before)
+    assert list_uplinks(import_plan(tmp_path, exported, after, format_name)) == list_uplinks(
+        exported
+    )
+
+
+def test_job_of_format_5_keeps_its_numbering(tmp_path):
+    settings = {"fleet.regions": [{"name": "a", "latitude_deg": 40, "relay_count": 7}]}
+    exported = build_plan(settings | {"round.aggregator_site": "satellite"})
+    imported = import_plan(tmp_path, exported, settings | {"runtime.reader_format": 5})
+    assert {row[0] for row in list_uplinks(imported)} == {"relay-0", "relay-1"}
+
+
+def test_plan_that_was_exported_without_the_stations_is_refused(tmp_path):
+    settings = {"round.aggregator_site": "satellite"}
+    exported = build_plan(settings | {"ground.stations": []})
+    with pytest.raises(InputError, match="may have fewer stations than"):
+        import_plan(tmp_path, exported, settings | {"ground.stations": [STATION]})
+
+
+def test_onboard_plan_lists_only_its_stations(tmp_path):
+    settings = write_numbered_plan(tmp_path, {"fleet.relay_site": "satellite"})
+    del settings["constellation.relay_nodes"], settings["fleet.regions"]
+    scenario = resolve_relay_site(load_scenario(None, settings | {"ground.station_nodes": [20]}))
+    plan = build_contact_plan(scenario, build_relays(scenario), None)
+    assert (plan.node_table.satellite_count, plan.node_table.relay_count) == (4, 4)
+    assert [row[0] for row in list_station_passes(plan, BLOCK_US)] == [0, 1]
 
 
 def write_numbered_plan(tmp_path, settings):

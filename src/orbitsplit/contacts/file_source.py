@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from orbitsplit.contacts.onboard import create_local_contacts
+from orbitsplit.contacts.onboard import create_local_contacts, has_listed_nodes
 from orbitsplit.contacts.readers import PlanFile, read_plan
 from orbitsplit.contacts.rows import (
     Rows,
@@ -19,12 +19,13 @@ from orbitsplit.contacts.sources import DELAY_BIN_US, TableSource
 from orbitsplit.contacts.stations import add_station_network
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
-from orbitsplit.records.node_table import NodeTable
+from orbitsplit.records.node_table import SERVER_COUNT, NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.ground import MAX_STATION_COUNT, Station
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT
 from orbitsplit.tables.reader_rules import use_reader_rules
 
+_ABSENT_NODE = -1  # a server in the plan of a job that has none
 _logger = logging.getLogger(__name__)
 
 
@@ -44,13 +45,14 @@ def load_table_source(
     station_count = _count_stations(path, plan, scenario, len(stations))
     if plan.nodes[0].tier:
         node_table, numbers = _map_named_nodes(path, plan, scenario, relays, station_count)
-    elif settings.relay_nodes:
+    elif has_listed_nodes(scenario):
         node_table, numbers = _map_listed_nodes(path, plan, scenario, relays)
     else:
         node_table, numbers = _map_consecutive_nodes(path, plan, scenario, relays, station_count)
     contacts = plan.contacts.copy()
     for name in ("source", "destination"):
         contacts[name] = np.array(numbers)[contacts[name]]
+    contacts = select_rows(contacts, np.minimum(contacts["source"], contacts["destination"]) >= 0)
     has_satellite = node_table.is_satellite(contacts["source"])
     has_satellite |= node_table.is_satellite(contacts["destination"])
     # The scenario's terrestrial links replace those that `export-contacts` has written.
@@ -72,6 +74,11 @@ def load_table_source(
             )
         if not (plan.nodes[0].tier or settings.relay_nodes or station_count):
             _check_first_relay(path, contacts, node_table)
+        is_consecutive = not (
+            plan.nodes[0].tier or settings.relay_nodes or scenario.fleet.is_onboard()
+        )
+        if is_consecutive and station_count and scenario.runtime.reader_format >= 6:
+            _check_last_station(path, plan, contacts, node_table)
     if scenario.fleet.is_onboard():  # `export-contacts` writes the local links too.
         contacts = select_rows(
             contacts, node_table.is_crosslink(contacts["source"], contacts["destination"])
@@ -88,7 +95,8 @@ def load_table_source(
 def _count_stations(path: Path, plan: PlanFile, scenario: Scenario, entry_count: int) -> int:
     """`entry_count` stations are in `[ground]`. The plan may name or list them instead."""
     listed = scenario.ground.station_nodes
-    if listed and (plan.nodes[0].tier or not scenario.constellation.relay_nodes):
+    has_relays = scenario.constellation.relay_nodes or scenario.fleet.is_onboard()
+    if listed and (plan.nodes[0].tier or not has_relays):
         raise InputError(
             f"ground.station_nodes = {list(listed)} needs constellation.relay_nodes, and a plan "
             "with numbered nodes"
@@ -153,6 +161,29 @@ def _check_first_relay(path: Path, contacts: Rows, node_table: NodeTable) -> Non
         )
 
 
+def _check_last_station(path: Path, plan: PlanFile, contacts: Rows, node_table: NodeTable) -> None:
+    """Raise InputError if the last relay is absent, and the last station looks like a relay."""
+    sources, station = contacts["source"], node_table.stations[-1]
+    relay_rates = select_uplinks(contacts, node_table)["kbit_s"]
+    station_rates = contacts["kbit_s"][sources == station]
+    has_last_relay = node_table.relays[-1] in (
+        *np.unique(sources),
+        *np.unique(contacts["destination"]),
+    )
+    numbers = np.array([node.number for node in plan.nodes], np.uint64)
+    ends = numbers[plan.contacts["source"]], numbers[plan.contacts["destination"]]
+    has_terrestrial_link = (np.minimum(*ends) > node_table.satellite_count).any()
+    if has_last_relay or has_terrestrial_link or len(station_rates) == 0:
+        return
+    if np.isin(station_rates, relay_rates).all():
+        raise InputError(
+            f"{path}: the last relay has no contact, and node {station + 1}, which would be "
+            f"station-{len(node_table.stations) - 1}, has a relay's rates, so the plan may have "
+            "fewer stations than [ground]; export it with the same stations, or name the nodes in "
+            "a CSV plan"
+        )
+
+
 def _map_named_nodes(
     path: Path, plan: PlanFile, scenario: Scenario, relays: Relays, station_count: int
 ) -> tuple[NodeTable, list[int]]:
@@ -175,7 +206,7 @@ def _map_listed_nodes(
         raise InputError(
             f"ground.station_nodes and constellation.relay_nodes both have {shared[0]}"
         )
-    if len(settings.relay_nodes) != relays.count:
+    if len(settings.relay_nodes) != relays.count and not scenario.fleet.is_onboard():
         raise InputError(
             f"constellation.relay_nodes has {len(settings.relay_nodes)} nodes, but the fleet has "
             f"{relays.count} relays"
@@ -190,7 +221,9 @@ def _map_listed_nodes(
     satellites = sorted(numbers.difference(settings.relay_nodes, station_nodes))
     node_table = _create_node_table(path, scenario, len(satellites), relays, len(station_nodes))
     mapping = dict(zip(satellites, node_table.satellites, strict=True))
-    mapping |= zip(settings.relay_nodes, node_table.relays, strict=True)
+    mapping |= zip(
+        settings.relay_nodes, node_table.relays, strict=False
+    )  # On board, it lists none.
     mapping |= zip(station_nodes, node_table.stations, strict=True)
     return node_table, [mapping[node.number] for node in plan.nodes]
 
@@ -200,13 +233,41 @@ def _map_consecutive_nodes(
 ) -> tuple[NodeTable, list[int]]:
     satellite_count = scenario.constellation.satellite_count
     node_table = _create_node_table(path, scenario, satellite_count, relays, station_count)
-    nodes = node_table.disk_nodes
+    nodes = _list_numbered_nodes(path, plan, scenario, node_table)
     for node, location in zip(plan.nodes, plan.node_locations, strict=True):
         if not 1 <= node.number <= len(nodes):
             raise InputError(
                 f"{path}, {location}: node {node.number} is neither a satellite (1 to "
                 f"constellation.satellite_count = {satellite_count}) nor a relay "
-                f"({len(node_table.routers) + 1} to {len(nodes)}); for other "
+                f"({len(nodes) - relays.count + 1} to {len(nodes)}); for other "
                 "numberings, list the relays in constellation.relay_nodes"
             )
     return node_table, [nodes[node.number - 1] for node in plan.nodes]
+
+
+def _list_numbered_nodes(
+    path: Path, plan: PlanFile, scenario: Scenario, node_table: NodeTable
+) -> Sequence[int]:
+    """Return the job's node of each number from 1 on. The plan shows whether it numbers servers.
+
+    A server has contacts with stations and servers only, and a relay with satellites.
+    """
+    if not node_table.stations or scenario.runtime.reader_format < 6:
+        return node_table.disk_nodes
+    numbers = np.array([min(node.number, 2**62) for node in plan.nodes])
+    ends = numbers[plan.contacts["source"]], numbers[plan.contacts["destination"]]
+    lower, higher = np.minimum(*ends), np.maximum(*ends)
+    last_station = node_table.stations.stop
+    peers = lower[(higher > last_station) & (higher <= last_station + SERVER_COUNT)]
+    if len(peers):
+        has_servers = bool(peers.min() > node_table.satellite_count)
+    elif has_servers := node_table.has_ground_core:
+        is_ambiguous = last_station < numbers[-1] <= last_station + node_table.relay_count
+        if is_ambiguous and scenario.runtime.strict_inputs:
+            raise InputError(
+                f"{path}: nodes {last_station + 1} to {last_station + SERVER_COUNT} have no "
+                "contact, so they may be the servers or the first relays; export the plan with "
+                'round.aggregator_site = "ground", or name the nodes in a CSV plan'
+            )
+    servers = node_table.servers or [_ABSENT_NODE] * SERVER_COUNT
+    return [*range(last_station), *(servers if has_servers else ()), *node_table.relays]

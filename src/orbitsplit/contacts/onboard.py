@@ -21,6 +21,18 @@ def resolve_relay_site(scenario: Scenario) -> Scenario:
     return scenario.resolve_onboard_fleet(_count_satellites(scenario))
 
 
+def has_listed_nodes(scenario: Scenario) -> bool:
+    """Return whether a numbered plan's satellites are the nodes that the scenario does not list.
+
+    On board, stations that follow the satellites may precede an exported plan's relays.
+    """
+    settings, stations = scenario.constellation, list(scenario.ground.station_nodes)
+    if not scenario.fleet.is_onboard():
+        return bool(settings.relay_nodes)
+    first_station = settings.satellite_count + 1
+    return stations != list(range(first_station, first_station + len(stations)))
+
+
 def create_local_contacts(node_table: NodeTable) -> Rows:
     satellites = np.array(node_table.satellites)
     relays = node_table.get_relay_node(satellites)
@@ -34,12 +46,14 @@ def create_local_contacts(node_table: NodeTable) -> Rows:
 
 def _count_satellites(scenario: Scenario) -> int:
     settings = scenario.get_constellation()
-    if settings.kind == "tle":
-        return build_orbits(settings).satellite_count
-    if settings.kind == "contact_plan":
-        with use_reader_rules(scenario.runtime.get_reader_rules()):
-            path = Path(str(settings.path))
-            plan = read_plan(path, str(settings.format), settings.get_start_utc())
-        if numbers := [node.number for node in plan.nodes if node.tier == "satellite"]:
-            return max(numbers) + 1
+    with use_reader_rules(scenario.runtime.get_reader_rules()):
+        if settings.kind == "tle":
+            return build_orbits(settings).satellite_count
+        if settings.kind != "contact_plan":
+            return settings.satellite_count
+        plan = read_plan(Path(str(settings.path)), str(settings.format), settings.get_start_utc())
+    if numbers := [node.number for node in plan.nodes if node.tier == "satellite"]:
+        return max(numbers) + 1
+    if has_listed_nodes(scenario):
+        return len({node.number for node in plan.nodes}.difference(scenario.ground.station_nodes))
     return settings.satellite_count
