@@ -10,17 +10,13 @@ from typing import NamedTuple
 
 from orbitsplit.errors import InputError
 from orbitsplit.orbits.text_files import decode_json
-from orbitsplit.tables.names import find_intended_column, normalize_column
+from orbitsplit.tables.names import normalize_column
+from orbitsplit.tables.unknown_columns import find_intended_column, report_unused_columns
 
 HDTN_UNLIMITED_KBIT_S = 1e6
 BYTES_PER_KBIT = 125
 
 _HDTN_KEYS = ("source", "dest", "startTime", "endTime", "rateBitsPerSec", "rate", "owlt")
-_HDTN_SYNONYMS = {
-    "startTime": "start|begin",
-    "rateBitsPerSec": "rate|bit|bps",
-    "owlt": "owlt|delay|latency|light",
-}
 _logger = logging.getLogger(__name__)
 
 
@@ -39,11 +35,12 @@ def parse_hdtn(path: Path, text: str) -> list[Entry]:
     if not isinstance(document, dict) or not isinstance(document.get("contacts"), list):
         raise InputError(f'{path}: an HDTN plan is an object with a "contacts" array')
     entries, empty_indices = [], []
+    match_keys = functools.cache(functools.partial(_match_hdtn_keys, path))
     for index, fields in enumerate(document["contacts"]):
         try:
             if not isinstance(fields, dict):
                 raise ValueError(f"expected an object, got {fields!r:.80}")
-            fields = dict(zip(_match_hdtn_keys(tuple(fields)), fields.values(), strict=True))
+            fields = dict(zip(match_keys(tuple(fields)), fields.values(), strict=True))
             for key in ("source", "dest", "endTime"):
                 if key not in fields:
                     raise ValueError(f"{key} is missing")
@@ -71,18 +68,16 @@ def parse_hdtn(path: Path, text: str) -> list[Entry]:
     return entries
 
 
-@functools.lru_cache(maxsize=64)
-def _match_hdtn_keys(names: tuple[str, ...]) -> list[str]:
+def _match_hdtn_keys(path: Path, names: tuple[str, ...]) -> list[str]:
     """Return `names` in HDTN's spelling. A misspelt key is an error, since its default is 0."""
     key_by_normalized = {normalize_column(key): key for key in _HDTN_KEYS}
     keys = [key_by_normalized.get(normalize_column(name), name) for name in names]
     present = {*keys, "rate", "rateBitsPerSec"} if {"rate", "rateBitsPerSec"} & {*keys} else keys
     absent = [key for key in _HDTN_KEYS if key not in present]
     for key in keys:
-        if key not in _HDTN_KEYS and (
-            intended := find_intended_column(key, absent, _HDTN_SYNONYMS)
-        ):
+        if key not in _HDTN_KEYS and (intended := find_intended_column(key, absent)):
             raise ValueError(f"unknown key {key[:80]!r}; did you mean {intended}?")
+    report_unused_columns(str(path), (key for key in keys if key not in (*_HDTN_KEYS, "contact")))
     return keys
 
 

@@ -37,7 +37,6 @@ MAX_DELAY_S = 1e6
 MIN_KBIT_S = 0.001
 
 _TIERS = ("satellite", "station", "server", "relay")
-_SYNONYMS = {"delay_s": "delay|owlt|latency|light(time|s)|propagation"}
 
 
 class PlanNode(NamedTuple):
@@ -132,7 +131,6 @@ def _read_csv(path: Path) -> PlanFile:
         {"source": str, "destination": str, "start_s": float, "end_s": float, "kbit_s": float},
         {"delay_s": float},
         max_row_count=MAX_CONTACT_COUNT,
-        synonyms=_SYNONYMS,
     )
     node_by_label: dict[str, PlanNode] = {}
     for column in ("source", "destination"):

@@ -127,6 +127,7 @@ def read_raven_table(path: Path, label_column: str | None) -> list[Annotation]:
         {_OFFSET: float, **dict.fromkeys(text_columns, str)},
         MAX_ROW_COUNT,
         exact_columns=(*_END_FILE_COLUMNS, *label_columns[1:]),
+        format_name="Raven tables",
         has_literal_quotes=True,
     )
     if table.row_count == 0:

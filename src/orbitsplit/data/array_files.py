@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 
 from orbitsplit.data.mapped_file import map_array
 from orbitsplit.errors import InputError
-from orbitsplit.tables.names import find_intended_column, normalize_column
+from orbitsplit.tables.names import normalize_column
 from orbitsplit.tables.reader_rules import get_reader_rules, use_reader_rules
+from orbitsplit.tables.unknown_columns import find_intended_column
 
 MAX_ARCHIVE_BYTE_COUNT = 32 * 2**30
 ORIGIN_ARRAY = "spectrogram_settings"
@@ -21,11 +22,6 @@ SPLITS = ("train", "validation", "test")
 REQUIRED_ARRAYS = ("train_images", "train_labels", "test_images", "test_labels")
 VALIDATION_ARRAYS = ("validation_images", "validation_labels")
 DESCRIPTIVE_ARRAYS = ("class_names", ORIGIN_ARRAY)
-_SYNONYMS = {
-    "class_names": "^(class(es)?|species|categories|(label|species|target|category)?names|labels)$",
-    "validation_images": "^(val|valid|dev)images$|^x(val|valid|validation)$",
-    "validation_labels": "^(val|valid|dev)labels$|^y(val|valid|validation)$",
-}
 _READ_ERRORS = (
     OSError,
     ValueError,
@@ -99,10 +95,10 @@ def _find_members(file_names: Iterable[str]) -> dict[str, str]:
         if name in members:
             raise InputError(f"{members[name]} and {file_name} both name {name}")
         members[name] = file_name
-    absent_names = [name for name in _SYNONYMS if name not in members]
+    absent_names = [name for name in ("class_names", *VALIDATION_ARRAYS) if name not in members]
     for name in members:
         if name not in known_names.values() and (
-            intended := find_intended_column(name, absent_names, _SYNONYMS)
+            intended := find_intended_column(name, absent_names, REQUIRED_ARRAYS)
         ):
             raise InputError(f"unknown array {name!r}; did you mean {intended}?")
     return members

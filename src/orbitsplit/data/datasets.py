@@ -30,6 +30,7 @@ from orbitsplit.records.file_digests import hash_input, read_file_stamp
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
 from orbitsplit.tables.names import normalize_name
+from orbitsplit.tables.reader_rules import ReaderRules, use_reader_rules
 
 # Limits on the test values, in standard deviations of the training values.
 MAX_DEVIATION_RATIO = 3.0
@@ -123,11 +124,11 @@ def load_dataset(scenario: Scenario, converted_path: Path | None = None) -> Data
     """
     moments = scenario.model.get_initial_moments() if scenario.data.standardize else (0.0, 1.0)
     scaling = Scaling(moments, has_private_moments(scenario))
-    is_strict = scenario.runtime.strict_inputs
+    rules = scenario.runtime.get_reader_rules()
     if scenario.data.factory:
         assert converted_path
         stamp = read_file_stamp(converted_path)
-        return _load_arrays(converted_path, stamp, scaling, is_strict, "data.factory")
+        return _load_arrays(converted_path, stamp, scaling, rules, "data.factory")
     if scenario.data.path is None:
         return _load_synthetic(scenario.data.synthetic, scaling)
     path = Path(scenario.data.path)
@@ -135,7 +136,7 @@ def load_dataset(scenario: Scenario, converted_path: Path | None = None) -> Data
         identity = read_file_stamp(path), hash_input(path)
     except OSError as error:
         raise InputError(f"data.path = {str(path)!r}: {error.strerror}") from error
-    return _load_arrays(path, identity, scaling, is_strict, str(path))
+    return _load_arrays(path, identity, scaling, rules, str(path))
 
 
 def read_split(
@@ -170,14 +171,14 @@ def _load_synthetic(settings: SyntheticCalls, scaling: Scaling) -> Dataset:
 
 @lru_cache(maxsize=2)
 def _load_arrays(
-    path: Path, file_identity: object, scaling: Scaling, is_strict: bool, subject: str
+    path: Path, file_identity: object, scaling: Scaling, rules: ReaderRules, subject: str
 ) -> Dataset:
     """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
     try:
-        arrays = read_arrays(
-            path, REQUIRED_ARRAYS, (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS), is_strict
-        )
-        return _build_dataset(arrays, scaling, is_strict)
+        with use_reader_rules(rules):
+            optional = (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS)
+            arrays = read_arrays(path, REQUIRED_ARRAYS, optional, rules.is_strict)
+        return _build_dataset(arrays, scaling, rules.is_strict)
     except InputError as error:
         raise InputError(f"{subject}: {error}") from error
 

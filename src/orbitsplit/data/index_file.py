@@ -1,11 +1,12 @@
 """Reads a CSV index of recordings or of their segments."""
 
 import re
+import unicodedata
 from pathlib import Path
 
 import numpy as np
 
-from orbitsplit.data.index_times import TIME_UNIT, read_unnamed_segments
+from orbitsplit.data.index_times import read_unnamed_segments
 from orbitsplit.data.recording import MAX_RECORDING_COUNT, SPLIT_NAMES, Recording
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, parse_node_column
@@ -13,12 +14,6 @@ from orbitsplit.tables.names import normalize_name, unify_spellings
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
 
-_SYNONYMS = {
-    "start_s": f"^(t|time|segment|clip|call)?(start|begin|onset|offset){TIME_UNIT}|^(from|tmin)s?$",
-    "end_s": f"^(t|time|segment|clip|call)?(end|stop|offset){TIME_UNIT}|^(to|tmax)s?$",
-    "split": "split|^(fold|set|subset|partition|(is)?(train|test)(ing)?|traintest)$",
-    "sensor": "^(sensor|recorder|device|client)(id|name|index|number)?$",
-}
 _NUMERIC_LABEL = re.compile(r"(sensor[\s_-]*)?[-+\d.,\s]+(e[-+]\d+)?", re.IGNORECASE)
 
 
@@ -28,7 +23,7 @@ def read_index(source: Path) -> list[Recording]:
         {"file": str, "species": str},
         {"sensor": str, "start_s": float, "end_s": float, "split": str},
         MAX_RECORDING_COUNT,
-        _SYNONYMS,
+        standard_columns=("seconds",),  # BirdCLEF's
     )
     return [
         Recording(source.parent / name, name, species, sensor, segment_s, split)
@@ -80,5 +75,12 @@ def _number_sensors(table: Table) -> list[int | None]:
         indices: list[int | None] = parse_node_column(table, "sensor").tolist()
         return indices
     labels = unify_spellings(labels)
-    ranks = {label: rank for rank, label in enumerate(sorted(set(labels)))}
+    ranks = {
+        label: rank for rank, label in enumerate(sorted(set(labels), key=_get_alphabetical_key))
+    }
     return [ranks[label] for label in labels]
+
+
+def _get_alphabetical_key(label: str) -> str:
+    """Case and separators do not count, and an accent follows its letter."""
+    return unicodedata.normalize("NFD", normalize_name(label))

@@ -12,13 +12,14 @@ from orbitsplit.errors import InputError
 from orbitsplit.tables.names import is_ignored_column, normalize_column
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
+from orbitsplit.tables.unknown_columns import report_unused_columns
 
-TIME_UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
+_TIME_UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
 _SUBJECT = "(t|time|segment|clip|call|event|selection|annotation|label|window|file)?"
-_START = re.compile(f"{_SUBJECT}(start|begin|onset|offset|from){TIME_UNIT}")
+_START = re.compile(f"{_SUBJECT}(start|begin|onset|offset|from){_TIME_UNIT}")
 # Alone, one of these is as likely a temperature or a position.
-_LOWER = re.compile(f"({_SUBJECT}([tx]min|mint|mintime)|(t|time)(0|1|min)){TIME_UNIT}")
-_UPPER = re.compile(f"({_SUBJECT}([tx]max|maxt|maxtime)|(t|time)(1|2|max)){TIME_UNIT}")
+_LOWER = re.compile(f"({_SUBJECT}([tx]min|mint|mintime)|(t|time)(0|1|min)){_TIME_UNIT}")
+_UPPER = re.compile(f"({_SUBJECT}([tx]max|maxt|maxtime)|(t|time)(1|2|max)){_TIME_UNIT}")
 _POSITION = re.compile(
     f"{_SUBJECT}(secs?|seconds)$|(peak|cent(er|re)|mid)(time)?(s|secs?|seconds|ms)$"
     f"|(t|time|timestamp|position)(s|secs?|seconds|ms)$"
@@ -44,6 +45,7 @@ def read_unnamed_segments(table: Table) -> list[tuple[float, float] | None]:
         ):
             return [(end_s - _BIRDCLEF_WINDOW_S, end_s) for end_s in ends_s.tolist()]
     _check_unnamed_times(table, columns)
+    report_unused_columns(str(table.path), (n for n in columns if normalize_column(n) == "seconds"))
     return [None] * table.row_count
 
 
@@ -81,7 +83,9 @@ def _read_times(table: Table) -> dict[str, NDArray[np.float64]]:
     for name in table.header:
         if name not in table and normalize_column(name) and not is_ignored_column(name):
             with contextlib.suppress(InputError):  # such as a repeated column, or a long text
-                cells = read_table(table.path, {"file": str}, {name: str})[name].tolist()
+                cells = read_table(table.path, {"file": str}, {name: str}, is_partial=True)[
+                    name
+                ].tolist()
                 values = np.array(list(map(_parse_time, cells)))
                 if np.any(values >= 0) and not np.any(values < 0):
                     columns[name] = values

@@ -21,6 +21,7 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLIPS_PER_SENSOR, Data, LogNormalCount
+from orbitsplit.tables.reader_rules import use_reader_rules
 from orbitsplit.units import NEVER_US, SECOND_US
 
 MAX_HELD_CLIP_COUNT = 200_000_000
@@ -93,16 +94,17 @@ def build_partition(
     scenario: Scenario, dataset: Dataset, relays: Relays, sensors: Sensors
 ) -> Partition:
     """Read `data.partition_path` and `data.arrivals_path`, or generate them from the world seed."""
-    settings, parts = scenario.data, []
+    settings, parts, rules = scenario.data, [], scenario.runtime.get_reader_rules()
     if settings.arrivals_path is not None:
         path = Path(settings.arrivals_path)
-        parts.append(read_arrivals(path, sensors.count, len(dataset.train_labels)))
+        with use_reader_rules(rules):
+            parts.append(read_arrivals(path, sensors.count, len(dataset.train_labels)))
     if settings.partition_path is not None or not parts:
-        partition = (
-            _generate_partition(scenario, dataset, relays, sensors)
-            if settings.partition_path is None
-            else _read_partition(Path(settings.partition_path), dataset, sensors.count)
-        )
+        if settings.partition_path is None:
+            partition = _generate_partition(scenario, dataset, relays, sensors)
+        else:
+            with use_reader_rules(rules):
+                partition = _read_partition(Path(settings.partition_path), dataset, sensors.count)
         if not settings.has_arrivals():
             return partition
         holders = np.repeat(np.arange(sensors.count), partition.clip_counts)

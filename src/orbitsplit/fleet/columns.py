@@ -15,27 +15,12 @@ from orbitsplit.tables.names import parse_node_name
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
 
-# Loggers add a source, a datum or a unit to an abbreviation, as in `gps_alt` and `Ele (m a.s.l.)`.
-_ALTITUDE_QUALIFIERS = (
-    "(gps|gnss|rtk|baro(metric)?|press(ure)?|geo(m|metric)?|ellipsoid(al)?|abs(olute)?|rel(ative)?"
-    "|pos(ition)?|location|coord|point|raw|dem|ground|site|station|relay|balloon|drone|osd"
-    r"|a?msl|asl|agl|hae|wgs|above|mean|sea|level|in|k?m|met(er|re)s?|ft|feet|\d){0,8}"
-)
-ALTITUDE_SYNONYMS = (
-    "altitud|height|^elevation(?!deg|mask|angle)|flightlevel|h(ö|oe)he|altura|"
-    f"^{_ALTITUDE_QUALIFIERS}(alti?|ele|elev|elevation|hg?t|[hz]|a?msl|asl|agl|hae){_ALTITUDE_QUALIFIERS}$"
-)
-RATE_SYNONYMS = "[kmg](bit|bps)|bits|bps$|^rate|(link|data|bit|sensor)rate|bandwidth|throughput"
-
 _NODE_COLUMNS = ("sensor", "relay")
 _HEAD_BYTE_COUNT = 2**16
 
 
 def read_node_table(
-    path: Path,
-    required: Mapping[str, type],
-    optional: Mapping[str, type] = {},
-    synonyms: Mapping[str, str] = {},
+    path: Path, required: Mapping[str, type], optional: Mapping[str, type] = {}
 ) -> Table:
     """Read a table whose `sensor` and `relay` columns hold indices or names such as `relay-3`.
 
@@ -53,7 +38,7 @@ def read_node_table(
         if column in required
         and re.search(column.encode() + rb"[^\w,;|\t\r\n]{0,3}_?\d", head, re.IGNORECASE)
     ]
-    table = read_table(path, {**required, **dict.fromkeys(named, str)}, optional, synonyms=synonyms)
+    table = read_table(path, {**required, **dict.fromkeys(named, str)}, optional)
     if table.row_count == 0:
         raise InputError(f"{path}: the file has a header but no rows")
     indices = {column: parse_node_column(table, column) for column in named}

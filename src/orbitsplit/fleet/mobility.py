@@ -16,6 +16,7 @@ from orbitsplit.fleet.neighbors import NO_RELAY, find_nearest_relays
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
+from orbitsplit.tables.reader_rules import use_reader_rules
 from orbitsplit.units import NEVER_US, round_up
 
 # By sensor: (time_us, relay, number of scheduled moves before it), in time order.
@@ -45,7 +46,8 @@ class Mobility:
         )
         source: MoveSource
         if settings.trace_path is not None:
-            source = Trace(Path(settings.trace_path), sensors, relays.count, self._slot_us)
+            with use_reader_rules(scenario.runtime.get_reader_rules()):
+                source = Trace(Path(settings.trace_path), sensors, relays.count, self._slot_us)
         else:
             source = RandomWalk(
                 scenario.seed,

@@ -6,7 +6,6 @@ from pathlib import Path
 import numpy as np
 
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import ALTITUDE_SYNONYMS, RATE_SYNONYMS
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.fleet.gps_fixes import check_relay_positions, log_missing_fixes, mark_missing_fixes
 from orbitsplit.fleet.motion import Trajectory
@@ -33,14 +32,6 @@ _LIMITS = {
     "landed": (0, 1),
     **dict.fromkeys(RATE_COLUMNS, (0.001, 1e12)),
 }
-_SYNONYMS = {
-    "altitude_m": ALTITUDE_SYNONYMS,
-    "sensor_count": "sensors(?![a-z])|sensorsper|sensor(count|num)|^(n|num)?sensor$|clients|^count$",
-    "sensor_kbit_s": f"^(?!.*(up|down)).*({RATE_SYNONYMS})",
-    "relay_uplink_kbit_s": f"up(link|load)|^up.*({RATE_SYNONYMS})",
-    "relay_downlink_kbit_s": f"down(link|load)|^down.*({RATE_SYNONYMS})",
-    "landed": "^(is|on)?(land(ed|ing)?|ground(ed)?|airborne|flying|inflight|inair)$",
-}
 # These have no column in the relays file.
 _REGION_KEYS = (
     "motion",
@@ -59,7 +50,7 @@ def read_relays(path: Path, is_strict: bool) -> tuple[list[str], list[str], dict
         {"relay": str, "region": str, "latitude_deg": float, "longitude_deg": float},
         dict.fromkeys(OVERRIDE_COLUMNS, float) | dict.fromkeys(_REGION_KEYS, str),
         max_row_count=MAX_RELAY_COUNT,
-        synonyms=_SYNONYMS,
+        exact_columns=_REGION_KEYS,
     )
     for key in _REGION_KEYS:
         if key in table:
@@ -89,7 +80,6 @@ def read_trajectories(
         {"time_s": float, "relay": str, "latitude_deg": float, "longitude_deg": float},
         {"altitude_m": float, "landed": float},
         max_row_count=MAX_WAYPOINT_COUNT,
-        synonyms=_SYNONYMS,
     )
     if table.row_count == 0:
         raise InputError(f"{path}: the file has no waypoint rows")

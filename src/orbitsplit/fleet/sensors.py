@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import RATE_SYNONYMS, check_column, get_index_column, read_node_table
+from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.energy import MAX_BATTERY_WH
@@ -24,14 +24,6 @@ _TRAIT_RANGES = {
     "duty_period_s": (1.0, MAX_DURATION_S),
     "wake_time_s": (0.0, MAX_DURATION_S),
     "battery_wh": (1e-12, MAX_BATTERY_WH),
-}
-_TRAIT_SYNONYMS = {
-    "sensor_step_s": "step|compute",
-    "sensor_kbit_s": f"uplink|{RATE_SYNONYMS}",
-    "awake_fraction": "awake|duty(cycle|fraction|percent|$)",
-    "duty_period_s": "period",
-    "wake_time_s": "^wake|phase",
-    "battery_wh": "^(battery|capacity|batterycapacity)(k?wh|m?[aw]h|j)?$",
 }
 
 
@@ -129,7 +121,7 @@ def _apply_trait_file(path: Path, traits: dict[str, NDArray[np.float64]], count:
     optional = dict.fromkeys(_TRAIT_RANGES, float)
     if get_reader_rules().format_version < 5:
         del optional["battery_wh"]
-    table = read_node_table(path, {"sensor": int}, optional, _TRAIT_SYNONYMS)
+    table = read_node_table(path, {"sensor": int}, optional)
     columns = [column for column in _TRAIT_RANGES if column in table]
     if not columns:
         raise InputError(f"{path}: the header has none of the columns {', '.join(_TRAIT_RANGES)}")

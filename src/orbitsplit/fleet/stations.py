@@ -6,7 +6,6 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.fleet.columns import ALTITUDE_SYNONYMS
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.ground import MAX_STATION_COUNT, Station
 from orbitsplit.tables.names import normalize_name
@@ -14,12 +13,7 @@ from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
 from orbitsplit.tables.reader_rules import use_reader_rules
 
-_SYNONYMS = {
-    "altitude_m": ALTITUDE_SYNONYMS,
-    "min_elevation_deg": "mask|horizon|minel|^elevation(deg|angle)",
-    "min_pass_s": "^min(imum)?(pass|contact|duration)",
-    "antenna_count": "antenna|dish",
-}
+_OPTIONAL_COLUMNS = ("altitude_m", "min_elevation_deg", "min_pass_s", "antenna_count")
 
 
 def load_stations(scenario: Scenario) -> tuple[Station, ...]:
@@ -33,9 +27,8 @@ def _read_stations(path: Path) -> tuple[Station, ...]:
     table = read_table(
         path,
         {"station": str, "latitude_deg": float, "longitude_deg": float},
-        dict.fromkeys(_SYNONYMS, float),
+        dict.fromkeys(_OPTIONAL_COLUMNS, float),
         max_row_count=MAX_STATION_COUNT,
-        synonyms=_SYNONYMS,
     )
     if table.row_count == 0:
         raise InputError(f"{path}: the file has no station rows")
@@ -52,7 +45,7 @@ def _read_stations(path: Path) -> tuple[Station, ...]:
 def _convert_row(path: Path, table: Table, row: int) -> Station:
     """The limits are those of the scenario's keys. A blank cell has the key's default."""
     values = {"name": table["station"][row].item()}
-    for column in ("latitude_deg", "longitude_deg", *_SYNONYMS):
+    for column in ("latitude_deg", "longitude_deg", *_OPTIONAL_COLUMNS):
         if column not in table or math.isnan(value := table[column][row].item()):
             continue
         values[column] = int(value) if value.is_integer() else value

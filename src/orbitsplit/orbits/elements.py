@@ -214,7 +214,7 @@ def _parse_xml(path: Path, text: str) -> Records:
 def _parse_csv(path: Path) -> Records:
     required = {"norad_cat_id": int, "epoch": str} | {key.lower(): float for key in _NUMERIC_FIELDS}
     optional = {key.lower(): str for key in _OPTIONAL_KEYS}
-    table = read_table(path, required, optional)
+    table = read_table(path, required, optional, format_name=f"OMM {path}")
     columns = {name.upper(): values.tolist() for name, values in table.columns.items()}
     for row in range(table.row_count):
         yield f"line {table.get_line(row)}", {key: values[row] for key, values in columns.items()}

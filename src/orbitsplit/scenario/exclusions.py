@@ -1,12 +1,13 @@
 """The combinations in which a key has no effect, and what happens to a value that is set anyway.
 
-A default value is always accepted, because a resolved scenario lists every key.
+A default value is accepted, because a resolved scenario lists every key, unless a later layer sets
+it against an earlier one.
 """
 
 import functools
 import json
 import operator
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -20,7 +21,14 @@ from orbitsplit.scenario.file_columns import (
     is_set_for_every_sensor,
     is_set_in_region_rows,
 )
-from orbitsplit.scenario.keys import Key, create_value_error, format_key, format_value, parse_key
+from orbitsplit.scenario.keys import (
+    Key,
+    SettingError,
+    create_value_error,
+    format_key,
+    format_value,
+    parse_key,
+)
 from orbitsplit.scenario.schema import LOCAL_RATE_KEYS, Scenario, convert_to_toml
 from orbitsplit.scenario.sections.world import DEFAULT_REGIONS
 
@@ -33,8 +41,8 @@ class Exclusion:
 
     `names` and `causes` are separated by spaces; a cause without a dot is a key of `table`. An
     `is_inactive` key is not contradicted: it describes something that the job has none of. Its
-    `file_condition` reads an input file, so it is called only before an error is raised. Formats
-    before 4 accepted a key that `was_accepted`, so a stored job keeps its value.
+    `file_condition` reads an input file, so it is called only before an error is raised. Earlier
+    formats accepted a key that `was_accepted`, so a stored job keeps its value.
     """
 
     table: str
@@ -78,9 +86,36 @@ def check_effects(
             errors.setdefault(key, causes)
     for key, causes in errors.items():
         if key not in superseded:
-            reason = " and ".join(_describe_setting(scenario, cause) for cause in causes)
-            value = convert_to_toml(_get_value(scenario, key))
-            raise create_value_error(key, value, f"has no effect with {reason}; remove it")
+            raise _create_effect_error(scenario, key, causes)
+
+
+def check_explicit_defaults(
+    scenario: Scenario,
+    explicit_keys: Collection[Key],
+    get_layer: Callable[[Key], float],
+    is_stored: StoredCondition,
+) -> None:
+    """Raise SettingError for a default that is set to replace another choice of an earlier layer.
+
+    A variant's `strategy.optimizer = "adaptive"` does not remove its base's `strategy.factory`.
+    """
+    for exclusion in _list_exclusions(scenario) if scenario.runtime.reader_format >= 6 else ():
+        if exclusion.is_inactive:
+            continue
+        causes = exclusion.list_causes()
+        for key in filter(explicit_keys.__contains__, exclusion.list_keys()):
+            if (
+                get_layer(key) > max(map(get_layer, causes))
+                and any(_get_value(scenario, c) and not _is_default(scenario, c) for c in causes)
+                and not is_stored(key, _get_value(scenario, key), causes)
+            ):
+                raise _create_effect_error(scenario, key, causes)
+
+
+def _create_effect_error(scenario: Scenario, key: Key, causes: list[Key]) -> SettingError:
+    reason = " and ".join(_describe_setting(scenario, cause) for cause in causes)
+    value = convert_to_toml(_get_value(scenario, key))
+    return create_value_error(key, value, f"has no effect with {reason}; remove it")
 
 
 def reset_ignored_keys(
@@ -360,7 +395,7 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         if constellation.relay_nodes:
             yield Exclusion("constellation", "satellite_count", "relay_nodes", True)
         elif constellation.format == "csv":
-            condition = functools.partial(has_named_nodes, constellation.path)
+            condition = functools.partial(has_named_nodes, scenario)
             yield Exclusion(
                 "constellation", "satellite_count", "path", True, condition, was_accepted=True
             )
@@ -399,6 +434,7 @@ def _list_onboard_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "energy": "transmit_nj_per_bit receive_nj_per_bit",
     }.items():
         yield Exclusion(table, names, "fleet.relay_site")
+    yield Exclusion("sensors", "rate_sigma", "fleet.relay_site", was_accepted=True)
 
 
 def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
@@ -467,7 +503,7 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "sensors": _list_names(scenario.sensors),
         "mobility": _list_names(scenario.mobility),
         "links": _list_names(scenario.links),
-        "energy": _list_names(scenario.energy),
+        "energy": _list_names(scenario.energy, "deplete_batteries"),
     }
     for index in range(len(scenario.fleet.regions)):
         inactive_names[f"fleet.regions.{index}"] = " ".join(_RELAY_RATE_KEYS)
@@ -475,3 +511,4 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion(table, names, "training.scheme")
     for table, names in inactive_names.items():
         yield Exclusion(table, names, "training.scheme", True)
+    yield Exclusion("energy", "deplete_batteries", "training.scheme", was_accepted=True)

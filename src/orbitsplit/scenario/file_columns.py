@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from orbitsplit.errors import InputError
 from orbitsplit.scenario.schema import Scenario
 from orbitsplit.tables.names import normalize_name
+from orbitsplit.tables.reader_rules import ReaderRules, use_reader_rules
 
 if TYPE_CHECKING:
     from orbitsplit.tables.parser import Table
@@ -30,7 +31,7 @@ def is_set_in_region_rows(scenario: Scenario, column: str, region_name: str) -> 
 
 
 def is_set_for_every_sensor(scenario: Scenario, column: str) -> bool:
-    table = _read_column(scenario.sensors.path, "sensor", column)
+    table = _read_column(scenario, scenario.sensors.path, "sensor", column)
     if table is None or column not in table:
         return False
     counts = _list_relay_values(scenario, "sensor_count", "sensors_per_relay")
@@ -38,9 +39,9 @@ def is_set_for_every_sensor(scenario: Scenario, column: str) -> bool:
     return bool(0 < sensor_count == (table[column] >= 0).sum())  # A blank cell is NaN.
 
 
-def has_named_nodes(plan_path: str | None) -> bool:
+def has_named_nodes(scenario: Scenario) -> bool:
     """Return whether a CSV contact plan names its nodes, instead of numbering them."""
-    table = _read_column(plan_path, "source", "kbit_s")
+    table = _read_column(scenario, scenario.constellation.path, "source", "kbit_s")
     return table is not None and not any(label[:1].isdigit() for label in table["source"][:1])
 
 
@@ -59,7 +60,7 @@ def _list_relay_values(scenario: Scenario, column: str, region_key: str) -> list
 
 def _list_relay_cells(scenario: Scenario, column: str) -> list[tuple[str, float | None]]:
     """Return each row's normalized region, and its value of `column` unless that is blank."""
-    table = _read_column(scenario.fleet.relays_path, "region", column)
+    table = _read_column(scenario, scenario.fleet.relays_path, "region", column)
     if table is None:
         return []
     values = table[column].tolist() if column in table else [math.nan] * table.row_count
@@ -69,20 +70,24 @@ def _list_relay_cells(scenario: Scenario, column: str) -> list[tuple[str, float 
     ]
 
 
-def _read_column(path: str | None, key_column: str, column: str) -> "Table | None":
+def _read_column(
+    scenario: Scenario, path: str | None, key_column: str, column: str
+) -> "Table | None":
     if path is None or not os.path.isfile(path):
         return None
-    return _read_file_version(path, os.stat(path).st_ctime_ns, key_column, column)
+    rules = scenario.runtime.get_reader_rules()
+    return _read_file_version(path, os.stat(path).st_ctime_ns, key_column, column, rules)
 
 
 @functools.lru_cache(maxsize=8)
 def _read_file_version(
-    path: str, change_time_ns: int, key_column: str, column: str
+    path: str, change_time_ns: int, key_column: str, column: str, rules: ReaderRules
 ) -> "Table | None":
     """Read a column once for all jobs of a sweep. `change_time_ns` is part of the cache's key."""
     from orbitsplit.tables.reader import read_table  # It imports NumPy.
 
     try:
-        return read_table(path, {key_column: str}, {column: float})
+        with use_reader_rules(rules):
+            return read_table(path, {key_column: str}, {column: float}, is_partial=True)
     except InputError:
         return None

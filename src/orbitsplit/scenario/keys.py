@@ -79,12 +79,13 @@ def flatten_tables(value: object, key: Key = ()) -> Iterator[tuple[Key, Any]]:
     """Yield the key and value of everything in nested tables that is not itself a table.
 
     An empty table of a factory's arguments gives None, which removes those of earlier layers.
-    The keys of a table among those arguments are the factory's own, so they are not parsed.
+    The keys of a table among those arguments are the factory's own, so they are not parsed, and
+    an empty one is a value.
     """
     if isinstance(value, Mapping):
-        if not value and key and is_arguments_name(key[-1]):
-            yield key, None
         is_literal = any(map(is_arguments_name, key[:-1]))
+        if not value and (is_literal or (key and is_arguments_name(key[-1]))):
+            yield key, {} if is_literal else None
         for name, item in value.items():
             parts = (str(name),) if is_literal else parse_key(str(name))
             yield from flatten_tables(item, key + parts)

@@ -5,6 +5,8 @@ import json
 import math
 import os
 import re
+import tomllib
+import uuid
 from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Any
@@ -15,9 +17,13 @@ from msgspec.structs import replace
 from orbitsplit.errors import InputError
 from orbitsplit.records.layout import SCENARIO_FILE
 from orbitsplit.scenario.conversion import convert_scenario
-from orbitsplit.scenario.exclusions import check_effects, reset_ignored_keys
+from orbitsplit.scenario.exclusions import (
+    check_effects,
+    check_explicit_defaults,
+    reset_ignored_keys,
+)
 from orbitsplit.scenario.files import check_files, list_data_files, list_factories, replace_files
-from orbitsplit.scenario.keys import Key, SettingError, format_key, has_prefix
+from orbitsplit.scenario.keys import Key, SettingError, format_key, has_prefix, is_arguments_name
 from orbitsplit.scenario.layers import (
     KeyAssignment,
     apply_assignment,
@@ -65,7 +71,33 @@ def apply_overrides(scenario: Scenario, overrides: Overrides) -> Scenario:
 
 def format_scenario(scenario: Scenario) -> str:
     """Return TOML that sets every key, and from which `load_scenario` returns `scenario`."""
-    return tomli_w.dumps(convert_to_toml(scenario))
+    table = convert_to_toml(scenario)
+    # tomli_w puts a table's subtables last, but a factory may use the order of its arguments.
+    inline_texts = {}
+    for section in (section for section in table.values() if isinstance(section, dict)):
+        for name, value in section.items():
+            if is_arguments_name(name) and _is_reordered(value):
+                section[name] = placeholder = uuid.uuid4().hex
+                inline_texts[f'"{placeholder}"'] = _format_inline(value)
+    text = tomli_w.dumps(table)
+    for placeholder, inline_text in inline_texts.items():
+        text = text.replace(placeholder, inline_text)
+    return text
+
+
+def _is_reordered(arguments: dict[str, Any]) -> bool:
+    return json.dumps(tomllib.loads(tomli_w.dumps(arguments)), default=str) != json.dumps(
+        arguments, default=str
+    )
+
+
+def _format_inline(value: object) -> str:
+    if isinstance(value, dict):
+        pairs = (f"{_format_inline(key)} = {_format_inline(item)}" for key, item in value.items())
+        return f"{{ {', '.join(pairs)} }}"
+    if isinstance(value, list):
+        return f"[{', '.join(map(_format_inline, value))}]"
+    return tomli_w.dumps({"value": value}).removeprefix("value = ").rstrip("\n")
 
 
 def create_override_assignments(overrides: Overrides) -> list[KeyAssignment]:
@@ -93,6 +125,12 @@ def build_scenario(
     try:
         scenario = convert_scenario(table)
         check_effects(scenario, functools.partial(_find_layer, assignments), is_stored)
+        check_explicit_defaults(
+            scenario,
+            {item.key for item in assignments if not item.is_resolved and item.value is not None},
+            functools.partial(_find_layer, assignments),
+            is_stored,
+        )
         scenario = reset_ignored_keys(scenario, is_stored)
         check_files(scenario)
         scenario = add_weights_origin(scenario)

@@ -162,8 +162,7 @@ def _expand_sweep(path: Path, definition: _Definition, overrides: Overrides) -> 
     seeds: dict[int, int] = {}  # By the choice of `seed`.
     for name, choices in zip(_create_job_names(combinations), combinations, strict=True):
         assignments = [item for choice in choices for item in choice.assignments]
-        # Shorter keys first, so that an array is replaced before one of its items is set.
-        assignments = sorted(assignments + fixed_assignments, key=lambda item: len(item.key))
+        assignments = _order_assignments(assignments + fixed_assignments)
         assignments = definition.base_assignments + assignments
         # No rule relates `seed` to another key, so each of the two parts is validated once.
         other_ids = tuple(id(choice) for choice in choices if choice.key != SEED_KEY)
@@ -199,9 +198,12 @@ def _apply_grid_overrides(axes: dict[Key, _Axis], overrides: Overrides) -> list[
     """Update `axes` from the overrides that concern the grid, and return the other overrides."""
     assignments = []
     for table in parse_overrides(overrides):
-        for key, value in flatten_tables(table):
+        # A table is one value of a grid key.
+        items = [(parse_key(name), value) for name, value in table.items()]
+        for key, value in items if items[0][0] in axes else flatten_tables(table):
             if key[0] == "grid" and len(key) > 1:
-                axes[key[1:]] = _Axis(OVERRIDE_SOURCE, Path.cwd(), convert_to_toml(value))
+                axis_key = (*parse_key(str(key[1])), *key[2:])  # as in a file's `"model.cut"`
+                axes[axis_key] = _Axis(OVERRIDE_SOURCE, Path.cwd(), convert_to_toml(value))
             elif key in axes:
                 axes[key] = _Axis(OVERRIDE_SOURCE, Path.cwd(), [convert_to_toml(value)])
             else:
@@ -236,16 +238,40 @@ def _list_axis_choices(key: Key, axis: _Axis) -> list[_Choice]:
 
 def _check_collisions(dimensions: list[list[_Choice]], fixed: list[KeyAssignment]) -> None:
     """Refuse a key that is set twice for one job, because the job's label would be wrong."""
-    owners = {assignment.key: assignment for assignment in fixed}
+    earlier = list(fixed)
+    grid_keys = {choices[0].key for choices in dimensions}
     for choices in dimensions:
-        assignments = {item.key: item for choice in choices for item in choice.assignments}
-        for key, assignment in assignments.items():
-            if key in owners:
+        assignments = [item for choice in choices for item in choice.assignments]
+        for assignment, other in itertools.product(assignments, earlier):
+            if _is_overlapping(assignment, other, grid_keys):
+                cause = "the same key" if other.key == assignment.key else format_key(other.key)
                 raise InputError(
-                    f"{assignment.source}: {format_key(key)} = {format_value(assignment.value)} "
-                    f"conflicts with {owners[key].source}, which sets the same key"
+                    f"{assignment.source}: {format_key(assignment.key)} = "
+                    f"{format_value(assignment.value)} conflicts with {other.source}, which sets "
+                    f"{cause}"
                 )
-        owners |= assignments
+        earlier += assignments
+
+
+def _is_overlapping(first: KeyAssignment, second: KeyAssignment, grid_keys: set[Key]) -> bool:
+    """An item of an array may be set too, unless a job's name states that item's other value."""
+    outer, inner = sorted((first, second), key=lambda item: len(item.key))
+    if not has_prefix(inner.key, outer.key):
+        return False
+    if outer.key == inner.key or not _is_container(outer):
+        return True
+    keys = (key for key, _ in walk_values(outer.value, outer.key))
+    return outer.key in grid_keys and any(has_prefix(key, inner.key) for key in keys)
+
+
+def _is_container(assignment: KeyAssignment) -> bool:
+    return assignment.value is None or isinstance(assignment.value, list | dict)
+
+
+def _order_assignments(assignments: list[KeyAssignment]) -> list[KeyAssignment]:
+    """Put an array before its items. The others keep their order, which a factory may use."""
+    keys = [item.key for item in assignments if _is_container(item)]
+    return sorted(assignments, key=lambda item: sum(has_prefix(item.key[:-1], key) for key in keys))
 
 
 def _create_job_names(combinations: Sequence[Sequence[_Choice]]) -> list[str]:

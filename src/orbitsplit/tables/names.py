@@ -1,11 +1,8 @@
 """Compares users' names for columns, regions, species and nodes, whatever their case or spacing."""
 
-import difflib
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from unicodedata import normalize
-
-from orbitsplit.tables.reader_rules import get_reader_rules
 
 _SEPARATORS = re.compile(r"[\s_\-\xad\u200b-\u2015\u2060\ufeff]+")
 _SEPARATOR_OUTSIDE_NUMBER = re.compile(r"(?<!\d) | (?!\d)")
@@ -46,21 +43,3 @@ def parse_node_name(label: str, tier: str) -> int | None:
 
 def is_ignored_column(name: str) -> bool:
     return normalize_column(name).startswith(_IGNORED_COLUMN_PREFIXES)
-
-
-def find_intended_column(
-    name: str, absent_columns: Iterable[str], synonyms: Mapping[str, str]
-) -> str | None:
-    """Return the absent column that the unknown column `name` resembles, if any.
-
-    `synonyms` maps a column to a regular expression that is searched in `normalize_column(name)`.
-    """
-    if is_ignored_column(name) or not get_reader_rules().is_strict:
-        return None
-    key = normalize_column(name)
-    columns = {normalize_column(column): column for column in absent_columns}
-    if matches := difflib.get_close_matches(key, columns, 1, cutoff=0.8):
-        return columns[matches[0]]
-    return next(
-        (c for c in columns.values() if c in synonyms and re.search(synonyms[c], key)), None
-    )

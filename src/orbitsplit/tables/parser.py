@@ -4,12 +4,13 @@ A file is read in blocks of lines. NumPy's C parser converts a regular block. A 
 rejects is converted cell by cell, which accepts irregular rows and locates errors.
 """
 
+import contextlib
 import csv
 import io
 import math
 import re
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, TextIO
 
@@ -17,18 +18,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
-from orbitsplit.tables.names import find_intended_column, normalize_column
+from orbitsplit.tables.names import normalize_column
 from orbitsplit.tables.quoting import escape_literal_quotes, holds_rows
 from orbitsplit.tables.reader_rules import get_reader_rules
 from orbitsplit.tables.summary_rows import (
     SummaryRow,
     find_summary_label,
+    is_subtotal,
     is_summary_of,
+    may_be_name,
     may_hold_summary_row,
 )
 
 MAX_HEADER_LINE = 100
 MAX_TEXT_LENGTH = 1024
+MAX_SUMMARY_ROW_COUNT = 10
 MAX_COLUMN_BYTE_COUNT = 8 * 2**30
 BLOCK_CHARACTER_COUNT = 2**18
 
@@ -75,8 +79,6 @@ class TableParser:
         stream: TextIO,
         required: Mapping[str, type],
         optional: Mapping[str, type],
-        synonyms: Mapping[str, str],
-        exact_columns: Collection[str],
         has_literal_quotes: bool,
     ) -> None:
         self.path = path
@@ -88,8 +90,9 @@ class TableParser:
         self.types = {
             name: kind for name, kind in {**required, **optional}.items() if name in self.header
         }
-        absent_names = [name for name in optional if name not in (*self.header, *exact_columns)]
-        self._check_header(absent_names, synonyms)
+        for name in self.types:
+            if self.header.count(name) > 1:
+                raise self._create_error(self.line_count, f"column {name} is repeated")
         self.has_literal_quotes = has_literal_quotes and self.delimiter == "\t"
         self.dtype = np.dtype(
             [
@@ -134,18 +137,6 @@ class TableParser:
             line_number, f"{line[:200]!r} has no column {', '.join(missing)}; {expected}"
         )
 
-    def _check_header(self, absent_names: list[str], synonyms: Mapping[str, str]) -> None:
-        for name in self.header:
-            if name in self.types:
-                if self.header.count(name) > 1:
-                    raise self._create_error(self.line_count, f"column {name} is repeated")
-            elif intended := find_intended_column(name, absent_names, synonyms):
-                raise self._create_error(
-                    self.line_count,
-                    f"unknown column {name[:80]!r}; did you mean {intended}? To have a column "
-                    'ignored, start its name with "note"',
-                )
-
     def parse_rows(self, max_row_count: int, converters: Mapping[str, Converter] = {}) -> Table:
         blocks: list[_Block] = []
 
@@ -177,19 +168,38 @@ class TableParser:
             np.concatenate([line_numbers for _, line_numbers in blocks]),
             tuple(self.header),
         )
-        self._check_summary_rows(table)
-        return table
+        return self._remove_summary_rows(table)
 
-    def _check_summary_rows(self, table: Table) -> None:
-        """A row that was skipped for its label must follow the data, and have its sums or means."""
+    def _remove_summary_rows(self, table: Table) -> Table:
+        """A summary must follow the data, and have its sums or means. Any other is refused."""
+        if not self.summary_rows:
+            return table
+        parsed_rows = [row for row in self.summary_rows if row.is_parsed]
+        is_certain = ~np.isin(table.line_numbers, [row.line_number for row in parsed_rows])
+        last_line = table.line_numbers[is_certain].max(initial=0)
+        # The last rows that are summaries of all before them. Other parsed rows are data.
+        for row in parsed_rows[-MAX_SUMMARY_ROW_COUNT:]:
+            count = int(np.searchsorted(table.line_numbers, row.line_number))
+            columns = {name: values[:count] for name, values in table.columns.items()}
+            min_count = 2 if row.is_identified else 1
+            is_last = row.line_number > last_line and count >= min_count
+            if is_last and row.cells and is_summary_of(row, columns):
+                table = replace(table, columns=columns, line_numbers=table.line_numbers[:count])
+                break
         last_line = table.get_line(-1) if table.row_count else math.inf
         for row in self.summary_rows:
-            if row.line_number < last_line or not is_summary_of(row, table.columns):
+            if row.is_parsed and row.line_number <= last_line:
+                count = int(np.searchsorted(table.line_numbers, row.line_number))
+                is_valid = row.is_identified or not is_subtotal(row, table.columns, count)
+            else:
+                is_valid = row.line_number > last_line and is_summary_of(row, table.columns)
+            if not is_valid:
                 raise self._create_error(
                     row.line_number,
                     f"{row.label[:80]!r} marks a summary row, but the row does not summarize the "
                     "whole table; remove it, or rename it if it is data",
                 )
+        return table
 
     def _join_column(self, name: str, parts: list[NDArray[Any]]) -> NDArray[Any]:
         # In a string array, every item is as wide as the longest.
@@ -261,8 +271,10 @@ class TableParser:
                     for name, index in indices.items()
                     if self.types[name] is not str and (cell := cells[index].strip())
                 }
-                self.summary_rows.append(SummaryRow(line_number, label, numbers))
-                continue
+                row = self._classify_row(SummaryRow(line_number, label, numbers), cells)
+                self.summary_rows.append(row)
+                if not row.is_parsed:
+                    continue
             line_numbers.append(line_number)
             for name, index in indices.items():
                 values[name].append(self._parse_cell(line_number, name, cells[index].strip()))
@@ -270,6 +282,26 @@ class TableParser:
             name: np.array(values[name], dtype=kind) for name, kind in self.types.items()
         }
         return columns, np.array(line_numbers, dtype=np.uint32)
+
+    def _classify_row(self, row: SummaryRow, cells: list[str]) -> SummaryRow:
+        """A complete row may be data if another cell identifies it, or its label may be a name."""
+        if get_reader_rules().format_version < 6:
+            return row
+        cells = [cell.strip() for cell in cells]
+        label_index = cells.index(row.label)
+        is_identified = any(
+            index < label_index
+            or (index > label_index and kind is str and cells[index][:1].isalpha())
+            for name, kind in self.required.items()
+            for index in [self.header.index(name)]
+        )
+        is_note = is_identified and self.header[label_index] not in self.types
+        if is_note or may_be_name(row.label, is_identified):
+            with contextlib.suppress(InputError):
+                for name in self.types:
+                    self._parse_cell(row.line_number, name, cells[self.header.index(name)])
+                return row._replace(is_parsed=True, is_identified=is_identified)
+        return row
 
     def _split_rows(self, lines: Iterable[str]) -> Iterator[tuple[int, list[str]]]:
         """Yield the line number and cells of each non-empty row, padded to the header's length."""

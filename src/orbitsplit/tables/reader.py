@@ -8,7 +8,9 @@ from typing import TextIO
 import numpy as np
 
 from orbitsplit.errors import InputError
+from orbitsplit.tables.names import normalize_column
 from orbitsplit.tables.parser import MAX_HEADER_LINE, Converter, Table, TableParser
+from orbitsplit.tables.unknown_columns import find_intended_column, report_unused_columns
 
 MAX_ROW_COUNT = 100_000_000
 MAX_BYTE_COUNT = 4 * 2**30
@@ -19,26 +21,44 @@ def read_table(
     required: Mapping[str, type],
     optional: Mapping[str, type] = {},
     max_row_count: int = MAX_ROW_COUNT,
-    synonyms: Mapping[str, str] = {},
     converters: Mapping[str, Converter] = {},
     *,
     exact_columns: Collection[str] = (),
+    standard_columns: Collection[str] = (),
+    format_name: str | None = None,
+    is_partial: bool = False,
     has_literal_quotes: bool = False,
 ) -> Table:
-    """Read the named columns, each of type int, float or str, and ignore the others.
+    """Read the named columns, each of type int, float or str, and warn of the others.
 
     In an optional column, a blank float is NaN and a blank string is "". Any other blank or
     non-finite value raises InputError with the file, line, column and value. So does an unknown
-    column that resembles an absent optional one, in spelling or by its pattern in `synonyms`.
+    column that could be an absent optional one, unless that is in `exact_columns`, or the unknown
+    one in `standard_columns`. A published format has many columns, so with its `format_name` only
+    a misspelling is refused. With `is_partial`, another reader checks the unknown columns.
     A required column's converter is applied to each block of rows, so its text is never held whole.
-    A column may resemble one of `exact_columns`. With `has_literal_quotes`, a file with tabs need
-    not be quoted as CSV, so no quote joins two rows; its required columns must be numbers.
+    With `has_literal_quotes`, a file with tabs need not be quoted as CSV, so no quote joins two
+    rows; its required columns must be numbers.
     """
     path = Path(path)
     with open_text(path, max_row_count) as stream:
-        parser = TableParser(
-            path, stream, required, optional, synonyms, exact_columns, has_literal_quotes
-        )
+        parser = TableParser(path, stream, required, optional, has_literal_quotes)
+        if not is_partial:
+            names = [
+                name
+                for name in parser.header
+                if name not in parser.types and normalize_column(name) not in standard_columns
+            ]
+            absent_columns = [n for n in optional if n not in (*parser.header, *exact_columns)]
+            for name in names:
+                if intended := find_intended_column(
+                    name, absent_columns, required, is_spelling_only=format_name is not None
+                ):
+                    raise InputError(
+                        f"{path}, line {parser.line_count}: unknown column {name[:80]!r}; did you "
+                        f'mean {intended}? To have a column ignored, start its name with "note"'
+                    )
+            report_unused_columns(format_name or str(path), names)
         return parser.parse_rows(max_row_count, converters)
 
 

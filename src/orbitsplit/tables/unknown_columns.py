@@ -1,0 +1,170 @@
+"""The rule for a column that no reader uses: it is named, or refused if it could be an absent one.
+
+It could be if it has nearly the spelling, a word or the physical dimension of an absent optional
+column, unless its unit or another of its words shows that it holds something else.
+"""
+
+import difflib
+import functools
+import logging
+import re
+from collections.abc import Collection, Iterable
+from unicodedata import normalize
+
+from orbitsplit.tables.earlier_columns import is_format_5_synonym
+from orbitsplit.tables.names import is_ignored_column, normalize_column
+from orbitsplit.tables.reader_rules import get_reader_rules
+
+# The unit at the end of a name's words. A compound unit precedes the units that it ends with.
+_UNITS = {
+    "data rate": r"[kmg]?i?(bits?|b|bytes?) ?(per |p)?(s|sec|second)|[kmg](bits?|baud)|baud",
+    "other": r"(k?m|ft|deg) (per )?(s2?|h)|[km]p[hs]|kts?|knots|[kmg]?hz|m?v|volts?|[mk]?w|ma|"
+    r"db[a-z]{0,3}|(deg )?[cf]|k?g|[hk]?pa|mbar|[kmg]b|usd|eur",
+    "length": r"[kc]?m|(kilo)?met(er|re)s?|ft|feet|m? ?(a ?s ?l|a?msl|agl)",
+    "time": r"[mu]?s|m?secs?|(milli)?seconds?|mins|minutes|h|hrs?|hours|days",
+    "angle": r"deg|degrees?|rad|radians",
+    "energy": r"[km]? ?w ?h|m? ?a ?h|[km]?j|joules?|watt hours?",
+    "fraction": r"fraction|ratio|percent|pct",
+    "count": r"counts?",
+}
+_DIMENSIONLESS = ("fraction", "count")
+_IMPLIED_DIMENSIONS = {"time": "time", "owlt": "time", "rate": "data rate"}  # of HDTN's keys
+# Words with one meaning. One after `|` is common, so it counts only in a name without another subject.
+_MEANINGS = (
+    "altitude height elevation elev ele hgt höhe hoehe altura flightlevel hae | z h ht",
+    "elevation mask horizon cutoff elev | el angle",
+    "pass duration | contact",
+    "antenna dish",
+    "battery capacity energy",
+    "step compute duration",
+    "awake duty uptime | active on",
+    "period interval duration | cycle",
+    "wake wakeup phase | offset",
+    "kbit bandwidth throughput bitrate datarate uplink | rate data bit link tx rx",
+    "rate bitrate datarate bandwidth throughput kbit",
+    "uplink upload | up",
+    "downlink download | down",
+    "delay latency propagation | owlt light",
+    "owlt delay latency propagation | light",
+    "landed landing grounded airborne flying inflight inair | on ground",
+    "start begin onset | offset from tmin",
+    "end stop | offset to tmax",
+    "split subset | fold set partition train training test testing",
+    "sensor client | recorder device",
+    "class | species category categories label target",
+    "validation | dev x y",
+)
+_COMMON_WORDS = {"min", "time", "count", "fraction", "class", "names", "relay"}
+_QUALIFIERS = "gps|gnss|baro|pos|minimum|min|max|msl|agl|asl|number|num|time|index|list"
+_FILLER_WORDS = {*_QUALIFIERS.split("|"), "n", "of", "per", "in", "is", "id", "name"}
+_AFFIX = re.compile(rf"^({_QUALIFIERS})(?=..)|(?<=...)({_QUALIFIERS}|[kmg]bps|k?wh|mah|id)$")
+# Quantities and attributes that no optional column holds. One that is missing here causes a refusal.
+_OTHER_SUBJECTS = frozenset(
+    re.findall(
+        r"\w+",
+        "accuracy acc error uncertainty std sigma precision distance range radius diameter length "
+        "width depth duration age easting northing latitude lat longitude lon azimuth heading "
+        "bearing course voltage temperature gain weights peak file files recordings type kind model make "
+        "vendor manufacturer owner serial firmware version status date utc",
+    )
+)
+
+_logger = logging.getLogger(__name__)
+
+
+def find_intended_column(
+    name: str,
+    absent_columns: Iterable[str],
+    required_columns: Iterable[str] = (),
+    *,
+    is_spelling_only: bool = False,
+) -> str | None:
+    """Return the absent column that the unknown column `name` could be, if any."""
+    rules = get_reader_rules()
+    if is_ignored_column(name) or not rules.is_strict:
+        return None
+    key = normalize_column(name)
+    columns = {normalize_column(column): column for column in absent_columns}
+    if rules.format_version >= 6 and not is_spelling_only:
+        dimension = _parse_name(name)[1]
+        columns = {k: c for k, c in columns.items() if dimension in (None, _find_dimension(c))}
+    if matches := difflib.get_close_matches(key, columns, 1, cutoff=0.8):
+        return columns[matches[0]]
+    if is_spelling_only:
+        return None
+    if rules.format_version < 6:
+        return next((c for c in columns.values() if is_format_5_synonym(key, c)), None)
+    table_words = {word for column in required_columns for word in _parse_name(column)[0]}
+    scores = {column: _score_match(name, column, table_words) for column in columns.values()}
+    return max(filter(scores.__getitem__, scores), key=scores.__getitem__, default=None)
+
+
+def report_unused_columns(source: str, names: Iterable[str]) -> None:
+    """Warn of `names`, except blank ones and notes. A process warns once for each `source`."""
+    unused = (name for name in names if normalize_column(name) and not is_ignored_column(name))
+    if unique_names := tuple(dict.fromkeys(unused)):
+        _log_unused_columns(source, unique_names)
+
+
+@functools.cache
+def _log_unused_columns(source: str, names: tuple[str, ...]) -> None:
+    _logger.warning("%s: unused columns: %s", source, ", ".join(repr(name[:80]) for name in names))
+
+
+def _parse_name(name: str) -> tuple[list[str], str | None]:
+    """Return the words without the unit, and the unit's dimension."""
+    text = normalize("NFKC", name[:200]).replace("°", " deg ").replace("%", " percent ")
+    text = re.sub(r"(?<=[a-z]{2})(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})", " ", text).casefold()
+    words = re.findall(r"[^\W\d_]+", text)
+    text = " ".join(part for word in words for part in _AFFIX.split(word) if part)
+    for dimension, pattern in _UNITS.items():
+        # Alone, a letter is rather a variable, such as `h` for a height.
+        if len(text) > 1 and (match := re.search(rf"\b({pattern})$", text)):
+            return text[: match.start()].split(), dimension
+    return text.split(), None
+
+
+def _find_dimension(column: str) -> str | None:
+    words, dimension = _parse_name(column)
+    return dimension or _IMPLIED_DIMENSIONS.get(words[-1])
+
+
+def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
+    """Return 0 if `name` cannot be `column`, and otherwise more for each word in common."""
+    words, dimension = _parse_name(name)
+    column_words, column_dimension = _parse_name(column)[0], _find_dimension(column)
+    subjects = {*column_words, *(["kbit"] if column_dimension == "data rate" else [])}
+    specific = {word for word in subjects if word not in _COMMON_WORDS and word not in table_words}
+    own_words, common = set(specific), {word for word in column_words if word not in table_words}
+    for meaning in _MEANINGS:
+        specific_words, _, common_words = map(str.split, meaning.partition("|"))
+        if specific_words[0] in subjects and specific_words[0] not in table_words:
+            specific.update(set(specific_words) - _COMMON_WORDS)
+            common.update(common_words)
+    other_subjects = _OTHER_SUBJECTS | ({"id", "name"} if column_dimension else set())
+    if other_subjects.intersection(words) - specific:
+        return 0
+    subject_words = [word for word in words if word not in _FILLER_WORDS]
+    score = sum(
+        any(_is_form_of(word, other) for other in specific)
+        + any(len(word) > 2 and other.startswith(word) for other in own_words)
+        for word in subject_words
+    )
+    is_common = [any(_is_form_of(word, other) for other in common) for word in subject_words]
+    if any(is_common) and all(
+        is_match or word in table_words
+        for word, is_match in zip(subject_words, is_common, strict=True)
+    ):
+        score += 1
+    score += "".join(words) in specific
+    score += bool(dimension and (dimension not in _DIMENSIONLESS or not words))
+    return score and score + len(set(words).intersection(column_words))
+
+
+def _is_form_of(word: str, other: str) -> bool:
+    """Return whether `word` is `other`, its plural, or a compound that has it."""
+    return (
+        word in (other, f"{other}s", f"{other}es")
+        or (len(other) >= 5 and word.startswith(other))
+        or (len(other) >= 6 and word.endswith((other, f"{other}s")))
+    )

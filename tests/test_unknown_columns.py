@@ -1,0 +1,120 @@
+"""A column that could be an absent optional one is refused, and every other unused one is named."""
+
+import pytest
+
+from orbitsplit import InputError, load_scenario
+from orbitsplit.contacts.readers import read_plan
+from orbitsplit.data.index_file import read_index
+from orbitsplit.fleet.relays import build_relays
+from orbitsplit.fleet.sensors import build_sensors
+from orbitsplit.fleet.stations import load_stations
+
+
+def load_sensors(scenario):
+    return build_sensors(scenario, build_relays(scenario))
+
+
+FILES = {
+    "stations": ("station,latitude_deg,longitude_deg", "a,1,2", "ground.stations_path", load_stations),
+    "relays": ("relay,region,latitude_deg,longitude_deg", "0,a,1,2", "fleet.relays_path", build_relays),
+    "track": ("time_s,relay,latitude_deg,longitude_deg", "0,0,1,2", "fleet.trajectory_path", build_relays),
+    "sensors": ("sensor,sensor_step_s", "0,1", "sensors.path", load_sensors),
+    "plan": ("source,destination,start_s,end_s,kbit_s", "1,2,0,9,1", None, lambda path: read_plan(path, "csv", None)),
+    "index": ("file,species", "a.wav,owl", None, read_index),
+}  # fmt: skip
+
+
+def read_file(path, kind, text, reader_format=6):
+    _, _, key, read = FILES[kind]
+    path.write_text(text)
+    return read(
+        load_scenario(None, {key: path, "runtime.reader_format": reader_format}) if key else path
+    )
+
+
+def read_with_column(tmp_path, kind, column, reader_format=6):
+    header, row, *_ = FILES[kind]
+    return read_file(tmp_path / "table.csv", kind, f"{header},{column}\n{row},1\n", reader_format)
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected", "columns"),
+    [
+        ("stations", "min_elevation_deg", "elevation_min,min_el,minElev,cutoff_deg,limit (°),el_mask,min_angle"),
+        ("stations", "min_pass_s", "shortest_pass,pass_min,min_contact,threshold_s,min_duration"),
+        ("stations", "antenna_count", "antennas,n_ant,num_dishes"),
+        ("stations", "altitude_m", "alt,gpsalt,above_sea_ft,site_height,h,Höhe"),
+        ("sensors", "battery_wh", "battery_energy_wh,storage (mAh),energy,batt,cell_j,batterysize,Wh"),
+        ("sensors", "sensor_kbit_s", "radio_kbps,uplink,data_rate,speed (Mbit/s),sensor_rate"),
+        ("sensors", "awake_fraction", "duty_cycle_pct,awake,active (%),on_fraction"),
+        ("sensors", "wake_time_s", "wakeup,phase,first_wake_s"),
+        ("relays", "sensor_count", "sensors,clients,count,nsensors,attached_sensors"),
+        ("relays", "relay_uplink_kbit_s", "up_kbps,upload"),
+        ("track", "landed", "on_ground,is_flying,landing"),
+        ("plan", "delay_s", "OWLT,light_time,prop_ms,one_way_latency"),
+        ("index", "start_s", "starttime,t_begin,from"),
+        ("index", "split", "fold,is_train,data_split"),
+        ("index", "sensor", "recorder_id,device,sensor_name"),
+    ],
+)  # fmt: skip
+def test_column_that_could_be_an_absent_one_is_refused(tmp_path, kind, expected, columns):
+    for column in columns.split(","):
+        with pytest.raises(InputError, match=f"line 1: unknown column .*did you mean {expected}"):
+            read_with_column(tmp_path, kind, column)
+
+
+@pytest.mark.parametrize(
+    ("kind", "columns"),
+    [
+        ("stations", "country,operator,band,dish_diameter_m,antenna_gain_dbi,azimuth_deg,min_temperature,frequency_mhz,id"),
+        ("sensors", "battery_type,battery_v,battery_pct,sensor_model,sensor_id,humidity (%),sample_rate_hz,install_time,habitat,clips_per_day"),
+        ("relays", "name,sensor_type,sample_rate,species,heading_deg,gps_accuracy_m,relay_name,installed"),
+        ("track", "hdop,speed_m_s,heading_deg,satellites,pressure_hpa,temp_c,ground_speed,flight_id,distance_km"),
+        ("plan", "duration_s,range_km,max_elevation_deg,lat,contact_id,flight"),
+        ("index", "rec,recordist,rating,time,date,length,duration_s,latitude,author,recorder_model,dataset,sample_rate"),
+    ],
+)  # fmt: skip
+def test_other_column_is_named(tmp_path, caplog, kind, columns):
+    for column in columns.split(","):
+        read_with_column(tmp_path, kind, column)
+        assert caplog.messages[-1].endswith(f"table.csv: unused columns: {column!r}")
+
+
+def test_note_is_not_named(tmp_path, caplog):
+    read_with_column(tmp_path, "sensors", "Notes on battery_wh")
+    assert not caplog.messages
+
+
+def test_job_of_format_5_keeps_its_refusals(tmp_path):
+    assert read_with_column(tmp_path, "sensors", "battery_energy_wh", 5).battery_wh is None
+    with pytest.raises(InputError, match="did you mean battery_wh"):
+        read_with_column(tmp_path, "sensors", "capacity", 5)
+
+
+@pytest.mark.parametrize("name", ["Total Ridge", "Mean", "Sum"])
+@pytest.mark.parametrize("first_region", ["alps", None])
+def test_region_may_have_the_name_of_a_summary(tmp_path, name, first_region):
+    text = f"{FILES['relays'][0]}\n0,{first_region or name},46,10\n1,{name},46,10\n2,{name},46,10\n"
+    for summary in ("", "Total,,138,30\n", "3,Sum,138,30\n", ",Mean,46,10\n"):
+        relays = read_file(tmp_path / "relays.csv", "relays", text + summary)
+        assert (relays.count, relays.region_names[-1]) == (3, name)
+    with pytest.raises(InputError, match="marks a summary row"):
+        read_file(tmp_path / "relays.csv", "relays", text.replace("2,", "3,alps,1,1\n2,"), 5)
+
+
+def test_station_whose_name_starts_with_total_is_no_subtotal(tmp_path):
+    text = f"{FILES['stations'][0]}\na,1.5,2\nb,3,4\nTotal Ridge,{{}}\nc,7,8\n"
+    assert len(read_file(tmp_path / "stations.csv", "stations", text.format("50,6"))) == 4
+    with pytest.raises(InputError, match="line 4: 'Total Ridge' marks a summary row"):
+        read_file(tmp_path / "stations.csv", "stations", text.format("4.5,6"))
+
+
+def test_note_about_a_total_is_no_summary(tmp_path):
+    text = "sensor,battery_wh,note\n0,1,total loss\n1,2,\n"
+    assert read_file(tmp_path / "sensors.csv", "sensors", text).battery_wh[:2].tolist() == [1, 2]
+
+
+def test_sensor_names_are_numbered_alphabetically(tmp_path):
+    rows = "".join(f"a.wav,owl,{name}\n" for name in ("South", "north", "Écrins", "east"))
+    recordings = read_file(tmp_path / "index.csv", "index", f"file,species,sensor\n{rows}")
+    assert [recording.sensor for recording in recordings] == [3, 2, 1, 0]
