@@ -38,7 +38,9 @@ class ContactTable:
                 self._table.append_block(rows)
         except (InputError, OSError, UnicodeDecodeError):  # This names the line, if it fails too.
             self._table = PeriodTable(_DTYPE)
-            columns = read_table(path, _COLUMNS, converters=self._create_converters()).columns
+            columns = read_table(
+                path, _COLUMNS, converters=self._create_converters(), is_partial=True
+            ).columns
             self._table.append_block(_create_rows(columns))
         self._select_period = functools.lru_cache(2)(self._join_period)
 
@@ -107,7 +109,7 @@ class ContactTable:
             stream.seek(offsets[0])
             data = header + stream.read(offsets[1] - offsets[0])
         text = io.StringIO(data.decode("utf-8-sig"), newline=None)
-        parser = TableParser(self._path, text, _COLUMNS, {}, {}, (), False)
+        parser = TableParser(self._path, text, _COLUMNS, {}, False)
         # The job wrote it. Otherwise the parser would read each block's decimals cell by cell.
         parser.decimal_separator, parser.is_separator_certain = ".", True
         return _create_rows(parser.parse_rows(MAX_ROW_COUNT, self._create_converters()).columns)
