@@ -52,15 +52,14 @@ def list_satellite_disks(run_directory: Path) -> list[Reader]:
 
 
 def read_versions(disks: list[Reader], version_count: int = 1) -> Iterator[StoredVersion]:
-    """Yield every committed version in order. Raise JobError after the last if one has no copy.
+    """Yield the chain's versions in order. Raise JobError after the last if one has no copy.
 
-    The first `version_count` are known to exist.
+    The first `version_count` are known to be committed. A later one may be unconfirmed.
     """
     chain, missing = find_chain(disks, {}, version_count), []
     for number, candidate in _enumerate_versions(chain, version_count):
         if candidate and (version := _read_copy(candidate)):
-            if candidate.is_committed or number < version_count:
-                yield version
+            yield version
         else:
             missing.append(number)
     if missing:
