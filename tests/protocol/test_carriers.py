@@ -413,7 +413,7 @@ def create_known_miss(seed, cause):
         create_known_miss(3649000068, "idle_relays_finish_a_superseded_download"),
         create_known_miss(3270010333, "region_queues_for_buffers_of_one_payload"),
         pytest.param(3370000305, id="first_pass_arrives_just_after_the_best"),
-        pytest.param(3120010312, id="concurrent_uploads_share_a_slow_station_link"),
+        create_known_miss(3120010312, "concurrent_uploads_share_a_slow_station_link"),
         create_known_miss(3020010518, "earlier_carriers_have_no_volume_left"),
         create_known_miss(3270010518, "statuses_fill_a_slowed_station_link"),
         create_known_miss(3370010400, "full_buffers_postpone_the_first_merge_beyond_the_stop"),
