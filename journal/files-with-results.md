@@ -19,8 +19,8 @@ Forked workers share one queue of inotify events, so one could take another's ev
 
 A pool's outbox remains for rounds whose results never arrived, and is collected last. The threads that collected it periodically are gone.
 
-A spread job's agents send their changes with each probe's reply, once a second, and at the end. Their hosts' messages do not wait for that,
-so a machine that is destroyed can still lose its last second's files.
+A spread job's agents send their changes with each probe's reply, once a second, before each version is published, and at the end. With the probes alone, a toy job
+was three versions ahead of its files. The hosts' messages still do not wait, so a machine that is destroyed between a relay's upload and the next of those loses that round's files.
 
 ## Cost
 

@@ -112,6 +112,11 @@ def test_worker_refuses_a_directory_below_one_of_another_user(parent_directory):
         tasks.prepare_worker([])
 
 
+def test_worker_closes_its_own_readable_directory(parent_directory):
+    (parent_directory / "orbitsplit").mkdir(mode=0o755)
+    assert tasks._get_scratch_directory().stat().st_mode & 0o777 == 0o700
+
+
 CHECK_LISTENERS = """
 import socket, psutil
 addresses = [entry.laddr for entry in psutil.net_connections("tcp") if entry.status == "LISTEN"]

@@ -1,7 +1,14 @@
 """What another machine's rounds have read and written is stored, even if that machine is lost."""
 
 import pytest
-from tests.cluster.loopback import WAIT_TIMEOUT_S, kill_tree, wait_for_version
+from tests.cluster.loopback import (
+    WAIT_TIMEOUT_S,
+    kill_tree,
+    patch_environment,
+    read_json,
+    wait_for_version,
+    wait_until,
+)
 from tests.experiment.studies import list_input_names, read_artifact_words, write_study
 
 from orbitsplit import load_run
@@ -11,6 +18,7 @@ from orbitsplit.user_code.workspace import Workspace, WorkspacePlan, use_workspa
 
 VERSION_COUNT = 12
 ALGORITHM = """
+    import os
     from pathlib import Path
 
     class Algorithm:
@@ -19,17 +27,31 @@ ALGORITHM = """
             scale = float(Path("scales", name).read_text())
             for path in ("rounds.log", "../shared/rounds.log"):
                 with open(path, "a") as stream:
-                    print(name, file=stream)
+                    stream.write(f"{name}:{os.getpid()}\\n")  # A repetition has another line.
             return {key: value * scale for key, value in change.items()}
     """
 
 
-def test_files_of_merged_rounds_outlast_their_pools(cluster, version_gate, tmp_path):
+def write_scale_study(directory):
     names = [f"{version}-{relay}.txt" for version in range(20) for relay in range(6)]
     files = {f"scales/{name}": f"0.9{index:03d}" for index, name in enumerate(names)}
     settings = 'training.algorithm_factory = "rule.py:Algorithm"\nfiles.external = ["../shared"]'
     files |= {"rule.py": ALGORITHM, "../shared/rounds.log": ""}
-    study = write_study(tmp_path / "study", settings, files)
+    return write_study(directory / "study", settings, files)
+
+
+def assert_stored_files(run, directory, version):
+    expected = {
+        name
+        for name in (directory / "shared/rounds.log").read_text().split()
+        if int(name.partition("-")[0]) < version
+    }
+    assert expected and {line.partition(":")[0] for line in expected} <= set(list_input_names(run))
+    assert expected <= set(read_artifact_words(run, "rounds.log"))
+
+
+def test_files_of_merged_rounds_outlast_their_pools(cluster, version_gate, tmp_path):
+    study = write_scale_study(tmp_path)
     version_gate.allow_versions(VERSION_COUNT - 2)
     launcher = cluster.start_command(
         *("run", "scenario.toml", "--output=out", "--processes=3"),
@@ -43,13 +65,51 @@ def test_files_of_merged_rounds_outlast_their_pools(cluster, version_gate, tmp_p
     assert launcher.wait(WAIT_TIMEOUT_S) == 0
     run = load_run(study / "out")
     assert any(count for name, count in run.summary["round_counts"].items() if name != "root")
-    expected = {
-        name
-        for name in (tmp_path / "shared/rounds.log").read_text().split()
-        if int(name.partition("-")[0]) < VERSION_COUNT - 6
-    }
-    assert expected and expected <= set(list_input_names(run))
-    assert expected <= set(read_artifact_words(run, "rounds.log"))
+    assert_stored_files(run, tmp_path, VERSION_COUNT - 6)
+
+
+# Without probes, the root waits at version 5 until the test has deleted `MARKER_PATH`.
+PAUSE = """
+import os, time
+from orbitsplit.backends.cluster import agent_pool, machines
+from orbitsplit.experiment.job import coordinator
+
+def publish_version(self, published, publish_version=coordinator.Results.publish_version):
+    if published.version.info.number == 5:
+        open(MARKER_PATH, "w").close()
+        while os.path.exists(MARKER_PATH):
+            time.sleep(0.02)
+    return publish_version(self, published)
+
+coordinator.Results.publish_version, agent_pool.PROBE_INTERVAL_S = publish_version, 1e12
+"""
+# It extends the time between an upload and the root's next collection to the whole job.
+BEFORE_COLLECTION = pytest.param(
+    "machines.ClusterSpawner.collect_changes = lambda self: None",
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="an upload precedes its files"
+    ),
+)
+
+
+@pytest.mark.parametrize("patch", ["", BEFORE_COLLECTION], ids=["published", "uploaded"])
+def test_files_of_a_spread_job_outlast_a_machine(cluster, tmp_path, patch):
+    study, marker_path = write_scale_study(tmp_path), tmp_path / "paused"
+    source = f"MARKER_PATH = {str(marker_path)!r}{PAUSE}{patch}"
+    launcher = cluster.start_command(
+        *("run", "scenario.toml", "--output=out", "--processes=6", "--set=stop.max_versions=7"),
+        cwd=study,
+        placement="spread",
+        env=cluster.environment | patch_environment(tmp_path / "patch", source),
+    )
+    wait_until(marker_path.exists)
+    entries = read_json(study / "out/status.json")["processes"]
+    (pid,) = [entry["pid"] for entry in entries if "relay-0" in entry["nodes"]]
+    kill_tree(cluster.find_worker(pid).pid)
+    marker_path.unlink()
+    if launcher.wait(WAIT_TIMEOUT_S):
+        pytest.fail("the job has failed")
+    assert_stored_files(load_run(study / "out"), tmp_path, 5)
 
 
 @pytest.fixture

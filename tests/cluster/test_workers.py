@@ -14,7 +14,9 @@ def test_silent_worker_delays_a_command_only_once_and_briefly(monkeypatch):
     monkeypatch.setattr(
         workers, "time", Mock(monotonic=lambda: sum(sleeps_s), sleep=sleeps_s.append)
     )
-    monkeypatch.setattr(workers, "_read_probe", Mock(return_value=Mock(attempts=[])))
+    monkeypatch.setattr(
+        workers, "_read_probe", Mock(return_value=Mock(attempts=[], former_entries=[]))
+    )
     client = Mock(list_workers=lambda: ["alive", "silent"], get_metadata=lambda *_: {})
     client.submit = lambda *_, **options: Mock(done=lambda: options["workers"] == ["alive"])
     table = workers.WorkerTable(client)
@@ -26,7 +28,9 @@ def test_silent_worker_delays_a_command_only_once_and_briefly(monkeypatch):
 def test_worker_with_a_full_disk_is_probed_again(monkeypatch):
     clock = Mock(monotonic=Mock(return_value=100.0))
     monkeypatch.setattr(workers, "time", clock)
-    monkeypatch.setattr(workers, "_read_probe", Mock(return_value=Mock(attempts=[])))
+    monkeypatch.setattr(
+        workers, "_read_probe", Mock(return_value=Mock(attempts=[], former_entries=[]))
+    )
     probes = [Mock(status="error", exception=lambda: workers.ScratchError("full")), Mock()]
     client = Mock(list_workers=lambda: ["full"], get_metadata=lambda *_: {})
     client.submit.side_effect = probes

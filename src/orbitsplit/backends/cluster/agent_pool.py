@@ -100,7 +100,7 @@ class AgentPool:
             machines = list(self._streams) if get_workspace() else []
             while machines:
                 requests = dict.fromkeys(machines, frames.ReadWorkspace())
-                replies = self.call_agents(requests, WorkspaceChanges | None)
+                replies = self.call_agents(requests, WorkspaceChanges | None, self._hang_timeout_s)
                 self._changes.extend(filter(None, replies.values()))
                 self._store_changes()
                 machines = [key for key, reply in replies.items() if reply and not reply.is_last]

@@ -124,6 +124,9 @@ class ClusterSpawner:
     def probe_machines(self) -> None:
         self._agents.probe_machines()
 
+    def collect_changes(self) -> None:
+        self._agents.collect_changes()
+
     def prepare_world(self, time_us: int) -> None:
         self._agents.notify_all(frames.PrepareWorld(time_us))
 

@@ -416,7 +416,7 @@ def _separate_from_records(files: dict[str, bytes], task: Task) -> dict[str, byt
 
 def _write_part(directory: Path, content: memoryview) -> None:
     with _report_storage_error("the job's result cannot be stored"):
-        directory.mkdir(exist_ok=True)
+        directory.mkdir(mode=0o700, exist_ok=True)  # A result may have private files.
         (directory / uuid.uuid4().hex).write_bytes(content)
 
 

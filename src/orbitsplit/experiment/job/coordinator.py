@@ -395,6 +395,8 @@ class JobCoordinator:
                 number, digest
             ):
                 replay.report_divergence(f"version {number}")
+        if self._cluster:  # First, so that no version lacks the files of its rounds.
+            self._cluster.collect_changes()
         stop_reason = self._results.publish_version(published)
         self._syncer.track_logs()
         self._status_interval_s = STATUS_INTERVAL_S
