@@ -32,7 +32,7 @@ copies again if only the copy is wrong.
 Damage that the stored job already has must not refuse its extension for ever. So a result is refused only for a defect that the stored job lacks, which costs a check of the stored job only then.
 The first draft had each attempt list the defects at its start instead, which reads the whole run at every move.
 
-A job raises a restart only for damage that an attempt can repair. It first truncates a log at its damaged frame, since a replay cannot read past one but completes a short log.
+A job restores `run.json` from its memory, and raises a restart only for damage that an attempt can repair. It first truncates a log at its damaged frame, since a replay cannot read past one but completes a short log.
 
 For an incremental copy, two lists give the files that the receiver lacks. A checkpoint's increments already carry the lines of their files, and a log's prefix is checked by its frames.
 
@@ -62,3 +62,5 @@ CRCs do not show the loss of whole frames. A schedule truncated `events.log` at 
 before each frame, so it now restores a shortened log with zeros, which fail their CRCs. A writer that had closed its log to save descriptors relies on the watermark instead.
 
 A damaged input in `snapshot/files/` was published beside an intact checkpoint, and failed the job on the next machine too. Its name is its hash, so the copy now checks that.
+
+A job whose local `inputs.json` was deleted stopped saving artifacts, but still published checkpoints, so its successor never wrote those artifacts again. A command now compares its settings' files before each checkpoint too.

@@ -41,6 +41,11 @@ FAILING_STRATEGY = format_strategy(
 )
 
 
+def find_local_directory(command):
+    paths = (Path(item.path) for item in psutil.Process(command.process.pid).open_files())
+    return next(path for path in paths if path.match("orbitsplit-jobs-*/jobs/seed-1/*")).parents[2]
+
+
 def test_extension_keeps_read_only_directories(study):
     study.write_sweep([1], 1)
     study.run_sweep()
@@ -154,12 +159,22 @@ def test_damaged_input_reaches_no_successor_and_no_result(study, version_gate, d
     command = study.start_command(environment=version_gate.environment)
     command.wait_until(version_gate.blocked_path.exists)
     name = f"jobs/seed-1/snapshot/files/{hashlib.sha256(b'0.5').hexdigest()}"
-    paths = (Path(item.path) for item in psutil.Process(command.process.pid).open_files())
-    local_lock = next(path for path in paths if path.match("orbitsplit-jobs-*/jobs/seed-1/*"))
-    damage(local_lock.parents[2] / name)
+    damage(find_local_directory(command) / name)
     version_gate.allow_versions()
     command.expect_exit(0)
     assert (study.output / name).read_text() == "0.5"
+
+
+def test_job_that_lost_its_inputs_file_publishes_no_checkpoint(study, version_gate):
+    write_files(study.directory, {"strategy.py": FAILING_STRATEGY})
+    study.write_sweep([1], 8, STRATEGY_SETTINGS + FREQUENT_CHECKPOINTS)
+    version_gate.allow_versions(1)
+    command = study.start_command(environment=version_gate.environment)
+    command.wait_until(version_gate.blocked_path.exists)
+    (find_local_directory(command) / "jobs/seed-1/inputs.json").unlink()
+    version_gate.allow_versions()
+    command.expect_exit(0)
+    assert set(read_artifact_words(study.output, "versions.log")) >= set("12345678")
 
 
 def test_unreadable_local_summary_is_no_invalid_input(study, monkeypatch):

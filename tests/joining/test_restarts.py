@@ -71,6 +71,19 @@ def test_unmount_during_the_checks_is_no_invalid_input(study, monkeypatch):
     assert not study.output.exists()
 
 
+def test_check_that_fails_after_a_restart_is_repeated(study, monkeypatch):
+    study.write_sweep([1], 2, SHORT_LEASE)
+
+    def refuse_once(_):
+        monkeypatch.undo()
+        raise InputError("data.npz is absent")
+
+    hide_data = fail_once(
+        lambda: monkeypatch.setattr(JoinedChecks, "check_first_jobs", refuse_once)
+    )
+    assert study.run_sweep(progress_callback=hide_data).verdict.passed
+
+
 def test_read_only_output_directory_is_an_outage(tmp_path):
     monitor = OutageMonitor(tmp_path / "output", tmp_path / "local", Runtime())
     with monitor.tolerate_errors():

@@ -297,7 +297,12 @@ class JoinedCommand:
         open_jobs = [job for job in jobs if job.state in ("pending", "leased")]
         checks = JoinedChecks(scheduler, open_jobs, self.directory)
         with scheduler.membership.read_without_leases():
-            checks.check_first_jobs()
+            try:
+                checks.check_first_jobs()
+            except InputError as error:
+                if self._has_begun:  # The same inputs have passed, so they were out of reach.
+                    raise OSError(errno.EIO, str(error)) from error
+                raise
             require_feasible_job(jobs)
             scheduler.inspect_jobs()
         self._publish_generation(scheduler, bool(open_jobs))

@@ -21,6 +21,7 @@ from orbitsplit.experiment.joining.results import (
     RESULT_NAME,
     clear_epoch_directory,
     create_epoch_directory,
+    find_input_defect,
     find_setting_defect,
     get_epoch_directory,
     stage_result,
@@ -104,7 +105,9 @@ class HeldJob:
 
         def publish_checkpoint() -> None:
             self._create_directory()
-            self.publisher.publish_checkpoint(attempt_id, lambda: self.attempt_id == attempt_id)
+            # Without its inputs.json, the job also stops saving its artifacts.
+            if not find_setting_defect(self.job, self.job.directory):
+                self.publisher.publish_checkpoint(attempt_id, lambda: self.attempt_id == attempt_id)
             self._packed_name = name if self.attempt_id == attempt_id else self._packed_name
 
         self._start_transfer(publish_checkpoint)
@@ -140,8 +143,10 @@ class HeldJob:
 
     def _find_defect(self, directory: Path) -> str | None:
         source = self.source_directory
-        defect = find_result_defect(source, directory) or find_setting_defect(
-            self.job, source, directory
+        defect = (
+            find_result_defect(source, directory)
+            or find_setting_defect(self.job, directory)
+            or find_input_defect(source, directory)
         )
         os.scandir(
             source.parent

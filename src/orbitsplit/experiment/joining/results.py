@@ -101,11 +101,8 @@ def stage_result(job_directory: Path, epoch_directory: Path) -> Path:
     return target
 
 
-def find_setting_defect(job: ScheduledJob, source: Path, directory: Path) -> str | None:
-    """Compare the files that this command has written for `job` with what it has in memory.
-
-    A stored input that is already damaged in `source`, from which the job was fetched, is no defect.
-    """
+def find_setting_defect(job: ScheduledJob, directory: Path) -> str | None:
+    """Compare the files that this command has written for `job` with what it has in memory."""
     if job.continuation.action == "keep":
         return None
     expected = {
@@ -115,6 +112,11 @@ def find_setting_defect(job: ScheduledJob, source: Path, directory: Path) -> str
     for name, digest in expected.items():
         if not _has_digest(directory / name, digest):
             return f"lacks an intact {name}"
+    return None
+
+
+def find_input_defect(source: Path, directory: Path) -> str | None:
+    """One that is already damaged in `source`, from which the job was fetched, is no defect."""
     if lost_names := _list_damaged_inputs(directory):
         lost_names -= _list_damaged_inputs(source)
     return f"lacks an intact {min(lost_names)}" if lost_names else None
