@@ -126,7 +126,8 @@ def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
 
     def finish_attempt(time_s, limit_s):
         step_s = (round(window_s * 1e6) // SAMPLES_PER_WINDOW + 1) / 1e6
-        for first_s in np.arange(math.ceil(min(time_s, end_s) / step_s) * step_s, end_s, step_s):
+        grid_s = np.arange(math.ceil(min(time_s, end_s) / step_s) * step_s, end_s, step_s)
+        for first_s in sorted(s for s in {time_s, *grid_s, *commits_s} if time_s <= s < end_s):
             fetched_s = send_bytes(downlink, first_s, 2 * fetch_count, 0)[0]
             reply_s = (
                 window_s / 12 + coverage.round_trip_s + coverage.compute_quorum_write_s(first_s)

@@ -324,6 +324,8 @@ def test_delay_that_the_promise_permits_passes(checker, records, kind, victims):
             )
         ][:5]
         run.fleet_events["replicas_changed"] = [{"time_s": 0, "satellites": replicas}]
+        voter_sets = [dict.fromkeys(replicas, 0)]
+        run.fleet_events["voters_changed"] = [{"time_s": 0, "voter_sets": voter_sets}]
     nodes = {"relays": run.relays, "satellites": replicas[:3], "half": replicas}[victims]
     add_fault(run, kind, start_s, run.get_commit_times()[2], nodes)
     assert run_check(checker, "check_commit_gaps", run) == []

@@ -112,3 +112,11 @@ def test_exemption_only_postpones_the_bound(starved):
     starved.add_fault("pause", [2, 3, 4], 190, 500)
     (violation,) = list_late_waits(starved)
     assert violation.endswith("ended at 1400 s")
+
+
+def test_attempt_can_start_between_the_steps_of_the_grid(starved):
+    """A sensor is usable only from 1 s to 2 s after each commit."""
+    starved.usable_periods_s[1] = [(time_s, time_s + 1) for time_s in range(201, 2800, ROUND_S)]
+    starved.settings["round"] = {"max_staleness_versions": 0}
+    (violation,) = list_late_waits(starved)
+    assert violation.endswith("ended at 1000 s")

@@ -5,6 +5,7 @@ transfer at an equal share of the satellites' budgets. An attempt is a fetch, a 
 upload and a commit, and lasts at least `count_attempt_versions` commits. docs/reference/guarantees.md gives the reasons.
 """
 
+import bisect
 import math
 from collections.abc import Callable, Sequence
 
@@ -61,8 +62,12 @@ class InclusionBound:
         horizon_us: int,
         period: Interval | None = None,
         round_us: int = 0,
+        commits_us: Sequence[int] = (),
     ) -> None:
-        """With `period`, only the attempts that start in it count. `round_us` is a round's duration."""
+        """With `period`, only the attempts that start in it count. `round_us` is a round's duration.
+
+        An attempt starts on a grid, at one of the sorted `commits_us`, or when its turns end.
+        """
         tick_us, links = pass_window_us // TICKS_PER_PASS_WINDOW, scenario.links
         contacts = contacts.copy()
         contacts["start_us"] += tick_us // 2
@@ -85,7 +90,10 @@ class InclusionBound:
         self._max_real_attempt_s = to_seconds(round_count * max(pass_window_us, round_us))
         step_us = pass_window_us // SAMPLES_PER_PASS_WINDOW + 1
         first_us, last_us = period or (0, horizon_us)
-        self._samples_s = np.arange(first_us - first_us % step_us, last_us, step_us) / SECOND_US
+        near = slice(*(bisect.bisect_left(commits_us, edge_us) for edge_us in (first_us, last_us)))
+        grid_us = np.arange(first_us - first_us % step_us, last_us, step_us)
+        self._samples_s = np.union1d(grid_us, commits_us[near]) / SECOND_US
+        self._last_s = to_seconds(last_us)
 
     def compute_deadlines_s(
         self,
@@ -118,7 +126,7 @@ class InclusionBound:
             shared_downlink.compute_end_s(starts_s, turn_counts * fetch_count),
             shared_uplink.compute_end_s(starts_s, turn_counts * upload_count),
         )
-        samples_s = self._samples_s
+        samples_s = np.union1d(self._samples_s, times_s[times_s < self._last_s])
         downlink = self._downlinks.build_capacity(relay)
         fetched_s = downlink.compute_end_s(samples_s, TRANSFER_COUNT * fetch_count)
         uplink = self._uplinks.build_capacity(relay)

@@ -230,6 +230,7 @@ class _WaitChecker:
             horizon_us,
             period,
             to_microseconds(facts.round_duration_s or 0),
+            self._commits_us,
         )
         return bound, excluded
 
