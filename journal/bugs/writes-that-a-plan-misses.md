@@ -23,7 +23,7 @@ In the other three, the plan writes to a copy, while PyTorch writes to memory th
 
 Each of these passes runs in PyTorch as a whole.
 
-Two differences remain, which depend on no value and so are left to the check. PyTorch calls a custom `backward` with zeros if the output was overwritten or its gradient is `None`, and a plan omits that call.
+So do two that were first left to the check, which sees no branch of a third batch size. PyTorch calls a custom `backward` with zeros if the output was overwritten or its gradient is `None`, and a plan omitted that call.
 `normal_` on a slice draws other values than on a copy of it.
 
 ## Test

@@ -100,6 +100,7 @@ def mask_gradient(context, gradient):
 clip_gradient = define(lambda _, x: x, lambda _, gradient: gradient.clamp(-0.01, 0.01))
 stop_gradient = define(lambda _, x: x.view_as(x), lambda _, gradient: None)
 straight_through = define(save_input, mask_gradient)
+offset_gradient = define(lambda _, x: x + 1, lambda _, gradient: gradient + 1)
 add_noise = define(lambda _, x: x + 1, lambda _, gradient: gradient + torch.rand(gradient.shape))
 normalize_gradient = define(lambda _, x: x + 1, lambda _, g: g / g.norm().item())
 count_gradients = define(lambda _, x: x + 1, lambda _, g: CALLS.append(1) or g)
@@ -276,6 +277,9 @@ OTHER_BODIES = [
     "y = self.conv(x)\nif y.requires_grad:\n    y.register_hook(torch.neg)\nreturn y",
     "return self.conv(x)[:, 1:].as_strided((len(x), 7), (120, 2))",
     "return F.rrelu(self.conv(x), training=True)",
+    "y = self.conv(x); y[..., :3].normal_(); return y",
+    "return stop_gradient(offset_gradient(self.conv(x))) + x",  # PyTorch calls it with zeros.
+    "return offset_gradient(self.conv(x)).zero_() + x",
     "return add_noise(self.conv(x))",
     "return normalize_gradient(self.conv(x))",
     "return count_gradients(self.conv(x))",

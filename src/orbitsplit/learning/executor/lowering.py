@@ -89,6 +89,8 @@ def plan_pass(
                 graph.take_gradient(view)
         if gradient := graph.take_gradient(inputs):
             _store_batch(graph, INPUT_GRADIENT, gradient)
+    if lowering.functions_without_gradient:  # PyTorch may call it with zeros.
+        raise NotImplementedError("the backward of a custom autograd function gets no gradient")
     forward, backward = schedule_loops(graph.instructions, forward_count, graph.clip_count)
     program = encode_program(forward, backward, graph.clip_count)
     gradient_regions = [region for region in program.value_counts if region.kind == "gradient"]
@@ -148,6 +150,7 @@ class _Lowering:
         self._counters: dict[Value, View] = {}
         self._layouts: dict[Value, View] = {}
         self.torch_operators: list[str] = []
+        self.functions_without_gradient: set[Value] = set()  # their outputs
         self._trained_names, self._order = trained_names, Buffer(0)
         inputs = [value for node in recording.nodes for value in node.list_inputs()]
         self._used_values = {recording.output, *inputs}
@@ -203,6 +206,7 @@ class _Lowering:
         """The result is a copy, because views of one buffer share their gradient."""
 
         def differentiate(gradient: View) -> None:
+            self.functions_without_gradient.discard(node.outputs[0])
             self.views[backward.output_gradient] = gradient
             for each in backward.nodes:
                 self.lower_node(each)
@@ -214,6 +218,8 @@ class _Lowering:
         output = self.graph.emit_copy(create_similar_view(result), result)
         sources = [self.get_view(source) for source, _ in backward.input_gradients]
         self.views[node.outputs[0]] = self.graph.record_operation(output, sources, differentiate)
+        if self.views[node.outputs[0]].needs_gradient:
+            self.functions_without_gradient.add(node.outputs[0])
 
     def _lower_mask(self, mask: Value, probability: float) -> None:
         view = self.views[mask] = create_recorded_view(mask, True)

@@ -416,6 +416,8 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             modified and modified[0].requires_grad > torch.is_grad_enabled()
         ):
             raise NotStaticError("it modifies several tensors, or bypasses autograd")
+        elif modified and _is_random(operator, arguments) and modified[0]._base is not None:
+            raise NotStaticError("it draws into a view, whose strides decide the values")
         elif modified and torch.Tag.inplace_view not in operator.tags:
             self._check_write(modified[0], arguments)
 
