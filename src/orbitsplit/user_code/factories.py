@@ -83,7 +83,7 @@ class Factory:
     def create_isolated_object(self, copies: ModuleCopies) -> Any:
         """Like `create_object`, in `copies` of the user's modules, which must be new."""
         copies.attach_sources(self.modules.sources)
-        with remove_duplicate_handlers():
+        with remove_duplicate_handlers(self):
             return self._call_function(copies, ())
 
     def _call_function(self, copies: ModuleCopies, values: tuple[object, ...]) -> Any:

@@ -2,12 +2,19 @@
 
 import contextlib
 import logging
+import weakref
 from collections.abc import Iterator
+
+_Handlers = set[tuple[logging.Logger, logging.Handler]]
+_added_handlers = weakref.WeakKeyDictionary[object, _Handlers]()  # by factory
 
 
 @contextlib.contextmanager
-def remove_duplicate_handlers() -> Iterator[None]:
-    """Remove each handler that the block adds to a logger which still has an equivalent one."""
+def remove_duplicate_handlers(factory: object) -> Iterator[None]:
+    """Remove each handler that the block adds to a logger which still has an equivalent one.
+
+    That has the same class and level, and the same file unless it is from an earlier call of `factory`.
+    """
     previous_handlers = _list_handlers()
     try:
         yield
@@ -16,13 +23,18 @@ def remove_duplicate_handlers() -> Iterator[None]:
         kept_keys = {
             (logger, _describe_handler(handler)) for logger, handler in handlers & previous_handlers
         }
+        own_handlers = _added_handlers[factory] = _added_handlers.get(factory, set()) & handlers
+        own_keys = {(logger, _describe_handler(handler)[:2]) for logger, handler in own_handlers}
         for logger, handler in handlers - previous_handlers:
-            if (key := _describe_handler(handler)) and (logger, key) in kept_keys:
+            key = _describe_handler(handler)
+            if key[2] and ((logger, key) in kept_keys or (logger, key[:2]) in own_keys):
                 logger.removeHandler(handler)
                 handler.close()
+            else:
+                own_handlers.add((logger, handler))
 
 
-def _list_handlers() -> set[tuple[logging.Logger, logging.Handler]]:
+def _list_handlers() -> _Handlers:
     return {
         (logger, handler)
         for logger in [logging.root, *logging.root.manager.loggerDict.values()]
@@ -31,8 +43,8 @@ def _list_handlers() -> set[tuple[logging.Logger, logging.Handler]]:
     }
 
 
-def _describe_handler(handler: logging.Handler) -> tuple[str, int, str] | None:
-    """Return its class name, level and file name, or None if it writes to no named file."""
+def _describe_handler(handler: logging.Handler) -> tuple[str, int, str]:
+    """Return its class name, its level, and the name of its file if it has one."""
     stream = getattr(handler, "stream", None)
     file_name = getattr(handler, "baseFilename", getattr(stream, "name", None))
-    return (type(handler).__qualname__, handler.level, str(file_name)) if file_name else None
+    return type(handler).__qualname__, handler.level, str(file_name or "")
