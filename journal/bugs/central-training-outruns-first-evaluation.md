@@ -10,8 +10,10 @@ Found by reading, and not reproduced. The final check compares with the evaluato
 
 ## Fix
 
-A central job with the user's code waits for the evaluation of version 0 before it trains. A fleet does not wait, so a deadline before its first evaluation can still go unnoticed.
+At first a central job waited for the evaluation of version 0, which left a fleet open to the same race. Every job with a user's model now computes the logits of two clips before it starts, and the final check compares with those too.
+
+The checks remain samples. Whether a program's result ever depends on a clock is undecidable, and running every pass twice would double each job's cost and still miss a deadline that lies between two pairs.
 
 ## Test
 
-That test, in `tests/plugins/test_rare_effects.py`.
+That test and `test_deadline_before_the_first_evaluation_ends_the_job`, in `tests/plugins/test_rare_effects.py`.

@@ -145,6 +145,15 @@ def is_late():
     assert summary["status"] == "failed" and "gave two results" in str(summary)
 
 
+def test_deadline_before_the_first_evaluation_ends_the_job(run_tiny, tmp_path):
+    header = f"import os\ndef is_late(): return os.path.exists('{tmp_path}/run/run.json')"
+    factor = "(1 + (not self.training and is_late()))"
+    (tmp_path / "model.py").write_text(format_model(header, "1", factor))
+    overrides = {"model.factory": f"{tmp_path}/model.py:create", "stop.max_versions": 2}
+    summary = run_tiny("run", overrides).summary
+    assert summary["status"] == "failed" and "gave two results" in str(summary)
+
+
 @pytest.mark.parametrize(
     "noise", ["np.random.default_rng().random()", "create_generator().random()"]
 )

@@ -87,6 +87,7 @@ class Learner:
     """Starts sessions and evaluates versions. Many sessions may be open at once, on one thread."""
 
     trial: RepeatedTrial | None = None  # if this process runs the user's code
+    initial_logits: FloatArray | None = None  # of a user's model on the probe clips, before the job
     activation_cache: ActivationCache | None = None  # of a user's frozen front
 
     def __init__(
@@ -624,6 +625,9 @@ def build_learner(
     keys += ["model.factory"] if scenario.model.factory else []
     trial = RepeatedTrial(functools.partial(learner.check_training, has_commit=True), keys)
     learner.trial = trial if keys else None
+    if scenario.model.factory:
+        clips = learner.select_probe_clips()
+        learner.initial_logits = learner.compute_logits(learner.parse_initial_tensors(), clips)
     return learner
 
 

@@ -47,8 +47,6 @@ def train_centrally(
     else:
         number, file, time_us = 0, world.learner.initial_version, 0
         reason = publish_file(file, time_us)
-        if world.learner.trial:  # The final check compares with it, so it must precede training.
-            results.finish_evaluations()
     seed = world.scenario.seed + (number << 32)  # A cold start must not repeat the first batches.
     start_us = max(time_us, int(world.partition.first_times_us.min()))
     starts_us = itertools.count(start_us, round_us) if world.scenario.data.has_arrivals() else None

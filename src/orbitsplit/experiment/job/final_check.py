@@ -14,10 +14,18 @@ def repeat_first_computations(world: World, results: Results) -> None:
         if learner.trial:
             learner.trial.repeat_round()
     learner = world.learner
-    if learner.trial and results.evaluations and (stored := results.evaluations[0].probe_logits):
-        from orbitsplit.learning.models.logit_comparison import has_same_logits  # of PyTorch
+    if learner.initial_logits is None:
+        return
+    from orbitsplit.learning.models.logit_comparison import has_same_logits  # of PyTorch
 
-        tensors, clips = parse_tensors(results.read_version(0)), learner.select_probe_clips()
-        expected = np.frombuffer(stored, np.float32).reshape(len(clips), -1)
+    # The first evaluation runs beside the first rounds, but may be that of an earlier attempt.
+    clips, probes = (
+        learner.select_probe_clips(),
+        [(learner.parse_initial_tensors(), learner.initial_logits)],
+    )
+    if results.evaluations and (stored := results.evaluations[0].probe_logits):
+        logits = np.frombuffer(stored, np.float32).reshape(len(clips), -1)
+        probes.append((parse_tensors(results.read_version(0)), logits))
+    for tensors, expected in probes:
         if not has_same_logits(learner.compute_logits, tensors, clips, expected):
             raise describe_changed_result("model.factory", "the evaluation of version 0")
