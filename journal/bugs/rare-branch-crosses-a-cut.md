@@ -25,7 +25,7 @@ It now starts from the state before the real pass. An omitted submodule's attrib
 
 Matching by name at first lost the scalars that only PyTorch loads, such as a `negative_slope` or `training` that a rare branch sets, and those with a computed name. They are compared again.
 
-Names are matched without their receiver's type, so an unrelated load of the same name can refuse a valid cut. Objects of the standard library, except containers and namespaces, and the globals of installed packages are not entered.
+Names are matched without their receiver's type, so an unrelated load of the same name can refuse a valid cut. Objects of the standard library, except containers and namespaces, are not entered. Of an installed package's globals, those that a reachable function assigns with `global` are compared (`tests/learning/test_installed_layers.py`). Its containers are not, since they are usually caches that only the real pass fills.
 A model that reads no tensor's value and draws from no Python generator is not compared at all, as before.
 
 ## Test

@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from orbitsplit.errors import JobError
 from orbitsplit.learning import kernels
 
 LIBRARY = """
@@ -18,6 +19,46 @@ class CountedTanh(torch.nn.Module):
         return inputs.tanh()
 """
 LAYERS = "import counted"
+GAIN_LIBRARY = """
+import torch
+
+gain = 1
+
+def set_gain(inputs):
+    global gain
+    gain = 2 if inputs.max() > 100 else 1
+    return inputs * gain
+
+def remove_gain(logits):
+    return logits / gain
+
+class Front(torch.nn.Conv2d):
+    def forward(self, inputs):
+        return super().forward(set_gain(inputs))
+
+class Classifier(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.front, self.head = Front(2, 5, 1), torch.nn.Linear(5, 5)
+
+    def forward(self, inputs):
+        return remove_gain(self.head(self.front(inputs).mean((2, 3))))
+"""
+
+
+def test_value_that_crosses_in_a_packages_global_ends_the_job(
+    create_learner, write_model, tmp_path, monkeypatch, request
+):
+    (directory := tmp_path / "site-packages").mkdir()
+    (directory / "gained.py").write_text(GAIN_LIBRARY)
+    monkeypatch.syspath_prepend(directory)
+    request.addfinalizer(lambda: sys.modules.pop("gained", None))
+    factory = write_model("gained.Classifier()", "import gained")
+    learner = create_learner({"model.factory": factory, "model.cut": "front"})
+    tensors, clips = learner.parse_initial_tensors(), learner.dataset.test_images[:4]
+    learner.compute_logits(tensors, clips)
+    with pytest.raises(JobError, match="the global variable 'gain' of gained crosses"):
+        learner.compute_logits(tensors, clips * 1e4)
 
 
 @pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")

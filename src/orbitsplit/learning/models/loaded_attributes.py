@@ -24,6 +24,7 @@ import torch
 from torch import nn
 from torch.utils._python_dispatch import _disable_current_modes
 
+from orbitsplit.learning.models.installed_globals import list_installed_globals
 from orbitsplit.learning.models.torch_bindings import join_names
 from orbitsplit.learning.models.torch_placeholders import Placeholder
 from orbitsplit.learning.models.torch_snapshot import Changes, inspect_pass_code
@@ -40,6 +41,8 @@ _WRITE_METHODS = ("append", "extend", "add", "update", "clear")
 _ITEM_STORES = [[load, "STORE_SUBSCR"] for load in ("LOAD_CONST", "LOAD_FAST", "LOAD_DEREF")]
 _COLLECTION_TYPES = (list, tuple, set, frozenset, collections.deque)
 _NAMESPACE_TYPES = (SimpleNamespace, argparse.Namespace, nn.Module)
+
+_State = tuple[Changes, list[Any]]  # with the values of installed packages' global variables
 
 
 class LoadedAttributes:
@@ -66,11 +69,13 @@ class LoadedAttributes:
                 base for base in type(module).__mro__ if not is_library(base.__module__)
             )
         }
-        functions = [
+        all_functions = [
             each
             for each in _list_functions(model, self._state.objects)
-            if each.__name__ != "__init__" and id(each) not in omitted_functions
+            if each.__name__ != "__init__"
         ]
+        functions = [each for each in all_functions if id(each) not in omitted_functions]
+        self._installed_globals = list_installed_globals(functions, all_functions)
         codes = [each.__code__ for each in functions]
         self._names = set().union(*map(_list_loaded_names, codes)) - vars(nn.Module()).keys()
         self._external_names = _list_external_names(codes) & self._names
@@ -81,21 +86,30 @@ class LoadedAttributes:
             for name in sorted(_list_loaded_names(function.__code__))
         ]
 
-    def save_state(self) -> Changes:
+    def save_state(self) -> _State:
         with _hide_operators():
             self._state.record_streams()
-            return self._state.find_changes()
+            return self._state.find_changes(), self._read_installed_globals()
+
+    def _read_installed_globals(self) -> list[Any]:
+        return [namespace.get(name) for namespace, name in self._installed_globals]
+
+    def _replace_state(self, state: _State) -> _State:
+        with _hide_operators():
+            previous = self._state.replace_changes(state[0]), self._read_installed_globals()
+        for (namespace, name), value in zip(self._installed_globals, state[1], strict=True):
+            if value is not None or name in namespace:
+                namespace[name] = value
+        return previous
 
     @contextlib.contextmanager
-    def use_state(self, state: Changes) -> Iterator[None]:
+    def use_state(self, state: _State) -> Iterator[None]:
         """Restore `state`, a result of `save_state`, for the duration of the context."""
-        with _hide_operators():
-            previous = self._state.replace_changes(state)
+        previous = self._replace_state(state)
         try:
             yield
         finally:
-            with _hide_operators():
-                self._state.replace_changes(previous)
+            self._replace_state(previous)
 
     def read_values(self, model: nn.Module, variables: dict[str, Any]) -> dict[str, list[Any]]:
         """Return the leaves of `variables`, and of the loaded attributes and global variables."""
@@ -119,7 +133,7 @@ class LoadedAttributes:
                         roots[description] = table[key]
                     else:
                         snapshot[description] = [table[key]]
-        for namespace, name in self._globals:
+        for namespace, name in (*self._globals, *self._installed_globals):
             if name in namespace:
                 module_name = namespace.get("__name__")
                 roots[f"the global variable {name!r} of {module_name}"] = namespace[name]

@@ -138,9 +138,9 @@ class ModuleCut:
 
     def run_front(self, clips: torch.Tensor) -> torch.Tensor:
         with _replace_entries(self._placeholders[False]):
-            state = self._attributes.save_state() if self._attributes else {}
+            state = self._attributes and self._attributes.save_state()
             reached = self._run_until_cut(lambda: self._model(clips))
-            if self._attributes is not None:
+            if self._attributes and state:
                 with self._attributes.use_state(state):
                     self._check_variables(
                         reached.variables, self._read_reference_variables(len(clips))
