@@ -20,7 +20,7 @@ Each use compares the front's buffers with version 0's, and runs the real front 
 
 The first rule required a fixed graph in training and in evaluation. DINOv2 then lost the cache, because its evaluation reads `os.environ`, and each version took 22 s to evaluate.
 The rule is now behavioural: no branch on a value, no random draw, no changed tensor, and the same result for a clip at another position among clips that are 1,000 times as large.
-A branch through `numpy()` that couples clips only at still larger values would be missed.
+A branch through `numpy()` that couples clips only at still larger values was missed, so such a read now [excludes the cache](bugs/rare-read-crosses-a-cut.md) too.
 
 ## Measurements
 

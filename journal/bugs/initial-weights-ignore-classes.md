@@ -24,7 +24,7 @@ That finds a linear layer, a convolution with BatchNorm, and weight normalisatio
 
 A sweep's standing hosts share one standardised data set, so their key now includes the weights' mean and deviation.
 
-A version that is copied out of its run is still loaded by index, since nothing identifies its classes.
+[Class axes](../class-axes.md) has the later rule, and the case of a version that is copied out of its run.
 
 ## Test
 

@@ -18,6 +18,9 @@ The built-in model no longer touches the generators. In a program with several t
 
 **Still open:** a user's code has to be seeded, so another thread's values can repeat during that call. A prototype passed a private generator to each random operator, through a thread-local dispatch mode. It reproduced `nn.Linear` and `torch.randn`, but gave other constants than the job for a factory that calls `torch.manual_seed`, and `native_dropout` takes no generator. So it would break programs with one thread, and it covers neither NumPy nor `random`. Not built: a new interpreter cannot return `load_model`'s result or call a progress callback.
 
+Seeding only at a pass's first draw was considered next. It needs a hook before each draw of the calling thread, which NumPy's methods do not offer, and it leaves the factory's call.
+That call decides the matter: `load_model` returns an object of the caller's process, its constants must come from the job's seed, and each library has one generator for all threads. No fix exists within one process.
+
 ## Test
 
 `tests/inference/test_drawing_threads.py`.

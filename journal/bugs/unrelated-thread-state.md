@@ -15,6 +15,8 @@ The search no longer enters installed packages' classes and global variables. In
 That alone is not enough, because the user's own module may start the thread. If a value has changed and other threads exist, the check repeats the passes and then idles for twice their total time.
 A value counts only if it changed in both series of passes and not while idle. A thread whose period fits both series also acts in the idle interval. A model without a changed value does not wait.
 
+A list that grows had no entry that changed twice, so it was missed beside a thread. A new entry now counts as a change of its attribute.
+
 Judging results alone was rejected: a counter that first acts at step 1,000 changes no result in the check, and a worker that runs fewer steps would never show it.
 
 `plan` on tests/scenarios/tiny.toml, with the architecture of DINOv2-small (22 million parameters, random weights, 28x28 inputs, transformers 5.27.1), on a busy machine:

@@ -42,7 +42,6 @@ def test_state_beside_a_thread_is_refused(tmp_path, factor):
         build_model_learner(tmp_path, HEADER, factor)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no entry changes twice")
 def test_growing_list_beside_a_thread_is_refused(tmp_path):
     with pytest.raises(InputError, match="depends on earlier steps"):
         build_model_learner(tmp_path, f"{HEADER}calls = []\n", "(calls.append(1) or 1)")

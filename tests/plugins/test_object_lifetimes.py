@@ -105,7 +105,6 @@ def test_log_handlers_do_not_accumulate(write_plugin, tmp_path, logger):
     assert [path.read_text() for path in tmp_path.glob("*.log")] == ["record\n"] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each handler has another file")
 def test_log_handlers_with_unique_file_names_do_not_accumulate(write_plugin, tmp_path, logger):
     create_logging_plugins(write_plugin, tmp_path, "uuid.uuid4().hex")
     assert len(logger.handlers) == 2
@@ -150,7 +149,6 @@ def test_refusal_of_a_pickled_tensor_names_a_working_alternative(run_tiny, write
     assert run_codec("torch.save", "torch.load").summary["status"] == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers inherit the model by a fork")
 def test_no_layer_is_called_without_its_thread(tmp_path, monkeypatch, request):
     """TensorBoard's `SummaryWriter` deadlocks in a process that lacks its thread."""
     test_finished = threading.Event()
@@ -172,3 +170,38 @@ def test_no_layer_is_called_without_its_thread(tmp_path, monkeypatch, request):
     write_study(tmp_path, MODEL_SETTINGS, {"model.py": source})
     run_study(tmp_path, process_limit=4)
     assert set((tmp_path / "states.txt").read_text().split()) == {"True"}
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        """
+        import concurrent.futures
+
+        executor = concurrent.futures.ThreadPoolExecutor(1)
+
+        def compute_factor():
+            return executor.submit(int, 1).result(timeout=120)
+        """,
+        """
+        import queue, threading
+
+        class Writer(threading.Thread):
+            def run(self):
+                while True:
+                    requests.get().put(1)
+
+        requests, writer = queue.Queue(1), Writer(daemon=True)
+        writer.start()
+
+        def compute_factor():
+            requests.put(reply := queue.Queue(), timeout=120)
+            return reply.get(timeout=120) * bool(writer)
+        """,
+    ],
+    ids=["executor", "queue"],
+)
+def test_layer_gets_an_answer_from_its_thread(tmp_path, header):
+    source = format_model(header, gain="1", factor="compute_factor()")
+    write_study(tmp_path, MODEL_SETTINGS, {"model.py": source})
+    assert run_study(tmp_path, process_limit=4).summary["status"] == "finished"

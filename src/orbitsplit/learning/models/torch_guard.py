@@ -11,6 +11,7 @@ from torch import nn
 
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.models.model_threads import ModelThreads
 from orbitsplit.learning.models.stages import Batch
 from orbitsplit.learning.models.torch_calls import describe_module, join_layers
 from orbitsplit.learning.models.torch_halves import Half
@@ -99,12 +100,14 @@ class GuardedStage(TorchStage):
         self._evaluation_count = 0
         self._pass_names = _list_pass_names(modules, tensors)
         self._tracer = NameTracer(self._pass_names)
+        self._threads = ModelThreads([module for _, module in modules if self._custom_layers])
 
     @property
     def _repetition_period(self) -> int:
         return 1 if self._tracer.has_unrepeatable_name else REPETITION_PERIOD
 
     def _call_layers(self, values: Any) -> Any:
+        self._threads.restart_after_fork()
         with self._tracer.trace_call("forward" if self.model.training else "evaluate"):
             return super()._call_layers(values)
 

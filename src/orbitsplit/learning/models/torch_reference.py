@@ -185,7 +185,7 @@ class Reference:
                 time.sleep(2 * (time.monotonic() - start_s))
                 keys -= list_changes(last_state, describe_state(self._module))
         keys |= own_keys
-        names = (key[0] for key in later_state | state if key in keys)
+        names = (key[0] for key in later_state | state if key in keys or (key[0], ()) in keys)
         return next(names, None), _find_differing_output(later_outputs, outputs, {})
 
     def find_difference(self, model: SplitModel, allows_ties: bool) -> str | None:

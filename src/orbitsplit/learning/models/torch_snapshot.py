@@ -10,6 +10,7 @@ import functools
 import inspect
 import operator
 import random
+import threading
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -186,6 +187,8 @@ class StateSnapshot:
             items = (value.func, value.args, value.keywords)
         elif isinstance(value, property):
             items = (value.fget, value.fset)
+        elif isinstance(value, threading.Thread):
+            pass  # A forked process initialises it again.
         elif isinstance(value, types.SimpleNamespace) or is_user_class(type(value)):
             slot_names = [
                 name

@@ -10,7 +10,9 @@ import functools
 import gc
 import io
 import logging
+import queue
 import sys
+import threading
 import types
 import warnings
 from collections.abc import Collection, Iterator, Mapping
@@ -67,27 +69,46 @@ def describe_state(model: nn.Module) -> State:
 
 
 def list_changes(state: State, later_state: State) -> set[_Key]:
-    return {key for key in state | later_state if state.get(key) != later_state.get(key)}
+    """A new or removed entry is also a change of its attribute, since the next has another path."""
+    keys = {key for key in state | later_state if state.get(key) != later_state.get(key)}
+    return keys | {(description, ()) for description, _ in state.keys() ^ later_state.keys()}
 
 
 def describe_object(
     root: object, boundary: set[int], visited: dict[int, object] | None = None
 ) -> dict[tuple[object, ...], object]:
-    """Return comparable values of all that `root` holds, without the objects of `boundary`."""
+    """Return comparable values of all that `root` holds, without the objects of `boundary`.
+
+    If it holds a thread, what its queues and a library's thread contain depends on the scheduling.
+    """
+    objects = list(iterate_objects(root, boundary, {} if visited is None else visited))
+    if any(issubclass(type(value), threading.Thread) for _, value in objects):
+        prefixes = [path for path, value in objects if _is_scheduled(value)]
+        objects = [
+            (path, value)
+            for path, value in objects
+            if not any(path[: len(prefix)] == prefix for prefix in prefixes)
+        ]
     return {
         path: content
-        for path, value in _iterate_objects(root, boundary, {} if visited is None else visited)
+        for path, value in objects
         if id(value) not in boundary and (content := _read_content(value)) is not None
     }
+
+
+def _is_scheduled(value: object) -> bool:
+    kind = type(value)
+    is_subclass = issubclass(kind, threading.Thread) and kind is not threading.Thread
+    return issubclass(kind, queue.Queue) or (is_subclass and not is_user_class(kind))
 
 
 def can_reach(module: nn.Module, targets: Collection[object]) -> bool:
     """Return whether the attributes, hooks or code of `module` refer to one of `targets`."""
     identities = set(map(id, targets))
-    return any(id(value) in identities for _, value in _iterate_objects(module, identities, {}))
+    return any(id(value) in identities for _, value in iterate_objects(module, identities, {}))
 
 
-def _iterate_objects(
+def iterate_objects(
     root: object, boundary: set[int], visited: dict[int, object]
 ) -> Iterator[tuple[tuple[object, ...], Any]]:
     """Yield each object that `root` refers to, and its path. Those of `boundary` are not entered.
