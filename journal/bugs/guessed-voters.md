@@ -15,7 +15,7 @@ Both checkers reported P4 although a fault had left no quorum. In two trials an 
 ## Fix
 
 `voters_changed` has each set of which a write can need a quorum, with incarnations, from the first write of a change on. Both checkers use it for exemptions and to tell which satellites are involved. So a future replica no longer excuses anything before its change begins.
-For a period of format 5 or earlier, they still derive the sets, and can still report such a stall.
+For a period of format 5 or earlier, they still derive the sets. There, `verify` calls a miss during a partition or three satellites' faults `partial`.
 
 ## Test
 

@@ -48,3 +48,11 @@ def test_quorum_needs_routes_in_both_directions(create_builder, victim, rules):
     if victim:
         builder.add_fault("pause", [victim], 420, 880)
     assert list_violated_rules(builder) == rules
+
+
+@pytest.mark.parametrize(("victims", "result"), [([2, 3, 5], "partial"), ([2, 3], "violated")])
+def test_stall_before_format_6_is_not_judged_if_voters_may_be_lost(create_builder, victims, result):
+    builder = create_builder(round_starts_s=(0, 200, 400, 900))
+    builder.facts["format_version"] = 5
+    builder.add_fault("pause", victims, 420, 880)
+    assert builder.verify_files().get_check("P4").result == result

@@ -247,6 +247,9 @@ class _RuleChecker:
         if deadline is None or not is_missed(deadline):
             self._exempt_count += 1
             return deadline
+        if self._records.may_lack_quorum(start_us, end_us):
+            self._check.omissions.append(describe_unknown_voters(_describe_miss(deadline, message)))
+            return deadline
         create_proven = partial(self._create_deadlines, (start_us, end_us), assumes_sensors=False)
         if not self._records.availability.is_complete():
             assumed, deadline = deadline, find_deadline(create_proven())
@@ -274,6 +277,10 @@ def report_turned_off_rules(
     check.notes.append(f"longest commit gap {max_gap_s:.0f} s")
     check.omissions.append("rules 1 to 3 and 5, which round.commit_deadline = false turned off")
     return {rule: "turned_off" for rule in rules if rule != DELIVERY_RULE}
+
+
+def describe_unknown_voters(miss: str) -> str:
+    return f"whether a quorum remained, which no log before format 6 shows, for {miss}"
 
 
 def _describe_miss(deadline: Deadline, message: str) -> str:

@@ -67,6 +67,24 @@ class RunRecords(RunIndex):
         is_earlier = time_us < self.format_history.get_start_us(6)
         return is_earlier and self.scenario.links.has_contact_faults()
 
+    def may_lack_quorum(self, start_us: int, end_us: int) -> bool:
+        """Return whether faults in the range can have stopped voters that the logs do not name.
+
+        That takes a partition or three victims. A crash counts for 3W, the time of its repair.
+        """
+        if start_us >= self.format_history.get_start_us(6):
+            return False
+        repair_us = 3 * self.pass_window_us
+        victims = {
+            loss.satellite
+            for loss in self.faults.list_losses()
+            if loss.time_us < end_us and start_us < loss.end_us + loss.is_crash * repair_us
+        }
+        return len(victims) >= 3 or any(
+            fault.kind == "partition" and fault.time_us < end_us and start_us < fault.end_us
+            for fault in self.faults.faults
+        )
+
     @cached_property
     def crosslink_kbit_s(self) -> float:
         """The median rate of the real crosslinks. A contact plan can override the scenario's."""

@@ -1,6 +1,6 @@
 """The result of each of P4's rules in a job with carriers."""
 
-from orbitsplit.verify.progress import report_turned_off_rules
+from orbitsplit.verify.progress import describe_unknown_voters, report_turned_off_rules
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
@@ -18,6 +18,9 @@ class RuleResults:
             self._results[rule] = "kept"
 
     def report_miss(self, rule: int, start_us: float, end_us: float, message: str) -> None:
+        if self._records.may_lack_quorum(int(start_us), int(end_us)):
+            self.check.omissions.append(describe_unknown_voters(f"rule {rule}: {message}"))
+            return
         has_log_gap = self._records.interruptions.has_gap(int(start_us), int(end_us))
         self.check.add_finding(f"rule {rule}: {message}", has_log_gap)
         if not has_log_gap:
