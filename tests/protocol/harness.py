@@ -83,6 +83,7 @@ def create_context(world, node, boot_us=0, disk=None, backlog=None):
     device = SimpleNamespace(
         read=disk.get,
         has_value=disk.__contains__,
+        scrub_index=lambda: None,
         list_keys=lambda: list(disk),
         get_link_backlog=lambda: backlog,
         is_transmitting=lambda node: False,

@@ -51,6 +51,7 @@ def create_context(world, files, node, boot_us):
     device = SimpleNamespace(
         read=lambda key: files.read(node, key),
         has_value=lambda key: files.has_value(node, key),
+        scrub_index=lambda: None,
         list_keys=lambda: files.list_keys(node),
         get_link_backlog=dict,
         _storage=files,
