@@ -5,12 +5,13 @@ import shutil
 
 import pytest
 from tests.disk_damage import add_bad_sector, find_offsets, flip_bit
+from tests.experiment.releases import unpack_directory
 from tests.protocol.harness import create_ring_scenario, create_trial
 
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import encode_disk
-from orbitsplit.records.disk_reader import open_disk_file
+from orbitsplit.records.disk_reader import find_disk_file, open_disk_file
 
 
 @pytest.fixture(scope="module")
@@ -57,3 +58,25 @@ def test_recover_gives_the_right_bytes_or_a_true_error(finished_run, tmp_path, m
                 missing = sorted({int(name[:6]) for name in expected.keys() - actual.keys()})
                 assert lost_count == 2 and actual.items() < expected.items()
                 assert f"versions {missing}" in str(error)
+
+
+@pytest.mark.parametrize("format_version", range(1, 6))
+@pytest.mark.parametrize("name", ["finished", "interrupted"])
+def test_run_of_an_earlier_release_survives_two_losses(tmp_path, monkeypatch, format_version, name):
+    """Only an interrupted run needs the reader's log to confirm its last version."""
+    monkeypatch.setattr("os.fsync", lambda descriptor: None)
+    run = unpack_directory(format_version, name, tmp_path / "run")
+    expected = read_files(run / "versions")
+    shutil.rmtree(run / "versions")
+    if name == "finished":
+        shutil.rmtree(run / "history")
+    paths = [path for path in sorted(run.glob("nodes/satellite-*")) if find_disk_file(path)]
+    for index, pair in enumerate(itertools.combinations(paths, 2)):
+        for path in pair:
+            path.rename(tmp_path / path.name)
+        recover_versions(run, tmp_path / str(index))
+        assert read_files(tmp_path / str(index)).items() >= expected.items()
+        assert name == "interrupted" or not (tmp_path / f"{index}/unconfirmed").exists()
+        for path in pair:
+            (tmp_path / path.name).rename(path)
+    assert len(paths) >= 5

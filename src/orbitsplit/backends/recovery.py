@@ -6,7 +6,6 @@ import tempfile
 from collections.abc import Container, Iterator, Mapping
 from pathlib import Path
 
-from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.protocol.archive.chain import Candidate, Chain, find_chain
 from orbitsplit.protocol.consensus.record import RECORD_KEY, REPLICA_COUNT
@@ -38,7 +37,6 @@ from orbitsplit.records.partial_versions import (
     split_file,
 )
 from orbitsplit.records.run import Run
-from orbitsplit.simulation.state_files import StateReader
 from orbitsplit.simulation.version_files import format_manifest
 
 UNCONFIRMED_DIRECTORY = "unconfirmed"
@@ -160,6 +158,10 @@ def describe_unconfirmed(output_directory: Path) -> list[str]:
 
 def extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
     """Write the nodes' disks in the run's only checkpoint to `nodes/` of `directory`."""
+    # These import the whole simulation, which would double the time of a small run's recovery.
+    from orbitsplit.backends.host_files import LogFiles
+    from orbitsplit.simulation.state_files import StateReader
+
     files = LogFiles(run_directory, open_limit=0)
     (directory / NODE_DIRECTORY).mkdir()
     for path in run_directory.glob(f"{CHECKPOINT_DIRECTORY}/[0-9]*/"):

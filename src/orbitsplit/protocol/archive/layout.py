@@ -1,10 +1,13 @@
 """Which versions belong to which shard, and where the record says that they are."""
 
 from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, Archive
-from orbitsplit.protocol.context import Environment
 from orbitsplit.units import compute_transmission_us
+
+if TYPE_CHECKING:  # `recover` needs no model.
+    from orbitsplit.protocol.context import Environment
 
 MAX_SHARD_COUNT = 32  # bounds the record's size
 # Each holder is polled twice in every W, so fast crosslinks get only the shards that repairs need:
@@ -17,13 +20,13 @@ SCRUB_BYTE_COUNT = 8 << 20
 MIN_SCRUB_VERSION_COUNT, MAX_SCRUB_VERSION_COUNT = 32, 128
 
 
-def compute_hop_us(environment: Environment) -> int:
+def compute_hop_us(environment: "Environment") -> int:
     """Return the time that one version takes to cross one crosslink."""
     byte_count = environment.learner.version_byte_count
     return max(compute_transmission_us(byte_count, environment.timing.crosslink_kbit_s), 1)
 
 
-def compute_backlog_limit(environment: Environment) -> int:
+def compute_backlog_limit(environment: "Environment") -> int:
     """Return how many unarchived versions the record holds before commits wait for the archive.
 
     Every write names them, and each new replica receives them, in at most W / 16 on one crosslink.
@@ -32,14 +35,14 @@ def compute_backlog_limit(environment: Environment) -> int:
     return min(max(count, MIN_BACKLOG_LIMIT), MAX_BACKLOG_LIMIT)
 
 
-def compute_scrub_period_us(environment: Environment, version_count: int) -> int:
+def compute_scrub_period_us(environment: "Environment", version_count: int) -> int:
     """Return the time after which a holder reads a version again: W, unless the archive is large."""
     budget = SCRUB_BYTE_COUNT // environment.learner.version_byte_count
     budget = min(max(budget, MIN_SCRUB_VERSION_COUNT), MAX_SCRUB_VERSION_COUNT)
     return environment.timing.pass_window_us * max(version_count, budget) // budget
 
 
-def create_archive(environment: Environment) -> Archive:
+def create_archive(environment: "Environment") -> Archive:
     """Return an archive without shards, whose stripes cross a crosslink within half a window."""
     window_us, hop_us = environment.timing.pass_window_us, compute_hop_us(environment)
     shard_count = min(
