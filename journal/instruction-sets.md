@@ -31,7 +31,7 @@ server if a task needs a narrower set. A machine that has exactly the set gets n
 | Always AVX2 | Every existing result from AVX-512 changes. |
 | The launcher's set, chosen | `--cluster` changes no digest. Narrower workers idle, with a warning that names the setting. |
 
-A spread job still uses narrower workers, and says so: one may hold its disks.
+A spread job leaves narrower workers out too, unless it resumes with disks on the cluster, since one of them may hold those.
 
 Another CPU type is reported even with an equal set. MKL's row shows that the limit is incomplete, and one machine cannot show that a limited
 CPU equals an older one: the tests mock the narrower CPU. A false notice costs less than a missing one.

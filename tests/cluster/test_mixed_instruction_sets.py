@@ -69,6 +69,13 @@ def test_one_job_uses_all_machines_with_the_narrower_set(
     assert not (summary["digests_may_differ"] or summary.get("excluded_machines"))
 
 
+def test_spread_job_leaves_out_a_narrower_machine(cluster, digests, scenario_path, tmp_path):
+    arguments = ["run", scenario_path, "--output", tmp_path / "run", "--processes=3"]
+    assert cluster.start_command(*arguments, placement="spread").wait(WAIT_TIMEOUT_S) == 0
+    summary = read_json(tmp_path / "run/summary.json")
+    assert (summary["final_digest"], summary["machine_count"]) == (digests[WIDE], 2)
+
+
 def test_failover_to_a_narrower_machine_is_recorded(cluster, version_gate, tmp_path):
     version_gate.allow_versions(1)
     launcher, job = start_sweep(cluster, tmp_path, [1]), tmp_path / "sweep/jobs/seed-1"

@@ -51,6 +51,7 @@ class SpanningJob:
         self._written_list = b""
         self.agent_workers: list[str] = []  # in the order of the last attempt's `AgentGroup`
         self._full_workers: set[str] = set()
+        self._has_inherited_disks = (directory / layout.CLUSTER_AGENTS_FILE).exists()
         scenario = load_scenario(directory / layout.SCENARIO_FILE)
         self._has_nodes = scenario.training.scheme != "central"
         self._waits_for_pools = scenario.runtime.span_machines == "always"
@@ -185,6 +186,9 @@ class SpanningJob:
         self._workers.wait_for_workers(STRAGGLER_TIMEOUT_S)
         workers = list(self._workers.machines)  # A late one has until it is lost.
         workers = [worker for worker in workers if worker not in self._full_workers] or workers
+        if not self._has_inherited_disks:  # A narrower worker would change the digests.
+            capable = select_capable_workers(self._workers, workers, task.instruction_set)
+            workers = [worker for worker in workers if worker in {*capable, *self.agent_workers}]
         for worker in workers:
             self._workers.open_session(worker)
         pool = ThreadPoolExecutor(len(workers))
