@@ -1,5 +1,6 @@
 """The jobs of a sweep directory, grouped by their settings apart from the seeds."""
 
+import json
 import math
 import re
 import statistics
@@ -130,7 +131,26 @@ def load_jobs(sweep_directory: Path) -> list[JobResult]:
     return jobs
 
 
+def _pool_seed_variants(jobs: list[JobResult]) -> list[JobResult]:
+    """Give the variants that differ only in their seeds one name, and those seeds as settings."""
+    contents: dict[str, set[str]] = {}
+    for job in (job for job in jobs if "variant" in job.settings):
+        items = sorted(item for item in job.inputs.items() if item[0] not in SEED_KEYS)
+        contents.setdefault(job.settings["variant"], set()).add(repr(items))
+    pooled = {}
+    for content in {frozenset(content) for content in contents.values()}:
+        names = [name for name, other in contents.items() if other == content]
+        members = [job for job in jobs if job.settings.get("variant") in names]
+        if len(names) > 1 and len({repr(job.inputs) for job in members}) == len(members):
+            for job in members:
+                seeds = {key: json.loads(job.inputs[key]) for key in SEED_KEYS if key in job.inputs}
+                settings = job.settings | seeds | {"variant": " + ".join(names)}
+                pooled[job.name] = replace(job, settings=settings)
+    return [pooled.get(job.name, job) for job in jobs]
+
+
 def group_jobs(jobs: list[JobResult]) -> list[JobGroup]:
+    jobs = _pool_seed_variants(jobs)
     keys = [
         key
         for key in list_swept_keys(jobs)
