@@ -21,7 +21,7 @@ Neither alone suffices. On white noise, the frequency below which 99.9% of the p
 | 48 kHz at 8 kbit/s | 48,000 | 8,000 | 4,467 |
 
 Measuring the spectrum instead was rejected: a frog without sound above 3.8 kHz would be refused too. So audio that was resampled
-upwards, or low-passed by MP3 or AAC (14.5 kHz at 24 kbit/s), is not detected.
+upwards, or low-passed by MP3 or AAC (14.5 kHz at 24 kbit/s), is not detected by `predict`. The import [warns of it](../untracked-inputs.md).
 
 ## Test
 

@@ -40,6 +40,8 @@ def test_waypoint_without_a_fix_can_land_the_relay(tmp_path):
         (["0,0,35,20", "60,0,90,180", "120,0,35,20"], "line 3: .* 6,116 km .* line 4 jumps back"),
         (["0,0,35,20", "60,0,35,0", "70,0,35,0", "120,0,35,20"], "line 3: .* line 5 jumps back"),
         (["0,0,35,20", "30,0,0,0", "60,0,-35,20", "120,0,35,20"], "line 4: .* line 5 jumps back"),
+        (["0,0,-35,20", "60,0,35,20", "120,0,35,20", "180,0,35,20"], "line 2: .* jump away"),
+        (["0,0,35,20", "1,0,35,20", "2,0,35,20", "3,0,90,180"], "line 5: .* jump away"),
     ],
 )
 def test_doubtful_waypoint_is_refused(tmp_path, rows, expected):
@@ -51,7 +53,11 @@ def test_doubtful_waypoint_is_refused(tmp_path, rows, expected):
 
 @pytest.mark.parametrize(
     ("rows", "expected_deg"),
-    [(["0,0,0.1,0", "600,0,0,0", "1200,0,0.1,0"], 0), (["599,0,35,20", "600,0,50,20"], 50)],
+    [
+        (["0,0,0.1,0", "600,0,0,0", "1200,0,0.1,0"], 0),
+        (["599,0,35,20", "600,0,50,20"], 50),
+        (["0,0,35,20", "300,0,35,20.1", "599,0,35,20", "600,0,50,20"], 50),
+    ],
 )
 def test_flight_through_the_origin_and_a_relocation_are_kept(tmp_path, rows, expected_deg):
     latitude_deg, _, _ = build_motion(tmp_path, rows).compute_coordinates(np.array([600.0]))

@@ -37,6 +37,7 @@ from orbitsplit.system_limits import count_workers
 ProgressCallback = Callable[[int, int], None]
 
 _LISTED_SKIP_COUNT = 20
+_CUTOFF_FRACTION = 0.8  # Filters end somewhat below half of their sample rate.
 
 
 @dataclass(frozen=True)
@@ -228,11 +229,17 @@ def _list_split_warnings(splits: dict[str, list[Decoded]], class_names: list[str
 
 def _list_rate_warnings(loaded: list[Decoded], settings: ClipSettings) -> list[str]:
     limits_hz = [min(decoded.sample_rate_hz / 2, settings.max_frequency_hz) for decoded in loaded]
+    subject = "sample rates"
+    if min(decoded.cutoff_hz for decoded in loaded) < _CUTOFF_FRACTION * min(limits_hz):
+        cutoffs_hz = [min(decoded.cutoff_hz, max(limits_hz)) for decoded in loaded]
+        if min(cutoffs_hz) < _CUTOFF_FRACTION * max(cutoffs_hz):
+            subject = "bandwidths of the upsampled or filtered audio"
+            limits_hz = [round(min(pair)) for pair in zip(limits_hz, cutoffs_hz, strict=True)]
     if min(limits_hz) == max(limits_hz):
         return []
     limited_count = sum(limit_hz < settings.max_frequency_hz for limit_hz in limits_hz)
     return [
-        f"the sample rates differ, and {limited_count} of {len(loaded)} recordings end below "
+        f"the {subject} differ, and {limited_count} of {len(loaded)} recordings end below "
         f"max_frequency_hz = {settings.max_frequency_hz:g}, so a model can recognise the recorder "
         f"by its empty bands; --max-frequency-hz {min(limits_hz):g} prevents that"
     ]

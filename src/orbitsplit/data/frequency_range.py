@@ -4,7 +4,10 @@ A clip is scaled to its own peak, so the background noise of such a recording wo
 The test uses survey bands that cover the whole spectrum and do not depend on `band_count`.
 """
 
+import math
+
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from orbitsplit.data.clip_settings import ClipSettings
@@ -22,6 +25,8 @@ LEAKAGE_DB = {"below": 50.0, "above": 30.0}
 BROADBAND_LEAKAGE_DB = 20.0  # Of the power above the median.
 # A sound extends into the range if its density in the outermost band is within this of its peak.
 EDGE_FALL_DB = 20.0
+# A cutoff is a fall of the background within two bands. A call does not fill so many bands below it.
+CUTOFF_FALL_DB, CUTOFF_BAND_COUNT = 30.0, 8
 
 
 def compute_mel_edges(low_hz: float, high_hz: float, edge_count: int) -> Floats:
@@ -51,6 +56,16 @@ class Survey:
         """Return frames x bands, the mean of each band's bins."""
         density: Floats = np.add.reduceat(bin_power, self.start_bins, axis=1) / self.bin_counts
         return density
+
+    def find_cutoff_hz(self, density: Floats) -> float:
+        """Return where the background falls off a filter's edge, as in upsampled audio, or infinity."""
+        if density.shape[1] < CUTOFF_BAND_COUNT:
+            return math.inf
+        floor = np.median(density[:: len(density) // 256 + 1], axis=0)
+        below = sliding_window_view(floor, CUTOFF_BAND_COUNT).min(axis=1)
+        above = np.maximum.accumulate(floor[::-1])[::-1][CUTOFF_BAND_COUNT + 2 :]
+        edges = np.flatnonzero(below[: len(above)] > above * _to_ratio(CUTOFF_FALL_DB))
+        return float(self.centers_hz[edges[-1] + CUTOFF_BAND_COUNT - 1]) if len(edges) else math.inf
 
     def check_range(self, density: Floats) -> None:
         """Raise `InputError` if there is a distinct sound outside the range, and none inside."""

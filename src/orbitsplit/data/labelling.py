@@ -40,6 +40,7 @@ def decode_file(recordings: list[Recording], origin: ClipOrigin) -> list[Decoded
     calls_s = np.array([call.segment_s or whole_s for call in calls], np.float64).reshape(-1, 2)
     calls_s[:, 1] = np.clip(spectrogram.duration_s, calls_s[:, 0], calls_s[:, 1])
     warnings = spectrogram.timeline.list_warnings()
+    cutoff_hz = spectrogram.survey.find_cutoff_hz(spectrogram.survey_density)
 
     def decode_recording(recording: Recording) -> Decoded | Skip:
         segment_s = recording.segment_s
@@ -67,7 +68,15 @@ def decode_file(recordings: list[Recording], origin: ClipOrigin) -> list[Decoded
         ]
         rate_hz = spectrogram.sample_rate_hz
         return Decoded(
-            recording, digest, clips, clips_s, rate_hz, duration_s, warnings, other_labels
+            recording,
+            digest,
+            clips,
+            clips_s,
+            rate_hz,
+            duration_s,
+            warnings,
+            other_labels,
+            cutoff_hz,
         )
 
     return list(map(decode_recording, recordings))

@@ -1,6 +1,7 @@
 """Assigns imported recordings to the training, validation and test sets."""
 
 import hashlib
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +32,7 @@ class Decoded:
     duration_s: float
     warnings: list[str]  # About the whole file.
     other_labels: list[tuple[int, str]]  # A clip's index, and another species in it.
+    cutoff_hz: float = math.inf  # of a filter or of an earlier sample rate
 
 
 def assign_splits(

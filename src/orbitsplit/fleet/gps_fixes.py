@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, FloatArray, IntArray, compute_zenith
 from orbitsplit.tables.parser import Table
+from orbitsplit.tables.reader_rules import get_reader_rules
 
 MAX_SPEED_KM_S = 0.34  # No balloon or drone is supersonic.
 MIN_JUMP_KM = 50  # A smaller error hardly changes a pass.
@@ -58,7 +59,7 @@ def log_missing_fixes(table: Table, row_count: int) -> None:
 
 
 def _check_outliers(table: Table, rows: IntArray) -> None:
-    """Raise InputError if the track jumps away and back. A single jump is a relocation."""
+    """Raise InputError if the track jumps away and back, or at an end. Another jump is a relocation."""
     legs = np.flatnonzero(_mark_jumps(table, rows[:-1], rows[1:]))
     jumps_km = _compute_distances_km(table, rows[legs[:-1]], rows[legs[:-1] + 1])
     is_return = _compute_distances_km(table, rows[legs[:-1]], rows[legs[1:] + 1]) < jumps_km / 2
@@ -70,6 +71,20 @@ def _check_outliers(table: Table, rows: IntArray) -> None:
             f"{_describe_position(table, row)} is {jumps_km[index]:,.0f} km from the waypoint "
             f"{duration_s:g} s earlier, and line {table.get_line(rows[legs[index + 1] + 1])} jumps "
             "back; correct or delete the rows without a valid GPS fix"
+        )
+    if get_reader_rules().format_version >= 6 and len(rows) >= 4:
+        _check_end(table, rows[:3], legs.tolist())
+        _check_end(table, rows[:-4:-1], (len(rows) - 2 - legs).tolist())
+
+
+def _check_end(table: Table, rows: IntArray, jump_legs: list[int]) -> None:
+    """`rows` and legs count from one end. A relocation is far briefer than the track's other legs."""
+    first_s, second_s = np.abs(np.diff(table["time_s"][rows]))
+    if 0 in jump_legs and 1 not in jump_legs and first_s >= second_s / 2:
+        raise InputError(
+            f"{_describe_position(table, rows[0])} is a jump away from the rest of its track; "
+            "correct or delete the row, or relocate the relay with two waypoints that are much "
+            "closer in time than the others"
         )
 
 
