@@ -17,7 +17,7 @@ The search for added `sys.path` entries joins the strings of a path expression, 
 A path from a configuration file, an environment variable or a template such as `f"seed_{seed}.pt"` still seemed absent. The words of small text files and of the environment now count as literals, and a template matches a directory's entries.
 Absolute words are left out: they need no placeholder, and one under the shell's directory made imports list it.
 
-A wrapper of `os.stat` would also cover a name that no text spells, such as a hash in an outside directory that nothing names. The design has no wrappers, so that stays a stated limit.
+A wrapper of `os.stat` [covers a name that no text spells](../untracked-inputs.md), such as a hash.
 A symbolic link's access time shows a lookup through it, but not its name, and not on a `noatime` mount.
 
 ## Test

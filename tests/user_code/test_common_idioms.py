@@ -6,6 +6,7 @@ import stat
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 from tests.experiment.studies import (
     STRATEGY_SETTINGS,
@@ -166,12 +167,61 @@ def test_stored_input_has_no_more_readers_than_its_source(request):
         assert modes[0] == modes[1]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="zipfile opens it for reading too")
 def test_archive_is_written_to_an_absolute_path(tmp_path):
     run_study(write_header(tmp_path, f"import numpy\nnumpy.savez('{tmp_path}/out.npz', [1])"))
+    assert np.load(tmp_path / "out.npz")["arr_0"].tolist() == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the logs share one placeholder")
+@pytest.mark.xfail(strict=True, raises=InputError, reason="Pillow opens it for reading too")
+def test_image_is_written_to_an_absolute_path(tmp_path):
+    header = f"import PIL.Image\nPIL.Image.new('L', (2, 2)).save('{tmp_path}/out.png')"
+    run_study(write_header(tmp_path, header))
+
+
+# No string spells the file's name.
+COMPUTED_NAME = "chr(113) + str(6 * 7)"
+
+
+def test_outside_file_with_a_computed_name_does_not_seem_absent(tmp_path):
+    study = write_header(tmp_path, f"(Path.cwd().parent / ({COMPUTED_NAME})).exists()")
+    assert get_digest(run_study(study, "without"))
+    write_files(tmp_path, {"q42": ""})
+    with pytest.raises(InputError, match="q42, which is outside"):
+        run_study(study)
+
+
+@pytest.mark.parametrize("statement", ["Path({}).exists()", "try: open({})\nexcept OSError: pass"])
+def test_new_file_with_a_computed_name_is_noticed(tmp_path, statement):
+    study = write_header(tmp_path, statement.format(COMPUTED_NAME))
+    run_study(study)
+    assert get_digest(extend_study(write_files(study, {"q43": ""})))
+    with pytest.raises(InputError, match="q42, which a factory looks for, is new"):
+        extend_study(write_files(study, {"q42": ""}), max_versions=4)
+    assert get_digest(extend_study(study, max_versions=4, use_snapshot=True))
+
+
+def test_changed_external_file_is_noticed(tmp_path):
+    path = write_files(tmp_path, {"gain.txt": "1"}) / "gain.txt"
+    study = write_header(tmp_path, f"open('{path}').close()", f"files.external = ['{path}']")
+    run_study(study)
+    path.write_text("2")
+    with pytest.raises(InputError, match=r"external file .*gain\.txt has changed"):
+        extend_study(study)
+    assert get_digest(extend_study(study, use_snapshot=True))
+
+
 def test_glob_works_beside_very_many_logs(tmp_path):
-    study = write_header(tmp_path, "assert list(Path().glob('*.py'))")
+    study = write_header(
+        tmp_path, "assert list(Path().glob('*.py')) and len(list(Path().glob('*.out'))) == 1000"
+    )
     run_study(write_files(study, {f"slurm-{index}.out": "" for index in range(MAX_ENTRY_COUNT)}))
+
+
+@pytest.mark.xfail(strict=True, reason="an external directory may hold the job's own output")
+def test_changed_file_in_an_external_directory_is_noticed(tmp_path):
+    directory = write_files(tmp_path / "features", {"gain.txt": "1"})
+    header = f"open('{directory}/gain.txt').close()"
+    run_study(study := write_header(tmp_path, header, f"files.external = ['{directory}']"))
+    write_files(directory, {"gain.txt": "2"})
+    with pytest.raises(InputError, match="has changed"):
+        extend_study(study)

@@ -97,12 +97,26 @@ def test_own_scenario_of_a_run_names_its_moved_study(study, expected_digest):
     assert get_digest(run) == expected_digest
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the edited file keeps its former path")
 def test_own_scenario_extends_after_a_move_and_an_edit_of_one_factory(study):
     source = "class Algorithm:\n    def correct_change(self, change, context): return change"
     write_files(study, {"algorithm.py": source})
     run_study(study, overrides={"training.algorithm_factory": f"{study}/algorithm.py:Algorithm"})
     run = write_files(study.rename(study.with_name("moved")), {"algorithm.py": ""}) / "run"
+    options = {"overrides": LONGER, "resume": True, "process_limit": 1, "report": False}
+    assert get_digest(run_job(run / "scenario.toml", run, use_snapshot=True, **options))
+
+
+@pytest.mark.parametrize("deleted_name", ["strategy.py", "first.py"])
+def test_moved_fork_extends_without_the_file_of_an_earlier_phase(study, deleted_name):
+    source = "class Algorithm:\n    def correct_change(self, change, context): return change"
+    write_files(study, {"first.py": source, "second.py": source + " # second"})
+    first, second = (
+        {"training.algorithm_factory": f"{study}/{name}.py:Algorithm"}
+        for name in ("first", "second")
+    )
+    run_study(study, "fork", fork=run_study(study, overrides=first), at_version=1, overrides=second)
+    run = study.rename(study.with_name("moved")) / "fork"
+    (run.parent / deleted_name).unlink()
     options = {"overrides": LONGER, "resume": True, "process_limit": 1, "report": False}
     assert get_digest(run_job(run / "scenario.toml", run, use_snapshot=True, **options))
 

@@ -25,6 +25,7 @@ from orbitsplit.user_code.artifacts import choose_attempt_number, remove_orphane
 from orbitsplit.user_code.capture import capture_snapshot
 from orbitsplit.user_code.comparison import StoredFiles, has_same_paths, read_stored_files
 from orbitsplit.user_code.snapshot import (
+    ABSENT,
     LISTED,
     STORE_KIND,
     FileEntry,
@@ -102,7 +103,9 @@ class SnapshotStore:
         files = {}
         for path, digest in stored.inputs.items():
             copy, source = self.path / digest, stored.directory / layout.SNAPSHOT_STORE / digest
-            if digest != LISTED and (copy.exists() or restore_file([source], digest, copy)):
+            if digest not in (LISTED, ABSENT) and (
+                copy.exists() or restore_file([source], digest, copy)
+            ):
                 entry = stored.snapshot.files.get(path, FileEntry(digest, 0))
                 files[stored.translate_path(path, snapshot)] = replace(
                     entry, sha256=digest, byte_count=copy.stat().st_size
@@ -175,7 +178,8 @@ class JobSnapshot:
                 )
         snapshot = self._store.add_stored_inputs(snapshot, stored)
         # An input that no snapshot holds is read in place. It has just been compared.
-        other_paths = files.keys() - {*snapshot.files, *snapshot.directories}
+        other_paths = {path for path, digest in files.items() if digest != ABSENT}
+        other_paths -= {*snapshot.files, *snapshot.directories}
         external = sorted({*self._current.external, *other_paths})
         is_moved = files.keys() != stored.inputs.keys()
         record_id = (

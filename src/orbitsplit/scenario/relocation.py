@@ -26,9 +26,20 @@ def iterate_copies(path: Path, digest: str | None, directories: Iterable[Path]) 
 
 
 def find_moved_file(path: Path, key: str, run_directory: Path) -> Path:
-    """Return `path`, or if it is gone, the file that has the SHA-256 which the job recorded for `key`."""
+    """Return `path`, or if it is gone, the file that has the SHA-256 which the job recorded for `key`.
+
+    A factory's file that was also edited or deleted has moved with the other files of its directory.
+    """
     if os.path.exists(path):
         return path
+    if (copy := _find_copy(path, key, run_directory)) == path:
+        for directory in path.parents if key.endswith("factory") else ():
+            if (moved := find_moved_directory(directory, run_directory)) != directory:
+                return moved / path.relative_to(directory)
+    return copy
+
+
+def _find_copy(path: Path, key: str, run_directory: Path) -> Path:
     digest = read_input_digests(run_directory).get(f"sha256({key})")
     return next(iterate_copies(path, digest, [run_directory]), path)
 
@@ -46,7 +57,7 @@ def find_moved_directory(directory: Path, run_directory: Path) -> Path:
         if path.is_relative_to(directory):
             paths[key] = path
     for key in [key for key in paths if key.endswith("factory")] or paths:
-        moved = str(find_moved_file(paths[key], key, run_directory))
+        moved = str(_find_copy(paths[key], key, run_directory))
         suffix = str(paths[key])[len(str(directory)) :]
         if moved != str(paths[key]) and moved.endswith(suffix):
             return Path(moved.removesuffix(suffix))

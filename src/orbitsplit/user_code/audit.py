@@ -12,9 +12,17 @@ from typing import Any
 from orbitsplit.user_code.module_copies import ModuleCopies, get_active_copies, get_frame_copies
 from orbitsplit.user_code.workspace import get_workspace
 
+ABSENCE_EVENT = "orbitsplit.absence"  # `os.stat` has not found a path.
 _LISTING_EVENTS = ("os.listdir", "os.scandir")
 _GLOB_EVENTS = ("pathlib.Path.glob", "pathlib.Path.rglob")  # They list no absent directory.
-_EVENTS = {"open", "sqlite3.connect", "pickle.find_class", *_LISTING_EVENTS, *_GLOB_EVENTS}
+_EVENTS = {
+    "open",
+    "sqlite3.connect",
+    "pickle.find_class",
+    ABSENCE_EVENT,
+    *_LISTING_EVENTS,
+    *_GLOB_EVENTS,
+}
 # These search `sys.path`, import a library, or read source text for a traceback.
 _IGNORED_CALLERS = (
     *("importlib._bootstrap", "importlib.metadata", "zipimport", "linecache"),
@@ -47,6 +55,8 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
         return
     path = os.fsdecode(arguments[0] or ".")
     flags = arguments[2] if event == "open" else os.O_RDONLY
+    if flags & os.O_TRUNC and sys._getframe(1).f_globals.get("__name__") == "zipfile":
+        flags = flags & ~os.O_ACCMODE | os.O_WRONLY  # It retries so if Landlock refuses `w+`.
     if event in _GLOB_EVENTS:
         path = os.path.join(path, os.path.dirname(re.split(r"[*?[]", str(arguments[1]))[0]))
     elif event == "sqlite3.connect":
@@ -61,6 +71,8 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
     try:
         if event in _LISTING_EVENTS:
             workspace.check_listing(os.path.abspath(path))
+        elif event == ABSENCE_EVENT:
+            workspace.check_absence(os.path.abspath(path))
         else:
             workspace.check_open(os.path.abspath(path), flags)
     finally:

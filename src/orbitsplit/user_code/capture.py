@@ -2,6 +2,7 @@
 
 import ast
 import contextlib
+import hashlib
 import os
 import re
 import stat
@@ -17,7 +18,9 @@ from orbitsplit.user_code.quoted_placeholders import find_quoted_placeholders, l
 from orbitsplit.user_code.selection import UNREADABLE_REASON, Selection
 from orbitsplit.user_code.snapshot import FileEntry, Snapshot, copy_content
 
+_SAMPLE_COUNT, _SAMPLE_BYTE_COUNT = 256, 1 << 18  # 64 MiB of an external file
 _JOIN_NAMES = ("join", "joinpath", "Path")
+_LISTING_CALL = re.compile(rb"\b([ir]?glob|listdir|scandir|iterdir|walk)\(")
 _PATTERN = re.compile(r"[\w.-]*\*[\w.*-]*\w")
 
 
@@ -29,6 +32,7 @@ class _Modules:
         self.roots: set[Path] = set()  # the factories' directories, and the packages
         self.import_directories: list[str] = []  # that are not on `sys.path`
         self.literals = set(list_argument_strings(scenario))
+        self.lists_directories = False
         self._directory = directory
         for source in list_factories(scenario).values():
             self._add_factory(source)
@@ -49,6 +53,7 @@ class _Modules:
                     literals = set(_iterate_literals(content))
                     self.literals |= literals
                     names.update(imports.parse_imported_names(content))
+                    self.lists_directories |= bool(_LISTING_CALL.search(content))
                     is_dynamic |= b"import_module" in content or b"__import__" in content
                     if b"sys.path" in content or b"addsitedir" in content:
                         added_directories += self._guess_directories(
@@ -128,7 +133,7 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
         str(directory), scenario.files.exclude, linked_paths, scenario.data.get_source_path()
     )
     for root in sorted({directory, *modules.roots}):
-        selection.add_root(str(root))
+        selection.add_root(str(root), modules.lists_directories)
     selection.add_quoted_entries(modules.literals, {str(path.parent) for path in modules.files})
     code_paths.update(
         path for path in named_files.values() if not any(map(path.is_relative_to, linked_paths))
@@ -163,6 +168,9 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
             {name for name in map(os.path.basename, modules.literals) if _PATTERN.fullmatch(name)}
         ),
         external=list(scenario.files.external),
+        external_digests={
+            path: digest for path in scenario.files.external if (digest := _hash_samples(path))
+        },
         private_directories=sorted(
             path for path in selection.directories if _is_more_private(path, directory)
         ),
@@ -185,6 +193,23 @@ def _store_file(path: str, store: Path) -> FileEntry | None:
     byte_count = copy.replace(store / digest).stat().st_size
     is_executable = bool(status.st_mode & stat.S_IXUSR)
     return FileEntry(digest, byte_count, is_executable, status.st_mtime_ns, not access.is_public)
+
+
+def _hash_samples(path: str) -> str | None:
+    """Return the SHA-256 of a file's size and of evenly spaced blocks, which cover a small file."""
+    with contextlib.suppress(OSError):
+        if os.path.isfile(path):
+            with open(path, "rb") as stream:
+                byte_count = os.fstat(stream.fileno()).st_size
+                digest = hashlib.sha256(str(byte_count).encode())
+                step = max(byte_count // _SAMPLE_COUNT, _SAMPLE_BYTE_COUNT)
+                for offset in (
+                    *range(0, byte_count, step),
+                    max(byte_count - _SAMPLE_BYTE_COUNT, 0),
+                ):
+                    digest.update(os.pread(stream.fileno(), _SAMPLE_BYTE_COUNT, offset))
+                return digest.hexdigest()
+    return None
 
 
 def _is_more_private(path: str, study_directory: Path) -> bool:

@@ -9,7 +9,7 @@ from pathlib import Path
 from orbitsplit.records.file_digests import hash_if_readable
 from orbitsplit.records.opened_files import list_opened_files
 from orbitsplit.scenario.relocation import iterate_copies
-from orbitsplit.user_code.snapshot import LISTED, Snapshot, read_inputs, read_snapshot
+from orbitsplit.user_code.snapshot import ABSENT, LISTED, Snapshot, read_inputs, read_snapshot
 
 
 @dataclass(frozen=True)
@@ -35,13 +35,19 @@ class StoredFiles:
     def list_changed_inputs(self, current: Snapshot) -> Iterator[str]:
         for path, digest in sorted(self.translate_inputs(current).items()):
             entry = current.files.get(path)
-            if digest not in (LISTED, entry.sha256 if entry else hash_if_readable(Path(path))):
+            if digest == ABSENT:
+                if entry or path in current.omitted:
+                    yield f"the file {path}, which a factory looks for, is new"
+            elif digest not in (LISTED, entry.sha256 if entry else hash_if_readable(Path(path))):
                 yield f"the file {path}, which the job has read, is absent or has changed"
 
     def list_differences(self, current: Snapshot) -> Iterator[str]:
         """Also yield the new and absent files that the code has listed, or that its source names."""
         yield from self.list_changed_inputs(current)
         if stored := self.snapshot:
+            for path, digest in stored.external_digests.items():
+                if current.external_digests.get(path, digest) != digest:
+                    yield f"the external file {path} has changed"
             names = [_list_names(snapshot) for snapshot in (stored, current)]
             names[0] = {self.translate_path(path, current) for path in names[0]}
             quoted = {self.translate_path(path, current) for path in stored.quoted_files}
@@ -101,6 +107,8 @@ def _is_listed(path: str, inputs: Mapping[str, str], patterns: list[str]) -> boo
     if any(fnmatch.fnmatchcase(name, pattern) for pattern in patterns):
         return True
     suffixes = {
-        os.path.splitext(other)[1] for other in inputs if os.path.dirname(other) == directory
+        os.path.splitext(other)[1]
+        for other, digest in inputs.items()
+        if os.path.dirname(other) == directory and digest != ABSENT
     }
     return not suffixes or os.path.splitext(name)[1] in suffixes - {".py"}

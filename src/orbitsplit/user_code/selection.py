@@ -16,6 +16,7 @@ from orbitsplit.user_code.snapshot import STORE_KIND, WILDCARD
 
 # Each task copies its snapshot, so these bound what unused files cost (journal/snapshot.md).
 MAX_ENTRY_COUNT = 1000  # under one root
+MAX_LISTED_ENTRY_COUNT = 20_000  # placeholders in a root that the code may list
 MAX_BYTE_COUNT = 32 << 20
 # Likewise, for the entries that a string literal names
 MAX_QUOTED_ENTRY_COUNT = 5000
@@ -56,20 +57,28 @@ class Selection:
         self._roots: list[str] = []
         self._byte_counts: dict[str, int] = {}  # of the candidates
 
-    def add_root(self, root: str) -> None:
-        """Its most numerous suffixes get one placeholder each, if it has too many entries."""
+    def add_root(self, root: str, may_be_listed: bool) -> None:
+        """If it has too many entries, its most numerous suffixes get one placeholder each.
+
+        If the code may list it, each of their entries gets one, so that the listing is right.
+        """
         self._roots.append(root)
         try:
             paths = self._list_directory(root, None)
         except OSError:
             return
         counts = Counter(os.path.splitext(path)[1] for path in paths)
+        has_placeholders = may_be_listed and len(paths) <= MAX_LISTED_ENTRY_COUNT
         for suffix, _ in counts.most_common() if len(paths) > MAX_ENTRY_COUNT else ():
             if counts.total() <= MAX_ENTRY_COUNT // 2:
                 break
             if counts.pop(suffix) == 1:  # as with the numbered logs `job.o123`
                 counts, suffix = Counter(), ""
-            self.omitted[os.path.join(root, WILDCARD + suffix)] = SIZE_REASON
+            if not has_placeholders:
+                self.omitted[os.path.join(root, WILDCARD + suffix)] = SIZE_REASON
+        for path in paths if has_placeholders else ():
+            if os.path.splitext(path)[1] not in counts:
+                self.omitted[f"{path}/" if os.path.isdir(path) else path] = SIZE_REASON
         paths = [path for path in paths if os.path.splitext(path)[1] in counts]
         self._add_entries(root, paths, MAX_ENTRY_COUNT)
 

@@ -28,6 +28,7 @@ from orbitsplit.records.permissions import OWNER_ACCESS, Access, create_file, re
 
 STORE_KIND = "store"  # of the `PrivateDirectory` with all bytes of a command's snapshots
 LISTED = "listed"  # in place of a SHA-256, for an input that is a directory
+ABSENT = "absent"  # likewise, for a path that the code has looked for in vain
 WILDCARD = "*"  # `DIRECTORY/*SUFFIX` stands for the entries that have no placeholder of their own.
 _BLOCK_BYTE_COUNT = 1 << 20
 
@@ -55,6 +56,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     quoted_files: list[str] = []  # that a string literal of the factories' modules names
     patterns: list[str] = []  # those literals' last components that look like glob patterns
     external: list[str] = []
+    external_digests: dict[str, str] = {}  # of samples of those that are files
     private_directories: list[str] = []  # that exclude a user whom `directory` admits
 
 
@@ -130,7 +132,7 @@ def decode_inputs(content: bytes) -> Iterator[tuple[str, dict[str, str]]]:
 
 
 def read_inputs(run_directory: Path, record_id: str) -> dict[str, str]:
-    """Return the SHA-256 of each file that the job has opened, or `LISTED`, by path."""
+    """Return the SHA-256 of each file that the job has opened, `LISTED` or `ABSENT`, by path."""
     inputs: dict[str, str] = {}
     with contextlib.suppress(FileNotFoundError):
         for row_id, row in decode_inputs((run_directory / SNAPSHOT_INPUT_LOG).read_bytes()):
@@ -143,7 +145,7 @@ def record_inputs(
 ) -> None:
     """Copy the bytes of `inputs` into the run directory, and then log the new ones."""
     store, stores = run_directory / SNAPSHOT_STORE, list(stores)
-    digests = set(inputs.values()) - {LISTED, *os.listdir(store)}
+    digests = set(inputs.values()) - {LISTED, ABSENT, *os.listdir(store)}
     for digest in digests:
         temporary_path = store / f".{uuid.uuid4().hex}.tmp"
         if restore_file((other / digest for other in stores), digest, temporary_path, sync=True):

@@ -24,7 +24,14 @@ from orbitsplit.scenario.files import replace_files
 from orbitsplit.scenario.relocation import iterate_copies
 from orbitsplit.user_code.artifacts import choose_attempt_number, is_placeholder, save_artifacts
 from orbitsplit.user_code.input_check import check_modules, find_module_difference, format_change
-from orbitsplit.user_code.snapshot import LISTED, Snapshot, encode_json, read_inputs, read_snapshot
+from orbitsplit.user_code.snapshot import (
+    ABSENT,
+    LISTED,
+    Snapshot,
+    encode_json,
+    read_inputs,
+    read_snapshot,
+)
 from orbitsplit.user_code.sources import Sources, discard_reusable_sources
 from orbitsplit.user_code.workspace import (
     Workspace,
@@ -130,7 +137,7 @@ def _check_external_inputs(
     for path in digests.keys() & snapshot.external:
         key = keys.get(digests[path])
         is_needed = key is None or is_selected(key)
-        if is_needed and digests[path] not in (LISTED, hash_if_readable(Path(path))):
+        if is_needed and digests[path] not in (LISTED, ABSENT, hash_if_readable(Path(path))):
             raise InputError(format_change(key or "files.external", Path(path)))
 
 

@@ -16,6 +16,7 @@ from orbitsplit.records.layout import WORKSPACE_PLAN_FILE
 from orbitsplit.user_code.access import ReadPolicy, create_cache_directories
 from orbitsplit.user_code.kernel import restrict_reads
 from orbitsplit.user_code.snapshot import encode_json
+from orbitsplit.user_code.stat_event import wrap_stat
 from orbitsplit.user_code.workspace import (
     Workspace,
     WorkspacePlan,
@@ -84,6 +85,8 @@ def _confine_process(workspace: Workspace, own_paths: list[str], listable_paths:
     restrict_reads(
         [*workspace.policy.list_permitted_paths(), *own_paths], [package_parent, *listable_paths]
     )
+    if workspace.destination and snapshot.format_version >= 6:
+        wrap_stat()
 
 
 def _separate_offsets(root: str) -> None:

@@ -31,6 +31,7 @@ from orbitsplit.user_code.imports import list_library_directories
 from orbitsplit.user_code.kernel import OpenWatcher
 from orbitsplit.user_code.selection import OUTSIDE_REASON
 from orbitsplit.user_code.snapshot import (
+    ABSENT,
     LISTED,
     WILDCARD,
     Snapshot,
@@ -42,6 +43,7 @@ from orbitsplit.user_code.snapshot import (
 
 _CHANGE_REASON = "is absent or has changed since the job's snapshot, which has only its SHA-256"
 _MAX_DENIAL_BYTE_COUNT = 8192
+_MAX_ABSENT_NAME_COUNT = 100  # of a process. Each costs a sync.
 _INPUT_LOG_NAME = "inputs.jsonl"  # in the directory of a workspace on a worker
 
 
@@ -91,6 +93,7 @@ class Workspace:
         self._stamps: dict[str, tuple[artifacts.Stamp | None, str]] = {}
         self._denial = mmap.mmap(-1, _MAX_DENIAL_BYTE_COUNT)  # Forked children share it.
         self._unlisted_directories = set(snapshot.directories)
+        self._absent_names: set[str] = set()
         try:
             self._create_entries(find_copies)
         except BaseException:
@@ -159,6 +162,17 @@ class Workspace:
             os.utime(path)
         elif not flags & os.O_CREAT and (reason := self._find_absence_reason(name)):
             self._deny_access(name, reason)
+        elif is_read and not flags & os.O_CREAT and not os.path.lexists(path):
+            self._record_absence(name)
+
+    def check_absence(self, path: str) -> None:
+        """Raise PermissionError if the absolute `path` is absent only from the snapshot."""
+        if (name := self._find_name(path)) is None:
+            return
+        if not (reason := self._find_absence_reason(name)):
+            self._record_absence(name)
+        elif os.path.lexists(name):
+            self._deny_access(name, reason)
 
     def check_listing(self, path: str) -> None:
         """Like `check_open`, for the names of a directory."""
@@ -210,7 +224,7 @@ class Workspace:
         self.record_inputs(inputs)
 
     def record_inputs(self, inputs: dict[str, str]) -> None:
-        """`inputs` has the SHA-256 of each file, or `LISTED`, by the launcher's path."""
+        """`inputs` has the SHA-256 of each file, `LISTED` or `ABSENT`, by the launcher's path."""
         plan, record_id = self._plan, self.snapshot.record_id
         if not (inputs and plan.destination):
             return
@@ -262,6 +276,16 @@ class Workspace:
                 link.parent.mkdir(parents=True, exist_ok=True)
                 link.symlink_to(path)
                 links.append(link)
+
+    def _record_absence(self, name: str) -> None:
+        """A file that the code has deleted was not absent from the study."""
+        if (
+            name not in self._stamps
+            and name not in self._absent_names
+            and len(self._absent_names) < _MAX_ABSENT_NAME_COUNT
+        ):
+            self._absent_names.add(name)
+            self.record_inputs({name: ABSENT})
 
     def _is_replaced_output(self, name: str) -> bool:
         """Native code, such as `torch.save`, may write to a placeholder in an omitted directory."""

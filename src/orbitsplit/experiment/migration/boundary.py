@@ -67,7 +67,8 @@ def migrate_job(world: World, directory: Path, start_us: int) -> None:
         world, run.info["pass_window_s"], current["pass_window_s"]
     ):
         info |= {"pass_window_s": current["pass_window_s"], "contacts_start_us": start_us}
-    if info["core_mode"] != current["core_mode"]:  # Format 5 could miss a split in a long plan.
+    # Format 5 could miss a split in a long plan.
+    if info.get("core_mode", "connected") != current["core_mode"]:
         info |= {"core_mode": current["core_mode"], "contacts_start_us": start_us}
     if world.scenario.energy.deplete_batteries:  # Readers would otherwise only estimate the costs.
         info |= describe_step_costs(world)

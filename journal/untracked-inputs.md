@@ -1,0 +1,38 @@
+# Inputs that went unnoticed
+
+Several recorded limits let a wrong input pass with exit status 0. This entry says what was tried for each, and what remains.
+
+## A file that no string names
+
+No event reports `stat`, so `Path.exists` took a file outside the snapshot as absent, and a stored job missed one that had appeared.
+
+| Option | Assessment |
+|---|---|
+| Fail every test in a directory that the snapshot has not listed | Searches for a project's root test absent files there all the time. |
+| Wrap `os.stat` for all callers | Libraries look for `.git` and their settings in every ancestor, and would fail valid jobs. |
+| Wrap it, and act only on a failed call from the user's code | Chosen |
+
+Landlock does not restrict `stat`, so the job can ask whether the machine has the original. Otherwise the absence is recorded as an input, for up to 100 names, since each costs a sync.
+A worker without the launcher's files cannot know, and a subprocess has no wrapper.
+
+## External paths
+
+An external *file* is compared by its size and 256 blocks of 256 KiB. Its modification time was rejected, since a copy on another machine of a joined sweep has another.
+A *directory* is not compared. The manual makes it the place for a job's own databases and caches, and the other jobs of a sweep write there too, so a change is no evidence of a changed input.
+Recording the files that Python opens read-only would miss native readers, and would refuse a job that reads its cache and then updates it.
+
+A subprocess that ignores a refused read cannot be observed without tracing it: Landlock reports nothing to an unprivileged process.
+
+## Upsampled audio
+
+An earlier attempt measured where the power ends, which also flags a frog with no high sound. The import now uses the *background*: a fall of the median by 30 dB within two bands, after eight bands without one.
+In nine real recordings it found the low-pass of the three MP3 files (16 to 21 kHz) and one WAV file's at 21 kHz, and none below 16 kHz. It takes under 1 ms a file.
+`predict` still goes by the stated rate, since it would have to skip a denoised recording that it may well classify rightly.
+
+Altered samples that decode are another valid recording, so no reader can detect them.
+
+## An annotation file in another directory
+
+Take `a/0501.wav`, `b/0502.wav`, and a table in `a/` that names both files. If `a` and `b` are days, the table labels both. If they are sites, and `a/0502.wav` was deleted, it must not label `b/0502.wav`.
+The two surveys have the same files, so no rule reads both rightly. Names such as `day1` do not decide it either: a recorder that writes `0600.wav` every day gives the second case again.
+A skipped row is named and a wrong label is not, so the row is skipped.
