@@ -68,8 +68,8 @@ def migrate_job(world: World, directory: Path, start_us: int) -> None:
     ):
         info |= {"pass_window_s": current["pass_window_s"], "contacts_start_us": start_us}
     # Format 5 could miss a split in a long plan.
-    if info.get("core_mode", "connected") != current["core_mode"]:
-        info |= {"core_mode": current["core_mode"], "contacts_start_us": start_us}
+    if run.info.get("core_mode", "connected") != world.node_table.core_mode:
+        info |= {"core_mode": world.node_table.core_mode, "contacts_start_us": start_us}
     if world.scenario.energy.deplete_batteries:  # Readers would otherwise only estimate the costs.
         info |= describe_step_costs(world)
     write_record(directory, RUN_FILE, json.dumps(info, indent=2).encode() + b"\n")
