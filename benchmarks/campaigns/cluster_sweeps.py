@@ -23,16 +23,14 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-import psutil
 from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campaign, print_result
 from sweep_study import (
-    SHORT_VERSION_COUNT,
     VERSION_COUNT,
     Results,
     damage_file,
-    describe_results,
     list_sweep_defects,
-    write_sweep,
+    run_undisturbed_sweeps,
+    signal_processes,
 )
 from version_gate import VersionGate
 
@@ -47,14 +45,6 @@ FAULTS = (
     *("kill_launcher", "terminate_launcher", "second_launcher"),
 )
 RETRYABLE_STATUSES = (-signal.SIGKILL, -signal.SIGTERM, 128 + signal.SIGINT, os.EX_TEMPFAIL)
-
-
-def signal_processes(job: Job, number: signal.Signals) -> None:
-    if job.process.poll() is None:
-        parent = psutil.Process(job.process.pid)
-        for process in (parent, *parent.children(recursive=True)):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(number)
 
 
 class Schedule:
@@ -205,13 +195,9 @@ def main() -> None:
         os.execvpe("unshare", command, os.environ | {NAMESPACE_VARIABLE: "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with open_campaign(arguments) as campaign:
-        path = write_sweep(campaign.directory / "study", arguments.scenario, has_files=True)
-        for name, count in (("undisturbed", VERSION_COUNT), ("short", SHORT_VERSION_COUNT)):
-            directory, settings = campaign.directory / name, [f"stop.max_versions={count}"]
-            command = campaign.format_command(directory, settings, (), "sweep", path)
-            subprocess.run(command, check=True, capture_output=True)
+        expected = run_undisturbed_sweeps(campaign, arguments.scenario, has_files=True)
         counts = campaign.map_jobs(
-            partial(run_schedule, campaign, describe_results(campaign.directory / "undisturbed")),
+            partial(run_schedule, campaign, expected),
             range(arguments.first_seed, arguments.first_seed + arguments.seeds),
         )
         print_result(schedule_count=len(counts), **sum(counts, Counter[str]()))

@@ -33,13 +33,12 @@ import psutil
 from harness import TINY_SCENARIO_PATH, Campaign, Job, create_parser, open_campaign, print_result
 from sweep_study import (
     JOB_COUNT,
-    SHORT_VERSION_COUNT,
     VERSION_COUNT,
     Results,
     damage_file,
-    describe_results,
     list_sweep_defects,
-    write_sweep,
+    run_undisturbed_sweeps,
+    signal_processes,
 )
 from version_gate import VersionGate
 
@@ -92,11 +91,8 @@ class Machine:
             path.with_suffix(".new").replace(path)
 
     def signal_processes(self, number: signal.Signals) -> None:
-        if self.job and self.job.process.poll() is None:
-            launcher = psutil.Process(self.job.process.pid)
-            for process in (launcher, *launcher.children(recursive=True)):
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.send_signal(number)
+        if self.job:
+            signal_processes(self.job, number)
         self.is_paused = number == signal.SIGSTOP
 
     def has_stopped_itself(self) -> bool:
@@ -392,12 +388,7 @@ def main() -> None:
         command = ["unshare", "--map-root-user", "--mount", sys.executable, *sys.argv]
         os.execvpe("unshare", command, os.environ | {NAMESPACE_VARIABLE: "1"})
     with open_campaign(arguments) as campaign:
-        path = write_sweep(campaign.directory / "study", arguments.scenario, arguments.storage)
-        for name, count in (("undisturbed", VERSION_COUNT), ("short", SHORT_VERSION_COUNT)):
-            directory, settings = campaign.directory / name, [f"stop.max_versions={count}"]
-            command = campaign.format_command(directory, settings, (), "sweep", path)
-            subprocess.run(command, check=True, capture_output=True)
-        expected = describe_results(campaign.directory / "undisturbed")
+        expected = run_undisturbed_sweeps(campaign, arguments.scenario, arguments.storage)
         counts = campaign.map_jobs(
             partial(run_schedule, campaign, arguments, expected),
             range(arguments.first_seed, arguments.first_seed + arguments.seeds),

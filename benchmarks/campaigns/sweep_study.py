@@ -6,11 +6,15 @@ import hashlib
 import io
 import os
 import random
+import signal
+import subprocess
 import tomllib
 from pathlib import Path
 
 import numpy as np
+import psutil
 import tomli_w
+from harness import Campaign, Job
 
 import orbitsplit
 from orbitsplit.records.checksums import RecordChecker
@@ -59,6 +63,16 @@ def write_sweep(directory: Path, scenario_path: Path, has_files: bool) -> Path:
     return path
 
 
+def run_undisturbed_sweeps(campaign: Campaign, scenario_path: Path, has_files: bool) -> Results:
+    """Write `study`, and the sweeps `undisturbed` and `short`. Return the former's results."""
+    path = write_sweep(campaign.directory / "study", scenario_path, has_files)
+    for name, count in (("undisturbed", VERSION_COUNT), ("short", SHORT_VERSION_COUNT)):
+        directory, settings = campaign.directory / name, [f"stop.max_versions={count}"]
+        command = campaign.format_command(directory, settings, (), "sweep", path)
+        subprocess.run(command, check=True, capture_output=True)
+    return describe_results(campaign.directory / "undisturbed")
+
+
 def describe_results(directory: Path) -> Results:
     """Return, by job, what no fault may change. An attempt may repeat an earlier one's artifacts."""
     results: Results = {}
@@ -95,6 +109,15 @@ def list_sweep_defects(directory: Path, expected: Results) -> list[str]:
     if (state := orbitsplit.read_status(directory)["state"]) != "finished":
         defects.append(f"its status is {state}")
     return defects
+
+
+def signal_processes(job: Job, number: signal.Signals) -> None:
+    """Signal the command and all of its descendants."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        parent = psutil.Process(job.process.pid) if job.process.poll() is None else None
+        for process in (parent, *parent.children(recursive=True)) if parent else ():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
 
 
 def damage_file(generator: random.Random, directory: Path) -> str:

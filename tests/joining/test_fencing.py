@@ -8,7 +8,7 @@ import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_files
 from tests.joining.test_restarts import SHORT_LEASE, fail_once
 
-from orbitsplit import InputError, run_job
+from orbitsplit import InputError, read_status, run_job
 from orbitsplit.errors import StorageUnavailableError
 from orbitsplit.experiment.joining import command, commands
 from orbitsplit.experiment.joining.final_report import publish_final_report
@@ -57,6 +57,18 @@ def test_run_is_refused_until_the_lease_of_another_machine_has_expired(study):
         extend_job(study)
     os.utime(path, (0, path.stat().st_mtime - 1001))
     assert extend_job(study).summary["version_count"] == 3
+
+
+def test_job_with_another_machines_paths_is_not_pending(study):
+    for name in ("first", "second"):
+        write_files(study.directory / name, {"strategy.py": format_strategy("", "1")})
+    study.write_sweep([1], 1, STRATEGY_SETTINGS.replace("strategy.py", "first/strategy.py"))
+    study.run_sweep()
+    path = study.output / "sweep.json"
+    path.write_text(path.read_text().replace("/first/", "/second/"))
+    directory = study.output / "jobs/seed-1"
+    run_job(directory / "scenario.toml", directory, resume=True, report=False)
+    assert read_status(study.output)["state"] == "finished"
 
 
 def test_joined_command_is_refused_while_a_job_runs_by_itself(study, version_gate):

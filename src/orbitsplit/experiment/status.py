@@ -22,6 +22,7 @@ from orbitsplit.experiment.heartbeat import (
     list_job_machines,
     read_heartbeat,
 )
+from orbitsplit.experiment.inputs import format_differences
 from orbitsplit.experiment.output_directory import is_locked, read_json
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, LEASE_DIRECTORY, SWEEP_FILE
@@ -72,7 +73,10 @@ def is_job_pending(directory: Path, inputs: Mapping[str, str]) -> bool:
         return True
     with contextlib.suppress(InputError):  # The caller reports a damaged job.
         summary = Run(directory).summary
-        is_current = read_json(directory / INPUTS_FILE, dict[str, str]) == inputs
+        # The machine that has run it may have other paths to the same files.
+        is_current = not format_differences(
+            read_json(directory / INPUTS_FILE, dict[str, str]), inputs
+        )
         if is_job_live(directory) or (is_current and not is_rerun_required(summary or {})):
             return False
         request = Request(inputs, is_in_sweep=True, has_cluster=True)
