@@ -9,10 +9,12 @@ from typing import NamedTuple
 import numpy as np
 from carried_restarts import Restarts
 from carried_routes import is_relay
+from format_history import get_start_s
 from inclusion import ATTEMPT_COUNT, count_attempt_versions, list_wait_starts
 from sensors import Sensors
 from spans import advance_clock, is_in_contact, select_spans
 from timeliness import (
+    DEFECTS,
     RECORD_SIZE_IN_VERSIONS,
     check_window,
     compute_round_trip_s,
@@ -33,7 +35,7 @@ class Wait(NamedTuple):
     end_s: float  # of the wait for the outcome and for a later version
     is_header: bool
     refused_s: float  # -1 without a refusal
-    free_s: float  # when it has both
+    free_s: float  # when it can train
     adopted_s: float
     late_commit_s: float  # of a version that its refused work could not cause, or infinity
 
@@ -90,6 +92,9 @@ class Fleet:
         needed_s = min(adopted_s, self.stop_s) if is_due else 0
         end_s = min(max(outcome["time_s"], needed_s), self.run.summary["simulated_time_s"])
         is_header, free_s = "reason" in outcome, max(outcome["time_s"], adopted_s)
+        has_defect = outcome.get("reason") in DEFECTS
+        if has_defect and get_start_s(self.run, 6) <= outcome["time_s"] < commit_s:
+            free_s = outcome["time_s"]  # It trains on the same version again.
         if outcome.get("reason") == "stale":  # Only a restarted relay sends its header alone.
             restarts = self.list_own_faults(result["client"], ["crash"])
             restarts += self.run.fleet_events["cold_started"]

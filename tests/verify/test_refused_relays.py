@@ -87,6 +87,17 @@ def test_excuse_of_a_refused_relay_ends_with_its_fault(tmp_path, monkeypatch, sc
     assert count_commit_gaps(run_planted_job(tmp_path, create_scenario, settings, 3000)) == (1, 1)
 
 
+def test_rule_5_requires_a_further_attempt(tmp_path, monkeypatch):
+    """With carriers, few intervals may be eligible, so rules 1 and 2 could pass this stall."""
+    monkeypatch.setattr(Relay, "_schedule_next_attempt", lambda *_: None)
+    faults = [OUTAGE | {"duration_s": 20 * WINDOW_S}, CORRUPTION | {"duration_s": 8 * WINDOW_S}]
+    settings = {"faults": faults, "strategy.max_update_norm": 20}
+    run_directory = run_planted_job(tmp_path, create_ground_scenario, settings, 3000)
+    verified = verify_run(run_directory).get_check("P4").violations
+    for texts in (verified, list_checker_violations(run_directory)):
+        assert any("relay-0" in text and "had no result" in text for text in texts)
+
+
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_version_after_a_refusal_is_due_by_the_delivery_of_its_commit(
     tmp_path, monkeypatch, is_planted
@@ -136,7 +147,7 @@ def find_verified_end_s(commit_s, ready_s, outcome_s, adopted_s):
 def find_checked_end_s(commit_s, ready_s, outcome_s, adopted_s):
     run = SimpleNamespace(
         scenario={"round": {"commit_rule": "timer"}},
-        info={"round_duration_s": WINDOW_S},
+        info={"round_duration_s": WINDOW_S, "format_version": 6},
         window_s=WINDOW_S,
         summary={"simulated_time_s": math.inf},
     )

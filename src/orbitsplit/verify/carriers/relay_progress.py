@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from orbitsplit.records.events import DEFECTS
 from orbitsplit.records.names import format_contribution_id
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.availability import RelayAvailability
@@ -157,12 +158,23 @@ def _find_training_deadline_us(
 def iterate_idle_periods(
     records: RunRecords, waits: dict[int, list[Wait]]
 ) -> Iterator[tuple[int, int, int]]:
-    """Yield a relay, when it could train on a new version, and when it had a result."""
+    """Yield a relay, when it could train, and when it had a result.
+
+    From format 6 on, it can train on the latest version again after a refusal for a defect.
+    """
     assert records.work.relay_times is not None
+    retries = {
+        (row.relay, row.time_us)
+        for row in records.work.outcomes.invalid_results
+        if row.reason in DEFECTS
+        and row.time_us < records.commit_times_us.get(row.base_version + 1, NEVER_US)
+        and records.format_history.get_log_format(row.time_us) >= 6
+    }
     for relay, adopted_us, result_us in records.work.relay_times.iterate_first_times():
         yield relay, adopted_us, result_us
         node = records.node_table.get_relay_node(relay)
         for wait in waits.get(relay, ()):
-            free_us = max(wait.outcome_us, wait.adopted_us)
+            is_retry = (relay, wait.outcome_us) in retries
+            free_us = wait.outcome_us if is_retry else max(wait.outcome_us, wait.adopted_us)
             if not records.faults.has_crashed(node, min(wait.adopted_us, wait.ready_us), free_us):
                 yield relay, free_us, wait.next_result_us
