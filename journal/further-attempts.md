@@ -23,6 +23,17 @@ A refusal for a defect leaves the relay's base open, and the relay trains on it 
 Divergence is decided by the observer, which may know the faults: three refusals of every relay on one version, after the end of its corruption.
 The first of the three can belong to a training that began under the fault.
 
+## Measurements
+
+Seeded trials got a further `corrupt_update` of all or 70% of the relays, for 2 to 40% of their period of faults, and both checkers judged them.
+
+| Trials | Violations |
+|---|---|
+| 260 connected | None |
+| 234 with carriers | 8. One misses the version after a refusal by 9 s, on a lossy link of under 1 kbit/s, and one by 0.03 s. The other six show no link to a refusal: a crashed station or relay, buffers of one payload, or a training without a step. |
+
+Of 60 seeds without such a refusal, 59 kept every commit's time and digest. The other has a superseded payload, whose outcome is now written.
+
 ## Cost
 
 No message of a job without such a refusal changes its size, so those jobs keep their histories. A relay that is always refused trains about every third of W plus its training, instead of once a version.

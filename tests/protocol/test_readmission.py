@@ -6,10 +6,13 @@ import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial
 from tests.seeded import contact_plans, promises
 from tests.seeded.promises import ViolationError, select_rows
+from tests.seeded.split_scenarios import format_group
 
+from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.readmission import Readmission
 from orbitsplit.protocol.stored import read_record
 from orbitsplit.records import events
+from orbitsplit.scenario import apply_overrides
 from orbitsplit.units import SECOND_US
 
 END_S, MEETING_S, RESTART_S = 40_000, 2 * WINDOW_S, 1500
@@ -97,3 +100,16 @@ def test_restarted_replica_stores_nothing_before_three_others_have_voted(tmp_pat
     committed = [item for item in trial.versions if item.time_us <= RESTART_S * SECOND_US]
     assert len({voter.satellite for voter in voters} - {0}) >= 3 and stored is None
     assert adopted.round.versions[-1].number >= committed[-1].version.info.number > 0
+
+
+@pytest.mark.xfail(strict=True, raises=JobError, reason="only two other replicas are ever in reach")
+def test_core_of_three_that_has_lost_contact_with_the_others_survives_a_restart(tmp_path):
+    scenario = create_star_scenario(tmp_path, [create_restart(RESTART_S)])
+    rows = format_group(range(5), 0, MEETING_S, 2000) + format_group(
+        range(3), MEETING_S, 9000, 2000
+    )
+    for start_s, relay in itertools.product(range(0, 9000, WINDOW_S), range(3)):
+        names = f"satellite-{start_s // WINDOW_S % 4 if relay else 3}", f"relay-{relay}"
+        rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S - 1, 64)
+    contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
+    create_trial(apply_overrides(scenario, {"stop.max_commit_gap_s": 2000}), 2000).simulate()
