@@ -148,15 +148,23 @@ def test_export_has_the_version_of_a_buffer_that_evaluation_updates(repository_d
     np.testing.assert_allclose(session.run(None, {"clips": clips.numpy()})[1], expected, atol=1e-4)
 
 
+def test_lstm_with_projections_is_exported(tmp_path):
+    layers = [
+        nn.LSTM(10, 6, count, batch_first=True, bidirectional=count > 1, proj_size=3)
+        for count in (1, 2)
+    ]
+    pooling = nn.Sequential(nn.MaxPool2d((12, 1)), nn.Flatten(1, 2))
+    export_branches(tmp_path / "model.onnx", [nn.Sequential(pooling, each) for each in layers])
+
+
 @OPEN
 @pytest.mark.parametrize(
     "create_layer",
     [
         lambda: torch.jit.script(nn.Conv2d(4, 4, 3)),
         FakeQuantize,
-        lambda: nn.Sequential(nn.Flatten(1, 2), nn.LSTM(10, 6, batch_first=True, proj_size=3)),
     ],
-    ids=["TorchScript", "FakeQuantize", "proj_size"],
+    ids=["TorchScript", "FakeQuantize"],
 )
 def test_layer_is_exported(tmp_path, create_layer):
     export_branches(tmp_path / "model.onnx", [create_layer()])

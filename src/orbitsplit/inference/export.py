@@ -16,6 +16,7 @@ import msgspec
 import torch
 from onnx_ir.passes import common
 from torch import nn
+from torch._decomp import decomposition_table
 from torch.overrides import TorchFunctionMode
 
 from orbitsplit.data.spectrogram import DYNAMIC_RANGE_DB
@@ -58,19 +59,27 @@ class _Scores(nn.Module):
         return scores, logits.clone()  # An input that is also an output would lose its name.
 
 
-class _DetachMode(TorchFunctionMode):
-    """Replaces `tensor.data` by `detach` and `copy_`. PyTorch's exporter can crash on it."""
+class _ReplacementMode(TorchFunctionMode):
+    """Replaces what PyTorch's exporter gets wrong: `tensor.data`, and an LSTM's projections."""
 
-    has_access = False
+    has_replacement = False
 
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
+        if function is torch.lstm and _has_projection(arguments[1]):
+            self.has_replacement = True  # ONNX's LSTM has no projection, so its steps are unrolled.
+            return decomposition_table[torch.ops.aten.lstm.input](*arguments, **keywords or {})
         if getattr(function, "__self__", None) is not _DATA_ATTRIBUTE:
             return function(*arguments, **keywords or {})
-        self.has_access = True
+        self.has_replacement = True
         tensor, *values = (argument.detach() for argument in arguments)
         return tensor.copy_(*values) if values else tensor
+
+
+def _has_projection(state: Any) -> bool:
+    """`state` is the second argument of `torch.lstm`, which is a tensor for a packed sequence."""
+    return not isinstance(state, torch.Tensor) and state[0].shape[-1] != state[1].shape[-1]
 
 
 def export_run(
@@ -166,11 +175,13 @@ def _write_onnx(
         verbose=False,
     )
     try:
-        with _DetachMode() as mode:  # This pass also fills the layers' caches with real tensors.
+        with (
+            _ReplacementMode() as mode
+        ):  # This pass also fills the layers' caches with real tensors.
             compute_outputs(module.eval(), inputs)
-        if mode.has_access:
+        if mode.has_replacement:
             module.requires_grad_(False)
-        with _silence_exporter(), mode if mode.has_access else contextlib.nullcontext():
+        with _silence_exporter(), mode if mode.has_replacement else contextlib.nullcontext():
             program = convert_model(module)
             if not _has_dynamic_batch(program):  # Only strict capture keeps `len(inputs)` symbolic.
                 captured = torch.export.export(
