@@ -18,6 +18,8 @@ No two calls with different seeds or arguments share modules any more. The repea
 One that fails is skipped, and its variable, such as a `torch.library.Library`, gets the first copy's value. If the call names a function, class or container of the user, the load is refused,
 because the library would keep the first copy's object and so its global variables.
 
+A model that cannot be copied away from its module's globals makes the next load execute the file again. That load forgot the earlier copy, and so failed on such a call. Only the used copies are now retired (`test_runs_load_if_the_top_level_can_run_only_once` in `tests/inference/test_module_state.py`).
+
 | Rejected, without a trial | Why |
 |---|---|
 | Share the modules unless the factory has changed their state | It refuses a cached backbone, which loads correctly today. |

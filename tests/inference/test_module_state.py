@@ -10,7 +10,7 @@ import torch
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
 from torch import nn
 
-from orbitsplit import InputError, evaluate_run, run_job
+from orbitsplit import evaluate_run, run_job
 from orbitsplit.inference.loading import load_classifier
 from orbitsplit.inference.passes import compute_logits
 
@@ -232,18 +232,13 @@ def test_comparison_leaves_the_model_unchanged():
     assert [layer.training for layer in model] == [True, True, False, True]
 
 
-REPEATED_TOP_LEVEL = pytest.mark.xfail(
-    strict=True, raises=InputError, reason="each load needs the top level's effect again"
-)
-
-
 @pytest.mark.parametrize(
     ("function_name", "statement"),
     [
         ("create_with_options", ""),
         ("create_with_backbone", ""),
         ("create_with_layer", ""),
-        pytest.param("create_with_layer", "Wrapper = Lookup", marks=REPEATED_TOP_LEVEL),
+        ("create_with_layer", "Wrapper = Lookup"),
         ("create_with_options", "torch.backends.mkldnn.enabled = False"),
     ],
 )

@@ -198,6 +198,7 @@ def _build_model(
                 input_shape,
                 lambda module: compute_logits(module, settings.cut, tensors, clips),
                 description,
+                modules,
             )
             try:
                 load_state(model, {name: value.copy() for name, value in own_tensors.items()})

@@ -16,8 +16,9 @@ from orbitsplit.inference.passes import invalidate_state, repeat_first_pass
 from orbitsplit.learning.layout import FloatArray
 from orbitsplit.learning.models.torch_snapshot import StateSnapshot, inspect_pass_code
 from orbitsplit.learning.seeding import digest_generators, save_generators
-from orbitsplit.user_code.sources import discard_reusable_sources
+from orbitsplit.user_code.module_copies import ModuleCopies
 
+_RETIRED_KEY = "retired"  # No call of a factory has it.
 _ORDER_CAUSE = "it iterates over a set of strings: start Python with PYTHONHASHSEED=0, which gives the job's order"
 _INPUT_CAUSE = (
     "something outside the run's snapshot has changed, such as a library or a file of "
@@ -30,8 +31,9 @@ def rebuild_modules(
     input_shape: tuple[int, ...],
     compute_logits: Callable[[nn.Module], FloatArray],
     description: str,
+    copies: ModuleCopies,
 ) -> tuple[nn.Module, nn.Module]:
-    """Return a sample for checks, and an equal model that has made no pass."""
+    """Return a sample for checks, and an equal model that has made no pass. `copies` are the factory's."""
     first_model, restore_generators = create_module(), save_generators()
 
     @functools.cache
@@ -42,7 +44,10 @@ def rebuild_modules(
     sample, model = _create_module_pair(create_module, description)
     model.train()  # As in a job, it clears a cache that the factory's call of `eval` has filled.
     if not _list_state_addresses(sample).isdisjoint(_list_state_addresses(model)):
-        sample, model = _isolate_modules(sample, model, compute_logits, fill_caches)
+        if isolated := _isolate_modules(sample, model, compute_logits, fill_caches):
+            sample, model = isolated
+        else:
+            copies.call_key = _RETIRED_KEY  # The next load executes the factory's modules again.
     fill_caches()
     return sample, model
 
@@ -77,12 +82,8 @@ def _isolate_modules(
     model: nn.Module,
     compute_logits: Callable[[nn.Module], FloatArray],
     fill_caches: Callable[[], None],
-) -> tuple[nn.Module, nn.Module]:
-    """Return instances that share no layer or tensor with those of a later load.
-
-    They are deep copies if a copy computes the same logits without the originals.
-    Otherwise they are the originals, and the next load executes the factory's modules again.
-    """
+) -> tuple[nn.Module, nn.Module] | None:
+    """Return deep copies, if a copy computes the same logits without the originals."""
     with contextlib.suppress(Exception):  # Some attributes, such as a lock, cannot be copied.
         sample.train()
         sample_copy, snapshot = copy.deepcopy(sample), _inspect_module(sample)
@@ -94,8 +95,7 @@ def _isolate_modules(
             # A later load would inherit a cache that the pass has filled.
             if np.array_equal(actual, expected) and not snapshot.find_changes():
                 return sample_copy, copy.deepcopy(model)
-    discard_reusable_sources()
-    return sample, model
+    return None
 
 
 def _is_complete_copy(model_copy: nn.Module, model: nn.Module) -> bool:
