@@ -28,4 +28,4 @@ Its file has no class names.
 | Refuse each file without an origin | That refuses all foreign weights. |
 | Evaluate the file | Chosen. It is refused if an output has an F1 score of 0.7 for another class, and at most 0.2 for its own, on up to 12 test clips of each of the first 64 classes. |
 
-Only predictions with a probability above 0.7 count, because an untrained head can separate distinct classes by chance. So barely trained weights, and weights from another domain, are still loaded by index.
+Only predictions with a probability above 0.7 count, because an untrained head can separate distinct classes by chance. For the same reason two classes must be detected, and a job with `model.initial_weights_exclude` is not tested. So barely trained weights, and weights from another domain, are still loaded by index.

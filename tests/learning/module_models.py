@@ -287,3 +287,18 @@ class PartlyScripted(Scripted):
         code = "self.classify(self.second(self.first(x.roll(random.randint(0, 0), -1))))"
         super().__init__(input_shape, class_count, code)
         self.first = torch.jit.script(self.first)
+
+
+class Inspected(nn.Tanh):
+    def forward(self, x):
+        self.weight = x.detach().softmax(1)
+        return super().forward(x)
+
+
+class Inspecting(Scripted):
+    """Nothing reads `inspected.weight`, but `forward` loads another layer's `weight`."""
+
+    def __init__(self, input_shape, class_count):
+        code = "self.classify(self.first(self.inspected(x.roll(random.randint(0, 0), -1))))"
+        super().__init__(input_shape, class_count, f"{code} + self.head.weight.mean()")
+        self.inspected = Inspected()

@@ -263,6 +263,7 @@ def test_job_and_sweep_continue_after_the_file_has_left_its_run(source, tmp_path
         ([0, 1, 2, 3, 4], {}, False),
         ([1, 2, 3, 4, 0], {}, True),
         ([0, 1, 2, 4, 3], {}, True),
+        ([1, 2, 3, 4, 0], {"model.initial_weights_exclude": ["1.bias"]}, False),
         ([1, 2, 3, 4, 0], {"model.match_initial_weights": False}, False),
     ],
 )
@@ -278,3 +279,9 @@ def test_file_whose_outputs_detect_other_classes_is_refused(
     message = "detects the test clips"
     with pytest.raises(InputError, match=message) if is_refused else contextlib.nullcontext():
         create_learner(settings)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no class names")
+def test_outputs_of_a_copied_version_follow_the_class_names(create_world, source, tmp_path):
+    path = shutil.copy(source.get_version_path(1), tmp_path / "copy.safetensors")
+    assert list_source_labels(create_world(SPECIES[::-1], path=path), source) == [3, 2, 1, 0]

@@ -1,5 +1,6 @@
 """A library is a library wherever an installer has put it."""
 
+import re
 import sys
 
 import pytest
@@ -46,11 +47,19 @@ class Classifier(torch.nn.Module):
 """
 
 
+OPEN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a cache")
+
+
+@pytest.mark.parametrize("is_container", [False, pytest.param(True, marks=OPEN)])
 def test_value_that_crosses_in_a_packages_global_ends_the_job(
-    create_learner, write_model, tmp_path, monkeypatch, request
+    create_learner, write_model, tmp_path, monkeypatch, request, is_container
 ):
+    source = GAIN_LIBRARY
+    if is_container:
+        source = re.sub(r"(?<=[/*\s] )gain\b", "gain[0]", source.replace("global gain", ""))
+        source = source.replace("gain = 1", "gain = [1]")
     (directory := tmp_path / "site-packages").mkdir()
-    (directory / "gained.py").write_text(GAIN_LIBRARY)
+    (directory / "gained.py").write_text(source)
     monkeypatch.syspath_prepend(directory)
     request.addfinalizer(lambda: sys.modules.pop("gained", None))
     factory = write_model("gained.Classifier()", "import gained")

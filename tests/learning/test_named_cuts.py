@@ -382,3 +382,10 @@ def test_torchscript_layer_trains_beside_a_python_draw(create_learner, train_ver
     model = module_models.PartlyScripted(SHAPE, CLASS_COUNT)
     model.first = torch.nn.Conv2d(SHAPE[0], 3, 3)
     check_round(learner, train_version, model, "second")
+
+
+def test_stored_tensor_with_the_name_of_a_loaded_attribute_does_not_cross(
+    create_learner, train_version
+):
+    learner = create_learner(describe_model("Inspecting", "first"))
+    check_round(learner, train_version, module_models.Inspecting(SHAPE, CLASS_COUNT), "first")

@@ -110,6 +110,21 @@ def test_log_handlers_with_unique_file_names_do_not_accumulate(write_plugin, tmp
     assert len(logger.handlers) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only constructors are observed")
+def test_log_handlers_of_a_method_do_not_accumulate(write_plugin, tmp_path, logger):
+    source = f"""
+        import logging
+
+        class Plugin:
+            def open_log(self):
+                logging.getLogger("plugin_log").addHandler(logging.FileHandler("{tmp_path}/log"))
+        """
+    factory = Factory("factory", write_plugin(source), None)
+    for _ in range(5):
+        create_plugin(factory).open_log()
+    assert len(logger.handlers) <= 2
+
+
 @pytest.mark.parametrize("method_name", ["correct_change", "correct_gradient"])
 def test_extras_read_an_attribute_of_their_round(run_tiny, write_plugin, tmp_path, method_name):
     versions = []

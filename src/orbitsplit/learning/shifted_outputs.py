@@ -28,6 +28,7 @@ def check_output_order(
     model = scenario.model
     if (
         model.initial_weights_path is None
+        or model.initial_weights_exclude  # Its output layer is probably new.
         or not model.match_initial_weights
         or (model.initial_origin and model.initial_origin.class_names is not None)
         or scenario.runtime.reader_format < _FIRST_FORMAT
@@ -50,7 +51,8 @@ def check_output_order(
     counts = flags.T.astype(np.float32) @ predictions  # by class and output
     scores = 2 * counts / np.maximum(flags.sum(0)[:, None] + predictions.sum(0), 1)
     own_scores = np.pad(scores.diagonal(), (0, len(classes) - len(samples)))
-    for label, output in np.argwhere((scores >= _MIN_OTHER_F1) & (counts >= _MIN_MATCH_COUNT)):
+    matches = np.argwhere((scores >= _MIN_OTHER_F1) & (counts >= _MIN_MATCH_COUNT))
+    for label, output in matches if len(matches) > 1 else ():  # An untrained layer can have one.
         if own_scores[[label, output]].max() <= _MAX_OWN_F1:
             names = dataset.class_names
             raise InputError(
