@@ -15,7 +15,9 @@ An untrained attention head is almost uniform, so it stayed in its former order,
 
 With a constant count, the first version grew the set by rows and columns together, and so also permuted a hidden layer of the same width. That keeps the function, but a new class would have replaced a feature. Rows alone are now tried first.
 
-An axis with several entries for each class has no known layout, and is refused. The cost is one more call of the factory and one pass of two clips for each candidate, only if the class lists differ.
+If a constant count also equals a hidden width, an axis without effect is ambiguous. Taking all of them permuted the input features of an auxiliary head, so only rows are taken then.
+
+An axis with several entries for each class has no known layout, and is refused. So is a submodule for each class. The cost is one more call of the factory and one pass of two clips for each candidate, only if the class lists differ.
 
 ## A version that is copied out of its run
 

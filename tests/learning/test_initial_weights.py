@@ -30,16 +30,22 @@ class Offsets(Module):
         return logits + self.values
 
 class Heads(Module):
-    def __init__(self, count, code):
+    def __init__(self, count, code, has_pairs=True):
         super().__init__()
         self.other, self.code = Linear(4, count), code
         self.register_buffer("counts", torch.zeros(count, dtype=torch.int64))
         self.classifier, self.gate = Linear(4, count), Parameter(torch.zeros(()))
-        self.register_buffer("pairs", torch.eye(count))
+        self.register_buffer("pairs", torch.eye(count) if has_pairs else None)
     def forward(self, maps):
         frames = maps.mean(2).mT
         other, logits = self.other(frames), self.classifier(frames)
         return eval(self.code).mean(1)
+
+class Gated(ModuleList):
+    def __init__(self, count):
+        super().__init__(Linear(1, 1) for _ in range(count))
+    def forward(self, logits):
+        return logits + self.training * torch.cat([each(logits[:, :1]) for each in self], 1)
 
 def create(shape, count):
     return Sequential(Conv2d(1, 4, 3), {head})
@@ -149,7 +155,9 @@ def test_run_without_preprocessing_needs_its_own_data(create_world, source, tmp_
         (f"{POOLING}, utils.parametrizations.weight_norm(Linear(4, count))", "3"),
         (f"{POOLING}, Linear(4, count), Offsets(count)", "34"),
         ("Heads(count, '(other / 1000).softmax(1) * logits')", "1"),
-        ("Heads(4, '(other / 1000).softmax(1) * logits')", "1"),
+        ("Heads(4, '(other / 1000).softmax(1) * logits', False)", "1"),
+        ("Heads(4, 'logits + self.gate * other', False)", "1"),
+        (f"{POOLING}, Linear(4, count), Gated(count)", None),
         ("Heads(count, 'logits + self.gate * other')", "1"),
         ("Heads(count, 'logits + other if self.training else logits')", "1"),
         ("Heads(count, 'logits @ self.pairs + other + self.counts.clamp(min=1).log()')", "1"),

@@ -79,7 +79,8 @@ def find_class_axes(
     The latter are those of a closed gate's head, of a head for training, or of counts.
     """
     own_tensors = model.initial_tensors
-    dependent_axes = _list_dependent_axes(own_tensors, class_count, list_shapes(class_count + 1))
+    other_shapes = list_shapes(class_count + 1)
+    dependent_axes = _list_dependent_axes(own_tensors, class_count, other_shapes)
     candidates = [each for each in dependent_axes if _get_size(own_tensors, each) == class_count]
     dependent_names = {name for name, _ in dependent_axes}
     probe = _create_probe(model, tensors, dependent_names, images)
@@ -98,11 +99,19 @@ def find_class_axes(
     candidates.sort(key=lambda each: (layers.index(get_group(each)[0]), each[1]))
     groups = [list(group) for _, group in itertools.groupby(candidates, get_group)]
     row_groups = [group for group in groups if group[0][1] == 0]
-    sets = itertools.chain(itertools.accumulate(row_groups), itertools.accumulate(groups))
+    sets = itertools.chain(
+        row_groups, itertools.accumulate(row_groups), itertools.accumulate(groups)
+    )
     axes = next(filter(is_equivariant, sets), None)
+    if other_shapes and other_shapes.keys() != own_tensors.keys():  # Each class has a submodule.
+        parents = {name.partition(".")[0] for name in other_shapes.keys() - own_tensors.keys()}
+        dependent_names |= {name for name in own_tensors if name.partition(".")[0] in parents}
+        axes = None
     if axes is None:
         return ClassAxes([], False, dependent_names)
     others = [each for each in dependent_axes if each not in axes and is_equivariant([*axes, each])]
+    if other_shapes is None and len(axes) + len(others) < len(candidates):
+        others = [each for each in others if each[1] == 0]  # A column is probably a feature.
     is_complete = set(others).issubset(candidates)
     return ClassAxes([*axes, *others], is_complete, {name for name, _ in axes})
 
