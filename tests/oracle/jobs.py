@@ -37,7 +37,7 @@ FEATURES = {
     "schedule": ("training", [{}, COSINE]),
     "algorithm": (
         "training",
-        [{}, {"algorithm_factory": f"{DIRECTORY.parents[1]}/examples/scaffold.py:Scaffold"}],
+        [{}, {"algorithm_factory": f"{DIRECTORY}/algorithm.py:Algorithm"}],
     ),
     "optimizer": ("strategy", [{}, {"decay_versions": 2}, {"optimizer": "fedavg"}]),
     "aggregation": (
@@ -154,8 +154,8 @@ class Job:
         orbitsplit.run_job(DIRECTORY / "scenario.toml", directory / "run", **options)
         return orbitsplit.load_run(directory / "run")
 
-    def compute_payload(self, base, base_version, steps, relay_state):
-        """Return the payload, the relay's next state and the clip count."""
+    def compute_payload(self, base, base_version, steps, relay_state, sent):
+        """Return the payload, the relay's next state after the `sent` payload, and the clip count."""
         tensors = base | {name: relay_state[name] for name in self.local_names & relay_state.keys()}
         self.model.load_state_dict(
             {name: torch.tensor(tensors[name]) for name in self.model.state_dict()}
@@ -174,7 +174,7 @@ class Job:
         for name, value in variates.items():
             length = step_counts[name] * compute_learning_rate(self.training, base_version)
             payload[f"extras/{name}"] = -value - changes[name] / length
-            state[name] = relay_state.get(name, 0) + payload[f"extras/{name}"]
+            state[name] = relay_state.get(name, 0) - value - sent[name] / length
         if self.clip_norm and measure_norm(payload) > self.clip_norm:
             payload = {name: value * ("tracked" not in name) for name, value in payload.items()}
             scale = min(1, self.clip_norm / measure_norm(payload))
@@ -226,7 +226,7 @@ def compare_run(job, run):
         for entry, actual in zip(entries, payloads, strict=True):
             relay, base = int(entry["relay"].removeprefix("relay-")), entry["base_version"]
             expected, states[relay], clip_count = job.compute_payload(
-                versions[base], base, steps[relay, base], states[relay]
+                versions[base], base, steps[relay, base], states[relay], actual
             )
             differences += iterate_differences(
                 entry["id"], expected, actual, {}, 5e-3, 2e-5, quantile
