@@ -1,6 +1,7 @@
 """A continued or repeated job keeps the fleet, data, contacts and code that it ran on.
 
-`readers`, `outside` and `split` in `format-4/` each hold a study and its finished `run`.
+`readers`, `outside` and `split` in `format-4/` and `readers` in `format-5/` each hold a study and
+its finished `run`.
 `two-releases` is a sweep that release 5a3c2b2 began, and to which 15c6c52e added `seed-2`.
 """
 
@@ -48,6 +49,19 @@ def test_job_of_format_4_keeps_its_reading(readers_study, scenario_name):
         assert run.summary["depleted_sensor_count"] == 0
     world = build_world(load_scenario(run.path / "scenario.toml"))
     assert world.relays.motion.trajectories[0].latitude_deg.tolist() == [35, 0, 35.01]
+
+
+@pytest.mark.parametrize("scenario_name", ["scenario.toml", "run/scenario.toml"])
+def test_job_of_format_5_keeps_its_reading(tmp_path, scenario_name):
+    """Its files have four names and a waypoint that are now refused, and a plan without servers."""
+    study = unpack_directory(5, "readers", tmp_path / "study")
+    with pytest.raises(InputError, match=r"unknown (column|array)"):
+        build_world(load_scenario(study / "scenario.toml"))
+    run = resume_run(study / "run", {LIMIT_KEY: 4}, study / scenario_name)
+    assert run.verdict.passed, run.verdict.format_text()
+    assert run.summary["version_count"] == 4
+    assert "relay-1," in (contacts := (run.path / "contacts.csv").read_text())
+    assert "relay-2," not in contacts
 
 
 def test_job_of_format_4_is_refused_under_another_reading(readers_study):
