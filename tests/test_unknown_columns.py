@@ -1,6 +1,10 @@
 """A column that could be an absent optional one is refused, and every other unused one is named."""
 
+import subprocess
+import sys
+
 import pytest
+from tests.experiment.studies import TINY_SCENARIO
 
 from orbitsplit import InputError, load_scenario
 from orbitsplit.contacts.readers import read_plan
@@ -118,3 +122,13 @@ def test_sensor_names_are_numbered_alphabetically(tmp_path):
     rows = "".join(f"a.wav,owl,{name}\n" for name in ("South", "north", "Écrins", "east"))
     recordings = read_file(tmp_path / "index.csv", "index", f"file,species,sensor\n{rows}")
     assert [recording.sensor for recording in recordings] == [3, 2, 1, 0]
+
+
+def test_sweep_names_a_column_once(tmp_path):
+    (tmp_path / "sensors.csv").write_text("sensor,sensor_kbit_s,habitat\n0,100,reed\n")
+    settings = 'stop.max_versions = 1\nsensors.path = "sensors.csv"\ngrid.seed = [1, 2]'
+    (tmp_path / "sweep.toml").write_text(f'base = "{TINY_SCENARIO}"\n{settings}')
+    arguments = ["sweep", "sweep.toml", "--output=out", "--processes=1", "--no-report"]
+    command = [sys.executable, "-m", "orbitsplit", *arguments]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
+    assert result.stderr.count("unused columns: 'habitat'") == 1

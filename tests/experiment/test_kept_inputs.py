@@ -52,7 +52,7 @@ def test_job_of_format_4_keeps_its_reading(readers_study, scenario_name):
 
 
 @pytest.mark.parametrize("scenario_name", ["scenario.toml", "run/scenario.toml"])
-def test_job_of_format_5_keeps_its_reading(tmp_path, scenario_name):
+def test_job_of_format_5_keeps_files_that_are_now_refused(tmp_path, scenario_name):
     """Its files have four names and a waypoint that are now refused, and a plan without servers."""
     study = unpack_directory(5, "readers", tmp_path / "study")
     with pytest.raises(InputError, match=r"unknown (column|array)"):

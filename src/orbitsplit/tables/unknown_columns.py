@@ -5,8 +5,9 @@ column, unless its unit or another of its words shows that it holds something el
 """
 
 import difflib
-import functools
+import hashlib
 import logging
+import mmap
 import re
 from collections.abc import Collection, Iterable
 from unicodedata import normalize
@@ -69,6 +70,8 @@ _OTHER_SUBJECTS = frozenset(
     )
 )
 
+# A hash table in shared memory, because the forked tasks of a sweep all read the same files.
+_reported_digests = mmap.mmap(-1, 256 * 32)
 _logger = logging.getLogger(__name__)
 
 
@@ -100,15 +103,14 @@ def find_intended_column(
 
 
 def report_unused_columns(source: str, names: Iterable[str]) -> None:
-    """Warn of `names`, except blank ones and notes. A process warns once for each `source`."""
-    unused = (name for name in names if normalize_column(name) and not is_ignored_column(name))
-    if unique_names := tuple(dict.fromkeys(unused)):
-        _log_unused_columns(source, unique_names)
-
-
-@functools.cache
-def _log_unused_columns(source: str, names: tuple[str, ...]) -> None:
-    _logger.warning("%s: unused columns: %s", source, ", ".join(repr(name[:80]) for name in names))
+    """Warn once of `names`, except blank ones and notes."""
+    unused = [name for name in names if normalize_column(name) and not is_ignored_column(name)]
+    message = f"{source}: unused columns: {', '.join(repr(name[:80]) for name in unused)}"
+    digest = hashlib.sha256(message.encode(errors="replace")).digest()
+    offset = digest[0] * len(digest)
+    if unused and _reported_digests[offset : offset + len(digest)] != digest:
+        _reported_digests[offset : offset + len(digest)] = digest
+        _logger.warning("%s", message)
 
 
 def _parse_name(name: str) -> tuple[list[str], str | None]:
