@@ -19,7 +19,7 @@ def check_plateau_stop(records: RunRecords, check: Check) -> None:
         return
     rows, column = records.run.training_metrics, stop.plateau_metric or "macro_recall"
     column = select_stop_column(column, stops_on_relay_models(records.run.info))
-    sign = -1 if column == "loss" else 1
+    sign = -1 if column.endswith("loss") else 1
     if records.run.info.get("stop_split") == "validation":
         column = f"validation_{column}"
     if not rows or not all(isinstance(row.get(column), int | float) for row in rows):
