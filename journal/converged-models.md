@@ -165,3 +165,23 @@ Seeds that no choice was based on:
 So a stale fleet now learns the new species more slowly, and has caught up by the tenth version.
 
 Before these two rules, 50 relays with `regional` arrivals (seed 71) lost at most 0.007 in 2,000 versions.
+
+## The dip of seed 104, again
+
+The dip of 0.041 repeats with 3 of 15 relays on seed 104. Connecting after 1,003, 1,006 and 1,009 versions instead gives 0.046, 0.050 and 0.010, so it is a property of that model and not one unlucky draw.
+Seeds 101 to 103 lose at most 0.003, and twelve fleets with 8 of 15 late and stale contributions at most 0.025. The table has those 16 connections of seeds 101 to 104, from saved states.
+
+| Variant | Largest dip | Late at version 5, after 90 and 1,000 versions | The same with 8 of 15 late and stale |
+|---|---|---|---|
+| Current | 0.050 | 0.84, 0.88 | 0.64, 0.72 |
+| Restart to progress 2.5 | 0.081 | 0.89, 0.87 | |
+| Shrink by 0.28 | 0.088 | 0.84, 0.91 | |
+| Shrink by 0.4 | 0.132 | 0.84, 0.92 | |
+| New rows' decay rate 0.3 | 0.046 | 0.82, 0.86 | |
+| New rows' decay rate 0.4 | 0.038 | 0.78, 0.83 | |
+| Rate 0.3, and shrink by 0.1 | 0.034 | 0.82, 0.83 | |
+| New rows at 1.2η or more | 0.041 | 0.85, 0.88 | 0.55, 0.65 |
+| That, and rate 0.3 | 0.020 | 0.79, 0.85 | |
+
+I expected a slower restart to help, but progress 8 raised the first dip to 0.076. Every variant that stays within 0.04 learns the new species more slowly, by 0.02 to 0.06 at the fifth version,
+and all of the evidence for it is one seed. So the formulas stay. A rule that sees the dip needs the old relays' loss, which the server does not get.
