@@ -105,10 +105,14 @@ def test_metrics_by_region_with_several_labels_and_a_validation_split(run_tiny, 
     for split, prefix in (("test", ""), ("validation", "validation_")):
         images = torch.from_numpy(arrays[f"{split}_images"][:, None] - preprocessing.mean)
         labels, hits = arrays[f"{split}_labels"], np.zeros((6, 120, 6))
+        losses, targets = np.zeros((6, 6)), torch.tensor(labels).float()
         for relay in range(6):
             logits = run.load_model(4, relay=relay)(images / preprocessing.standard_deviation)
+            terms = torch.nn.BCEWithLogitsLoss(reduction="none")(logits.detach(), targets)
+            losses[relay] = terms.sum(1) @ targets / targets.sum(0)
             for clip, flags in enumerate(labels):
                 hits[relay, clip, logits[clip].topk(int(flags.sum())).indices.tolist()] = 1
+        assert row[f"{prefix}local_loss"] == pytest.approx(np.average(losses, weights=counts), 1e-5)
         recalls = np.ma.array((hits * labels).sum(axis=1) / labels.sum(axis=0), mask=counts == 0)
         for name, relays in (("region_south", slice(3, 6)), ("local", slice(6))):
             macro_recall = recalls[relays].mean(axis=0).mean()
@@ -413,11 +417,22 @@ def test_target_floor_and_species_describe_the_relays_models(run_tiny, skewed, t
     assert read_target(run).column == "local_macro_recall"
 
 
-def test_plateau_is_that_of_the_relays_models(run_tiny, skewed):
-    run = run_tiny("run", skewed | HEAD | {"stop.plateau_versions": 2, "stop.max_versions": 20})
-    values = [row["local_macro_recall"] for row in run.training_metrics]
-    assert run.summary["reason"] == "plateau" and np.argmax(values) == len(values) - 3
+@pytest.mark.parametrize(("metric", "sign"), [("macro_recall", 1), ("loss", -1)])
+def test_plateau_is_that_of_the_relays_models(run_tiny, skewed, metric, sign):
+    overrides = {"stop.plateau_metric": metric, "stop.plateau_versions": 2, "stop.max_versions": 30}
+    run = run_tiny("run", skewed | HEAD | overrides | {"stop.plateau_min_improvement": 0.02})
+    best_score, best_version = -np.inf, 0
+    for row in run.training_metrics:
+        if (score := sign * row[f"local_{metric}"]) > best_score + 0.02:
+            best_score, best_version = score, row["version"]
+    assert run.summary["reason"] == "plateau" and run.summary["version_count"] == best_version + 2
     assert verify_run(run.path).passed
+
+
+@pytest.mark.xfail(strict=True, reason="average precision has no column for the relays' models")
+def test_target_of_average_precision_is_that_of_the_relays_models(run_tiny, skewed):
+    overrides = {"stop.target_metric": "macro_average_precision", "stop.target_value": 0.9}
+    assert read_target(run_tiny("run", skewed | HEAD | overrides)).column.startswith("local_")
 
 
 COUPLED_MODEL = """

@@ -111,19 +111,13 @@ class Dataset:
         return channel_count, height, width
 
 
-def has_private_moments(scenario: Scenario) -> bool:
-    """Those of the synthetic calls follow from the scenario, whichever of them a relay holds."""
-    privacy, data = scenario.privacy, scenario.data
-    return bool(privacy.clip_norm and not privacy.public_moments and (data.path or data.factory))
-
-
 def load_dataset(scenario: Scenario, converted_path: Path | None = None) -> Dataset:
     """Return the data set of `data.path`, or the synthetic calls. Repeated calls are cached.
 
     A scenario with `data.factory` needs the `converted_path` of that factory's data.
     """
     moments = scenario.model.get_initial_moments() if scenario.data.standardize else (0.0, 1.0)
-    scaling = Scaling(moments, has_private_moments(scenario))
+    scaling = Scaling(moments, scenario.has_private_moments())
     rules = scenario.runtime.get_reader_rules()
     if scenario.data.factory:
         assert converted_path

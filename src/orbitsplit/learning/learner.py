@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbitsplit.data.clip_array import Images, list_batches
-from orbitsplit.data.datasets import Dataset, Split, has_private_moments
+from orbitsplit.data.datasets import Dataset, Split
 from orbitsplit.data.holdings import Holdings
 from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
@@ -28,7 +28,7 @@ from orbitsplit.learning.metrics import (
     Evaluation,
     add_holder_metrics,
     compute_evaluation,
-    find_hits,
+    sum_class_results,
 )
 from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
 from orbitsplit.learning.models.portability import pickle_model
@@ -104,7 +104,7 @@ class Learner:
         model = build_split_model(
             scenario.model,
             # What the check finds is common to all relays, so it must not depend on a private clip.
-            dataset.get_public_images() if has_private_moments(scenario) else dataset.train_images,
+            dataset.get_public_images() if scenario.has_private_moments() else dataset.train_images,
             dataset.class_count,
             scenario.seed,
             training,
@@ -447,12 +447,13 @@ class Learner:
             evaluation = compute_evaluation(logits, labels, dataset.is_multilabel)
             if holdings is None:
                 return evaluation
-            recalls = np.array(evaluation.recalls)[holdings.classes]
+            if not self.local_names:
+                recalls = np.array(evaluation.recalls)[holdings.classes]
+                return add_holder_metrics(evaluation, holdings, recalls)
+            sums, split = sum_class_results(logits, labels)[holdings.classes], Split(images, labels)
             if local_tensors:
-                self._replace_recalls(
-                    recalls, holdings, tensors, local_tensors, Split(images, labels), map_batches
-                )
-            return add_holder_metrics(evaluation, holdings, recalls, bool(self.local_names))
+                self._replace_sums(sums, holdings, tensors, local_tensors, split, map_batches)
+            return add_holder_metrics(evaluation, holdings, *(sums[:, 1:] / sums[:, :1]).T)
 
         evaluation = evaluate_split(dataset.test_images, dataset.test_labels)
         validation = evaluate_split(*dataset.validation) if dataset.validation else None
@@ -461,16 +462,16 @@ class Learner:
             probe_logits = self.compute_logits(tensors, self.select_probe_clips()).tobytes()
         return dataclasses.replace(evaluation, validation=validation, probe_logits=probe_logits)
 
-    def _replace_recalls(
+    def _replace_sums(
         self,
-        recalls: Array,
+        sums: Array,
         holdings: Holdings,
         tensors: Tensors,
         local_tensors: Mapping[int, Tensors],
         split: Split,
         map_batches: BatchMapper,
     ) -> None:
-        """Set the items of `recalls`, one for each of `holdings`, whose relay has `local_tensors`."""
+        """Set the rows of `sum_class_results`, one for each of `holdings`, whose relay has `local_tensors`."""
         shared = self.version_format.omit_frozen(tensors) | self.local_tensors.initial_tensors
         models = RelayModels(
             self._model,
@@ -485,15 +486,12 @@ class Learner:
         if not self._scenario.model.factory or models.has_independent_clips(
             get_images(first_batch)
         ):
-            models.replace_recalls(recalls, holdings, get_images, split.labels, map_batches)
+            models.replace_sums(sums, holdings, get_images, split.labels, map_batches)
             return
         for relay, own in local_tensors.items():
             logits = self.compute_logits(tensors, split.images, map_batches, own)
-            is_positive, is_hit = find_hits(logits, split.labels)
             is_own = holdings.relays == relay
-            recalls[is_own] = (is_hit.sum(axis=0) / is_positive.sum(axis=0))[
-                holdings.classes[is_own]
-            ]
+            sums[is_own] = sum_class_results(logits, split.labels)[holdings.classes[is_own]]
 
     def _convert_tensors(self, tensors: Tensors) -> Tensors:
         """Return `tensors` as a node holds them."""

@@ -30,6 +30,7 @@ class Evaluation:
     region_metrics: list[tuple[float, float]] = field(default_factory=list)
     # Only with local tensors: each class's mean over the relays that have it, or NaN without one.
     local_recalls: list[float] = field(default_factory=list)
+    local_loss: float | None = None  # likewise, with the weights of the local accuracy
 
     def get_own_recalls(self) -> list[float]:
         """Return those of the models that the relays use."""
@@ -58,6 +59,8 @@ class Evaluation:
             columns |= {f"{name}_{label}": value for label, value in enumerate(values)}
         if self.local_metrics:
             columns["local_macro_recall"], columns["local_accuracy"] = self.local_metrics
+        if self.local_loss is not None:
+            columns["local_loss"] = self.local_loss
         columns |= {f"local_recall_{label}": item for label, item in enumerate(self.local_recalls)}
         for region, pair in zip(region_names, self.region_metrics, strict=False):
             columns.update(zip(list_region_columns(region), pair, strict=True))
@@ -119,10 +122,25 @@ def find_hits(logits: FloatArray, labels: Array) -> tuple[Array, Array]:
 
 
 @np.errstate(all="ignore")
+def sum_class_results(logits: FloatArray, labels: Array) -> Array:
+    """Return a row for each class: the count of its clips, of its hits, and their summed loss."""
+    is_positive, is_hit = find_hits(logits, labels)
+    others = compute_log_scores(-logits, True) if labels.ndim == 2 else 0
+    losses = -np.where(is_positive, compute_log_scores(logits, labels.ndim == 2), others).sum(
+        axis=1
+    )
+    parts = is_positive, is_hit, np.where(is_positive, losses[:, None], 0)
+    return np.stack([part.sum(axis=0) for part in parts], axis=1)
+
+
+@np.errstate(all="ignore")
 def add_holder_metrics(
-    evaluation: Evaluation, holdings: Holdings, recalls: Array, has_local_tensors: bool
+    evaluation: Evaluation, holdings: Holdings, recalls: Array, losses: Array | None = None
 ) -> Evaluation:
-    """`recalls` has an item for each of `holdings`, which is NaN for a class without clips."""
+    """`recalls` has an item for each of `holdings`, which is NaN for a class without clips.
+
+    So has `losses`, which only a job with local tensors gives.
+    """
     is_known, class_count = ~np.isnan(recalls), len(evaluation.recalls)
     classes, weights, recalls = (
         holdings.classes[is_known],
@@ -145,7 +163,10 @@ def add_holder_metrics(
     means = np.bincount(classes, recalls, class_count) / np.bincount(classes, None, class_count)
     return replace(
         evaluation,
-        local_recalls=means.tolist() if has_local_tensors else [],
+        local_recalls=[] if losses is None else means.tolist(),
+        local_loss=None
+        if losses is None
+        else float(np.sum(weights * losses[is_known]) / weights.sum()),
         local_metrics=average_groups(np.zeros_like(classes), 1)[0],
         region_metrics=average_groups(holdings.regions[is_known], holdings.region_count),
     )

@@ -7,7 +7,7 @@ import numpy as np
 from orbitsplit.data.clip_array import list_batches
 from orbitsplit.data.holdings import Holdings
 from orbitsplit.learning.layout import Array, FloatArray, Tensors, list_slices
-from orbitsplit.learning.metrics import find_hits
+from orbitsplit.learning.metrics import sum_class_results
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 
 BatchMapper = Callable[[Callable[[slice], FloatArray], list[slice]], Iterable[FloatArray]]
@@ -31,7 +31,7 @@ class RelayModels:
     def has_independent_clips(self, images: FloatArray) -> bool:
         """Return whether a clip's logits depend neither on its batch nor on earlier batches.
 
-        Only then may `replace_recalls` regroup the clips. `images` are one batch.
+        Only then may `replace_sums` regroup the clips. `images` are one batch.
         """
         tensors = self._shared | next(iter(self._local.values()))
         state = {name: value.copy() for name, value in tensors.items()}
@@ -45,18 +45,18 @@ class RelayModels:
             state[name].tobytes() == value.tobytes() for name, value in tensors.items()
         )
 
-    def replace_recalls(
+    def replace_sums(
         self,
-        recalls: Array,
+        sums: Array,
         holdings: Holdings,
         get_images: Callable[[slice], FloatArray],
         labels: Array,
         map_batches: BatchMapper,
     ) -> None:
-        """Set the items of `recalls`, one for each of `holdings`, whose relay has local tensors."""
+        """Set the rows of `sum_class_results`, one for each of `holdings`, whose relay has local tensors."""
         relays = sorted(self._local)
         entries = [slice(*np.searchsorted(holdings.relays, [item, item + 1])) for item in relays]
-        hit_counts = np.zeros(len(recalls))
+        sums[(is_replaced := np.isin(holdings.relays, relays))] = 0
         parts, first = list[FloatArray](), 0
         for batch in (batches := list_batches(len(labels), EVALUATION_BATCH_SIZE)):
             features = self._run_stages(get_images(batch), self._shared, is_shared=True)
@@ -69,30 +69,24 @@ class RelayModels:
             )
             parts, first = [], batch.stop
 
-            def count_hits(group: slice, clips: tuple[FloatArray, Array] = clips) -> FloatArray:
+            def sum_results(group: slice, clips: tuple[FloatArray, Array] = clips) -> FloatArray:
                 pairs = zip(relays[group], entries[group], strict=True)
                 return np.concatenate(
-                    [self._count_hits(relay, holdings.classes[own], *clips) for relay, own in pairs]
+                    [
+                        self._sum_results(relay, holdings.classes[own], *clips)
+                        for relay, own in pairs
+                    ]
                 )
 
-            counts = np.concatenate(
-                list(map_batches(count_hits, list_slices(len(relays), RELAYS_PER_BATCH)))
-            )
-            hit_counts[np.isin(holdings.relays, relays)] += counts
-        class_count = holdings.classes.max(initial=0) + 1
-        totals = (
-            labels.sum(axis=0) if labels.ndim == 2 else np.bincount(labels, minlength=class_count)
-        )
-        np.divide(
-            hit_counts, totals[holdings.classes], recalls, where=np.isin(holdings.relays, relays)
-        )
+            groups = list_slices(len(relays), RELAYS_PER_BATCH)
+            sums[is_replaced] += np.concatenate(list(map_batches(sum_results, groups)))
 
-    def _count_hits(
+    def _sum_results(
         self, relay: int, classes: Array, features: FloatArray, labels: Array
-    ) -> FloatArray:
+    ) -> Array:
         is_own = labels[:, classes].any(axis=1) if labels.ndim == 2 else np.isin(labels, classes)
         if not len(rows := np.flatnonzero(is_own)):
-            return np.zeros(len(classes), np.float32)
+            return np.zeros((len(classes), 3))
         tensors = self._shared | self._local[relay]
         # One batch size, because a user's model is compiled for each.
         size = min(EVALUATION_BATCH_SIZE, len(features))
@@ -100,10 +94,8 @@ class RelayModels:
         logits = np.concatenate(
             [self._run_stages(features[batch], tensors, is_shared=False) for batch in batches]
         )
-        hit_counts: FloatArray = find_hits(logits[: len(rows)], labels[rows])[1].sum(
-            axis=0, dtype=np.float32
-        )[classes]
-        return hit_counts
+        sums: Array = sum_class_results(logits[: len(rows)], labels[rows])[classes]
+        return sums
 
     def _run_stages(self, values: FloatArray, tensors: Tensors, is_shared: bool) -> FloatArray:
         """Each batch starts from `tensors`, even if the model modifies them."""

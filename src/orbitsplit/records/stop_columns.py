@@ -7,7 +7,7 @@ from typing import Any
 from orbitsplit.records.format_history import read_format_history
 
 LOCAL_PREFIX = "local_"
-_HAS_LOCAL_COLUMN = re.compile(r"macro_recall|accuracy|recall_\d+")
+_HAS_LOCAL_COLUMN = re.compile(r"loss|macro_recall|accuracy|recall_\d+")
 
 
 def stops_on_relay_models(info: Mapping[str, Any]) -> bool:

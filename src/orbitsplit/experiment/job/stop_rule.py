@@ -39,7 +39,7 @@ class StopRule:
             return False
         metric = self._plateau_metric
         value = self._select_split(evaluation).get_columns()[metric]
-        score = -value if metric == "loss" else value
+        score = -value if metric.endswith("loss") else value
         is_improved = score > self._best_score + (self._stop.plateau_min_improvement or 0)
         self._best_score = score if is_improved else self._best_score
         self._stale_count = 0 if is_improved or is_reset else self._stale_count + 1
