@@ -110,7 +110,6 @@ def test_log_handlers_with_unique_file_names_do_not_accumulate(write_plugin, tmp
     assert len(logger.handlers) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only constructors are observed")
 def test_log_handlers_of_a_method_do_not_accumulate(write_plugin, tmp_path, logger):
     source = f"""
         import logging

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 _Handlers = set[tuple[logging.Logger, logging.Handler]]
 _added_handlers = weakref.WeakKeyDictionary[object, _Handlers]()  # by factory
+_known_handlers = weakref.WeakKeyDictionary[object, _Handlers]()  # after its last call
 
 
 @contextlib.contextmanager
@@ -14,7 +15,10 @@ def remove_duplicate_handlers(factory: object) -> Iterator[None]:
     """Remove each handler that the block adds to a logger which still has an equivalent one.
 
     That has the same class and level, and the same file unless it is from an earlier call of `factory`.
+    Also remove the repeated handlers that methods have added since that call.
     """
+    if factory in _known_handlers:
+        _remove_repeated_handlers(_list_handlers() - _known_handlers[factory])
     previous_handlers = _list_handlers()
     try:
         yield
@@ -32,6 +36,15 @@ def remove_duplicate_handlers(factory: object) -> Iterator[None]:
                 handler.close()
             else:
                 own_handlers.add((logger, handler))
+        _known_handlers[factory] = handlers
+
+
+def _remove_repeated_handlers(handlers: _Handlers) -> None:
+    for logger, handler in handlers:
+        key, earlier = _describe_handler(handler), logger.handlers[: logger.handlers.index(handler)]
+        if key[2] and key in map(_describe_handler, earlier):
+            logger.removeHandler(handler)
+            handler.close()
 
 
 def _list_handlers() -> _Handlers:
