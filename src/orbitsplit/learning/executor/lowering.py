@@ -89,7 +89,7 @@ def plan_pass(
                 graph.take_gradient(view)
         if gradient := graph.take_gradient(inputs):
             _store_batch(graph, INPUT_GRADIENT, gradient)
-    if lowering.functions_without_gradient:  # PyTorch may call it with zeros.
+    if lowering.functions_without_gradient:  # PyTorch calls it with zeros.
         raise NotImplementedError("the backward of a custom autograd function gets no gradient")
     forward, backward = schedule_loops(graph.instructions, forward_count, graph.clip_count)
     program = encode_program(forward, backward, graph.clip_count)
@@ -218,7 +218,7 @@ class _Lowering:
         output = self.graph.emit_copy(create_similar_view(result), result)
         sources = [self.get_view(source) for source, _ in backward.input_gradients]
         self.views[node.outputs[0]] = self.graph.record_operation(output, sources, differentiate)
-        if self.views[node.outputs[0]].needs_gradient:
+        if backward.is_called and self.views[node.outputs[0]].needs_gradient:
             self.functions_without_gradient.add(node.outputs[0])
 
     def _lower_mask(self, mask: Value, probability: float) -> None:

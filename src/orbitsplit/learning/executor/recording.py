@@ -88,6 +88,7 @@ class CustomBackward(NamedTuple):
     output_gradient: Value
     nodes: list[Node]
     input_gradients: list[tuple[Value, Value]]  # an argument, and its gradient
+    is_called: bool  # by PyTorch, which passes zeros if the output gets no gradient
 
 
 class Recording(NamedTuple):
@@ -128,7 +129,7 @@ def record_pass(
             watcher.watch_calls(),
         ):
             output = run_pass(inputs)
-            recorder.record_backward_passes()
+            recorder.record_backward_passes(output)
         if digest_generators(includes_torch=False) != digest:
             raise NotStaticError("it draws from a generator of Python or NumPy")
     finally:
@@ -150,6 +151,17 @@ def record_pass(
 
 def _has_hook(tensor: Tensor) -> bool:
     return bool(tensor._backward_hooks or tensor._post_accumulate_grad_hooks)
+
+
+def _list_graph_nodes(output: Tensor) -> set[Any]:
+    """Return the nodes of autograd's graph that a backward pass from `output` calls."""
+    found: set[Any] = set()
+    pending: list[Any] = [output.grad_fn]
+    while pending:
+        if (node := pending.pop()) is not None and node not in found:
+            found.add(node)
+            pending += [each for each, _ in node.next_functions]
+    return found
 
 
 def _select_nodes(nodes: list[Node], outputs: list[Value]) -> list[Node]:
@@ -277,9 +289,11 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         except (Exception, NotStaticError) as error:
             self.reject_pass(str(error))
 
-    def record_backward_passes(self) -> None:
+    def record_backward_passes(self, output: Tensor) -> None:
         """Record the `backward` of each custom autograd function, after the forward pass."""
         nodes, self._is_backward = self.nodes, True
+        with torch._C.DisableTorchFunction():
+            called = _list_graph_nodes(output) if self._functions else set()
         for index, context, sources in reversed(self._functions):
             self.nodes, self._new_storages = [], {}  # It may modify no saved tensor.
             gradient = torch.ones(nodes[index].outputs[0].shape)
@@ -299,7 +313,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             if any(node.is_random() or node.list_updated_names() for node in used):
                 raise NotStaticError("a backward pass draws random values or updates a tensor")
             nodes[index].arguments["saved"] = [pairs, [node.list_inputs() for node in used]]
-            backward = CustomBackward(output_gradient, used, pairs)
+            backward = CustomBackward(output_gradient, used, pairs, context in called)
             nodes[index] = nodes[index]._replace(backward=backward)
         self.nodes = nodes
 
