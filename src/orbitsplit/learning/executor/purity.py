@@ -12,6 +12,7 @@ from typing import Any
 import torch
 
 from orbitsplit.learning.repeatability import is_in_signal_handler
+from orbitsplit.user_code import stat_event
 
 # Their built-in functions and methods depend on their arguments alone.
 _PURE_MODULES = frozenset(
@@ -99,7 +100,8 @@ def _is_own_call(frame: FrameType | None) -> bool:
     while frame:
         package = str(frame.f_globals.get("__name__")).partition(".")[0]
         is_layer = frame.f_code.co_name == "_call_impl"  # It calls a user's hook or `forward`.
-        if is_layer or package not in _LIBRARY_PACKAGES:
+        is_wrapper = frame.f_globals is vars(stat_event)  # It stands in for `os.stat`.
+        if is_layer or not (package in _LIBRARY_PACKAGES or is_wrapper):
             return package == "orbitsplit"
         frame = frame.f_back
     return False
