@@ -72,7 +72,8 @@ def test_planned_first_merge_includes_every_relay(start_job, scenario_path, tmp_
     assert f"first in version {version}" in " ".join(format_preview(preview).split())
     assert any("first contribution of region 'smokies'" in text for text in preview["warnings"])
     output = start_job(f"stop.max_versions={version + 2}").expect_exit(0).stdout
-    assert "Verdict: no violation\n" in output and "Warning" not in output
+    assert "Verdict: no violation" in output
+    assert not any(text in output for text in ("Warning", "partly checked", "did not apply"))
 
 
 @pytest.mark.parametrize(

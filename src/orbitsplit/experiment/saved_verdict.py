@@ -9,7 +9,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import read_json, write_json
 from orbitsplit.records.layout import (
@@ -101,6 +100,8 @@ def compute_evidence_digest(run_directory: Path) -> str:
 
     A verdict also depends on the code that decodes the records and repeats the merges.
     """
+    from orbitsplit.backends.build_identity import SOURCE_DIGEST  # It imports NumPy.
+
     digest = hashlib.sha256(SOURCE_DIGEST.encode())
     names = sorted(_list_record_names(run_directory))
     count = len(names) // _FILES_PER_THREAD + 1

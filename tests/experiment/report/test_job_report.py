@@ -8,7 +8,6 @@ import pytest
 
 from orbitsplit.backends import build_identity
 from orbitsplit.errors import InputError
-from orbitsplit.experiment import saved_verdict
 from orbitsplit.experiment.output_directory import lock_directory
 from orbitsplit.experiment.report import write_report
 from orbitsplit.experiment.report.world_map import plot_map
@@ -105,9 +104,8 @@ def test_one_changed_byte_invalidates_the_saved_verdict(copy_job, pattern):
 
 
 def test_other_source_of_the_package_invalidates_the_saved_verdict(job_report, monkeypatch):
-    assert build_identity.compute_source_digest() == saved_verdict.SOURCE_DIGEST
     assert load_saved_verdict(job_report.parent)
-    monkeypatch.setattr(saved_verdict, "SOURCE_DIGEST", "0" * 64)
+    monkeypatch.setattr(build_identity, "SOURCE_DIGEST", "0" * 64)
     assert load_saved_verdict(job_report.parent) is None
 
 
