@@ -1,5 +1,6 @@
 """The `classes` of a factory's data sets are compared through the data sets that wrap them."""
 
+import numpy as np
 import pytest
 from torch.utils.data import ConcatDataset, Subset, random_split
 
@@ -58,3 +59,29 @@ def test_wrapper_may_renumber_the_labels():
     assert _parse_result(result)[1] == list("abcd")
     result |= {"train": Transformed(Clips("bcd"), 1, 5), "class_names": "ABCD"}
     assert _parse_result(result)[1] == list("ABCD")
+
+
+class Settings(dict):
+    def __init__(self, **values):
+        super().__init__(values)
+        vars(self).update(values)
+
+
+class Table:
+    """Its columns are attributes, as a data frame's are."""
+
+    def __init__(self):
+        self.classes = np.arange(12)
+
+    def __len__(self):
+        return 12
+
+    def __getitem__(self, name):
+        return vars(self)[name]
+
+
+@pytest.mark.parametrize("attribute", [Settings(classes=4), Table()])
+def test_other_attribute_with_classes_is_no_data_set(attribute):
+    train = Transformed(Clips("abcd"))
+    train.attribute = attribute
+    assert _parse_result({"train": train, "test": Clips("abcd")})[1] == list("abcd")

@@ -55,6 +55,8 @@ def _iterate_class_lists(
         )
         if not lists or _is_standard_wrapper(dataset):
             yield from lists
+        elif not _has_labels(inner):
+            continue
         elif len(inner) != len(dataset):  # It may select items, and may renumber their labels.
             yield from (each._replace(is_certain=False) for each in lists)
         elif _has_same_labels(dataset, inner):  # It transforms the clips.
@@ -64,7 +66,7 @@ def _iterate_class_lists(
 def _iterate_inner_datasets(dataset: Any) -> Iterator[tuple[str, Any]]:
     def is_dataset(value: object) -> bool:
         is_indexable = hasattr(type(value), "__getitem__") and hasattr(type(value), "__len__")
-        return is_indexable and bool(getattr(value, "__dict__", None))
+        return is_indexable and not isinstance(value, Mapping) and hasattr(value, "__dict__")
 
     for name, value in getattr(dataset, "__dict__", {}).items():
         if is_dataset(value):
@@ -79,10 +81,15 @@ def _is_standard_wrapper(dataset: Any) -> bool:
     return type(dataset).__getitem__ in methods
 
 
+def _has_labels(value: Any) -> bool:
+    """A table can have a column `classes`, but no item 0."""
+    try:
+        item = value[0]
+    except (LookupError, TypeError):
+        return False
+    return isinstance(item, tuple | list) and len(item) > 1
+
+
 def _has_same_labels(first: Any, second: Any) -> bool:
     indices = np.linspace(0, len(first) - 1, min(len(first), _COMPARED_LABEL_COUNT), dtype=int)
-    items = ((first[index], second[index]) for index in indices.tolist())
-    return all(
-        isinstance(inner, tuple | list) and len(inner) > 1 and np.array_equal(outer[1], inner[1])
-        for outer, inner in items
-    )
+    return all(np.array_equal(first[index][1], second[index][1]) for index in indices.tolist())
