@@ -8,4 +8,6 @@
 
 **Fix.** A file is sampled every W/8, whatever its length. A bisection skips each range in which the lasting crosslinks serve every pass. A job of format 5 whose mode changes continues as `split`.
 
-**Test.** `test_split_is_found_however_long_the_plan_is` in `tests/protocol/test_split_core.py`.
+The hop diameter and the slowest median rate had the same mistake: 64 samples of the crosslinks' changes. In a week's plan, a mesh that was a ring for two hours made three handoffs late. Both now also sample the last change in each W.
+
+**Tests.** `test_slow_period_is_found_among_many_changes` in `tests/contacts/test_later_rates.py`, and `test_split_is_found_however_long_the_plan_is` in `tests/protocol/test_split_core.py`.

@@ -1,5 +1,7 @@
 """A plan's crosslinks can become slower after its first hour."""
 
+import itertools
+
 import pytest
 
 from orbitsplit.scenario import load_scenario
@@ -44,3 +46,14 @@ def test_periods_suit_the_slowest_lasting_rate(tmp_path, start_s, end_s, expecte
         expected.write_us,
         expected.handoff_lead_us,
     )
+
+
+def test_slow_period_is_found_among_many_changes(tmp_path):
+    """The rate changes 400 times, and 64 evenly spaced changes skip the one at 9000 s."""
+    edges_s = [*range(0, 9000, 45), 9000, *range(10000, 21001, 55)]
+    periods = [
+        (start_s, end_s, 150 if start_s == 9000 else 10000 + index % 2)
+        for index, (start_s, end_s) in enumerate(itertools.pairwise(edges_s))
+    ]
+    expected = derive_timing(tmp_path / "constant", [(0, 21000, 150)])
+    assert derive_timing(tmp_path / "changing", periods).write_us == expected.write_us

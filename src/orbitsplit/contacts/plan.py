@@ -60,7 +60,7 @@ __all__ = ["Contact", "ContactPlan", "RegionPass", "build_contact_plan"]
 
 # A longer search would reach blocks that `prepare` has not computed yet.
 CHAIN_SAMPLE_COUNT = 16
-DIAMETER_SAMPLE_COUNT = 64  # of the times at which a plan file's crosslinks change
+DIAMETER_SAMPLE_COUNT = 64  # at least, of the times at which a plan file's crosslinks change
 # The timeouts have room for the variation of a moving constellation's hop diameter.
 DIAMETER_TOLERANCE = 1.25
 RISE_SEARCH_US = 1200 * SECOND_US
@@ -433,24 +433,38 @@ class ContactPlan:
         """
         if self._table is None:
             return math.inf
-        rows, window_us = (
-            select_packet_links(self._table.contacts, self.node_table),
-            self.pass_window_us,
-        )
+        window_us = self.pass_window_us
 
-        def compute_median_kbit_s(time_us: int) -> float:
+        def compute_median_kbit_s(rows: Rows, time_us: int) -> float:
             rates = select_overlapping(rows, time_us, time_us + 1)["kbit_s"]
             is_connectable = len(rates) >= len(self.node_table.packet_routers)
             return float(np.median(rates)) if is_connectable else math.inf
 
-        changes_us = np.union1d(rows["start_us"], rows["end_us"])
         return min(
             (
-                max(compute_median_kbit_s(time_us + part * window_us // 2) for part in range(3))
-                for time_us in changes_us[:: len(changes_us) // DIAMETER_SAMPLE_COUNT + 1]
+                max(
+                    compute_median_kbit_s(rows, time_us + part * window_us // 2)
+                    for part in range(3)
+                )
+                for time_us, rows in self._sample_crosslinks(self._table.contacts)
             ),
             default=math.inf,
         )
+
+    def _sample_crosslinks(self, contacts: Rows) -> Iterator[tuple[int, Rows]]:
+        """Yield times at which the crosslinks change, each with at least those of the next W.
+
+        They include the last change in each W, so no state that lasts W is missed in a long plan.
+        """
+        rows, window_us = select_packet_links(contacts, self.node_table), self.pass_window_us
+        changes_us = np.union1d(rows["start_us"], rows["end_us"])
+        is_sampled = np.diff(changes_us // window_us, append=-1) != 0
+        is_sampled[:: len(changes_us) // DIAMETER_SAMPLE_COUNT + 1] = True
+        times_us = changes_us[is_sampled].tolist()
+        for first in range(0, len(times_us), DIAMETER_SAMPLE_COUNT):
+            batch_us = times_us[first : first + DIAMETER_SAMPLE_COUNT]
+            near = select_overlapping(rows, batch_us[0], batch_us[-1] + window_us + 1)
+            yield from ((time_us, near) for time_us in batch_us)
 
     def has_crosslinks(self, links: Links) -> bool:
         """Return whether the plan can have a link between two satellites."""
@@ -480,12 +494,11 @@ class ContactPlan:
         diameter = self.initial_hop_diameter
         if self._table is None:
             return diameter
-        rows, count = select_packet_links(self._table.contacts, self.node_table), self._router_count
-        changes_us = np.union1d(rows["start_us"], rows["end_us"])
+        count = self._router_count
         later_diameter = max(
             (
                 graph.compute_hop_diameter(select_overlapping(rows, time_us, time_us + 1), count)
-                for time_us in changes_us[:: len(changes_us) // DIAMETER_SAMPLE_COUNT + 1]
+                for time_us, rows in self._sample_crosslinks(self._table.contacts)
             ),
             default=0,
         )
