@@ -65,6 +65,13 @@ def measure_longest_gap_s(trial):
 def test_commits_continue_after_the_common_replica_restarts(tmp_path, disk, delay_s):
     trial = run_star_job(tmp_path, [create_restart(RESTART_S + delay_s, disk)])
     assert trial.world.branch_counts["readmission_completed"] == 1
+    joint = next(
+        row for row in select_rows(trial.events, events.VotersChanged) if row.voter_sets[1:]
+    )
+    assert joint.term[2] == 0 and [dict(voters)[0] > 0 for voters in joint.voter_sets] == [
+        False,
+        True,
+    ]
     assert measure_longest_gap_s(trial) < 8 * MEETING_S
 
 

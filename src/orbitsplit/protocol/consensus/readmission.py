@@ -20,6 +20,7 @@ from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.network import Network
+from orbitsplit.records.events import VotersChanged
 
 TERM_TIMEOUT_US = MIN_HORIZON_US // 2  # The only holder of the highest record may have been lost.
 
@@ -176,12 +177,20 @@ class Readmission:
         if old_members or previous.old_members:
             sequence = previous.sequence + 1
             record = replace(previous, sequence=sequence, members=members, old_members=old_members)
+            if old_members:
+                self._report_voters(record)
             replicator.start_write(record, blobs)
         else:
+            self._report_voters(previous)
             self._context.count_branch("readmission_completed")
             satellites = (item.satellite for item in members)
             self._network.multicast(satellites, m.TermEnded(previous.term))
             self._campaign = self._replicator = None
+
+    def _report_voters(self, record: Record) -> None:
+        voter_sets: list[list[tuple[int, int]]]
+        voter_sets = [list(members) for members in (record.old_members, record.members) if members]
+        self._context.emit_observation(VotersChanged(self._context.now_us, record.term, voter_sets))
 
     def _abandon_term(self) -> None:
         """The delay lets another restarted replica's term end, which may take as long as this one."""
