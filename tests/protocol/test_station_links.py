@@ -8,7 +8,10 @@ from tests.protocol.harness import (
     run_job,
 )
 from tests.seeded import contact_plans
+from tests.seeded.promises import select_rows
 
+from orbitsplit.records import events
+from orbitsplit.scenario import apply_overrides
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 
@@ -77,3 +80,21 @@ def test_station_pass_may_be_far_shorter_than_the_pass_window(tmp_path):
     scenario = create_scenario(tmp_path, contacts + list_relay_contacts(0, 19_920), 22_410)
     trial = run_job(scenario, 5000)
     assert trial.versions[1].time_us < 3000 * SECOND_US
+
+
+def test_carrier_leaves_its_station_with_a_status_for_a_relay_that_has_just_restarted(tmp_path):
+    """The restart precedes the pass's end by 80 s, and periodic statuses are almost 300 s apart."""
+    links = [("station-0", "satellite-0"), ("satellite-0", "station-0")]
+    for end_s in (400, 500):  # One of these is over 80 s after a periodic status.
+        contacts = [*((*link, 0, end_s, 2000) for link in links), *list_relay_contacts(580, 1180)]
+        restart = {
+            "targets": ["relays"],
+            "at_s": PERIOD_S + end_s - 85,
+            "duration_s": 5,
+            "disk": "empty",
+        }
+        scenario = apply_overrides(create_scenario(tmp_path, contacts), {"faults": [restart]})
+        trial = create_trial(scenario, 3 * PERIOD_S)
+        trial.simulate()
+        rows = select_rows(trial.read_history(), events.TrainingStarted)
+        assert any(1 < row.time_us / SECOND_US / PERIOD_S < 2 for row in rows)

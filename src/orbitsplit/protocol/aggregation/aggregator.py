@@ -185,6 +185,8 @@ class Aggregator:
         has_new_holders = leader.record.archive != archive.archive
         # Relays learn of a ground core's write only from its status, and no buffer waits for it.
         has_changes = self.round.is_dirty and not context.environment.node_table.has_ground_core
+        if self.round.status and not self.round.count_contributions():  # A commit needs a relay.
+            self.round.status.check_departures()
         has_changes |= bool(self.round.status and self.round.status.is_due())
         if self._can_write_at_tick() and (has_changes or has_new_holders):
             self._write_changes()

@@ -26,6 +26,7 @@ class StatusPublisher:
         self._network = network
         self.has_news = False  # an outcome whose relay can train again
         self._confirmed_us, self._version = -NEVER_US, -1
+        self._departure_us = -NEVER_US  # a write from this time on must be published
         self._earlier_outcomes: dict[int, Outcome] = {}  # by relay
         node_table = context.environment.node_table
         # A satellite aggregator is a carrier itself, which passes its status on.
@@ -39,8 +40,28 @@ class StatusPublisher:
     def is_due(self) -> bool:
         """Return whether a write should begin for a status."""
         timing = self._context.timing
+        if self._confirmed_us < self._departure_us:
+            return True
         period_us = timing.pass_window_us // (4 if self.has_news else 2)
         return self._context.now_us >= self._confirmed_us + period_us - timing.tick_us
+
+    def check_departures(self) -> None:
+        """Make a status due if this is the last tick from which it reaches a station's carrier.
+
+        A relay that has restarted can train only with a status from after its boot.
+        """
+        context, timing = self._context, self._context.timing
+        routes, plan = context.environment.get_routes(), context.environment.plan
+        arrival_us = context.now_us + timing.write_us + timing.poll_us
+        if any(
+            link.start_us
+            <= arrival_us
+            < plan.extend_link(link).end_us
+            <= arrival_us + timing.tick_us
+            for station in self._unanswered_counts
+            for link in routes.list_links(station, context.now_us)
+        ):
+            self._departure_us = context.now_us
 
     def add_earlier_outcome(self, outcome: Outcome) -> None:
         """Publish a confirmed `outcome` that a later base has replaced in the record."""
