@@ -106,8 +106,9 @@ All three misses of rule 2 are shorter than the tick for which a late round awai
 
 [These rules](bugs/carried-uploads-spent-their-slack.md) fixed seeds 3370000305 and 3147002020. They do not lower the rate of violations in new seeds measurably.
 Of the 300 from 3131000000, ce4b07bf violated F2 in 4 and P4 in 1; with the rules, 6 and 2, and `checker/` alone reported a third. All but one of those seeds have a staleness limit of 1 or buffers of one or two payloads,
-where any change of the times draws other victims. That measurement preceded the test of eligibility in the late round's close.
+where any change of the times draws other victims. Of 150 split seeds from 3631000000, one and two violated F2. The lab's fleet with two stations has the same 9,736 merges in a day.
 
 | Also tried | Result |
 |---|---|
+| A late round closes at once only if half of the relays had contact in the interval's first W | It repaired none of the three seeds that the early close had changed for the worse, and changed the random kills of 3000000018 so that a relay was in no version. Removed. |
 | A carrier queues only the next step's bundles on a link, and sends first the payload of which most has left | It fixed 3120010312, in which three uploads share a slow station link and all end late. But 3147002001, with a staleness limit of 1, then starved a relay, so it is not in the code. It should follow a rule by which rounds wait for a relay that is always stale. |

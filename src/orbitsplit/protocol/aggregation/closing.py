@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.contacts.capacity import GroundLinks
-from orbitsplit.contacts.rows import Rows, select_rows, select_uplinks
+from orbitsplit.contacts.rows import Rows, select_rows
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.protocol.aggregation.long_rounds import compute_deadline_us
 from orbitsplit.protocol.consensus.record import VersionInfo
@@ -164,22 +164,13 @@ class CarriedCloseSchedule(CloseSchedule):
         """
         if merge_us > self.get_earliest_close_us(parent):
             timing = self._environment.timing
-            delay_us = timing.slot_us if self._may_be_due(parent, merge_us) else timing.tick_us
-            self._late_closes_us = {parent.number: self._limit_close_us(merge_us, delay_us)}
-
-    def _may_be_due(self, parent: VersionInfo, now_us: int) -> bool:
-        """Return whether an interval that ends within two ticks and a write can be eligible."""
-        environment, timing = self._environment, self._environment.timing
-        window_us, end_us = timing.pass_window_us, now_us + 2 * timing.tick_us + timing.write_us
-        if not environment.scenario.round.commit_deadline:
-            return False
-        if end_us <= RoundDeadline(parent.closed_us, window_us).commit_us:
-            return False
-        contacts = environment.plan.list_ground_contacts(
-            max(now_us - 3 * window_us, parent.closed_us), end_us - 2 * window_us
-        )
-        sources = select_uplinks(contacts, environment.node_table)["source"]
-        return 2 * len(set(sources.tolist())) >= environment.relays.count
+            due_us = RoundDeadline(parent.closed_us, timing.pass_window_us).commit_us
+            has_slack = merge_us + 2 * timing.tick_us + timing.write_us <= due_us
+            has_slack |= not self._environment.scenario.round.commit_deadline
+            close_us = self._limit_close_us(
+                merge_us, timing.tick_us if has_slack else timing.slot_us
+            )
+            self._late_closes_us = {parent.number: close_us}
 
     def extend_round(
         self, parent: VersionInfo, now_us: int, merged_count: int, training_count: int
