@@ -116,6 +116,26 @@ def test_worker_that_cannot_create_a_directory_is_left_out(start_sweep, text, ha
     assert "No space left on device" in errors
 
 
+# Once this worker has got a job, that method fails on its scratch directory.
+FAILING_SCRATCH = """
+import errno, os, pathlib
+
+method = pathlib.Path.{name}
+
+def call_or_fail(path, *arguments):
+    if path.name == "orbitsplit" and any(path.glob("*/**/attempt.json")):
+        raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+    return method(path, *arguments)
+
+pathlib.Path.{name} = call_or_fail
+"""
+
+
+@pytest.mark.parametrize("name", ["chmod", "lstat"])
+def test_scratch_directory_that_fails_during_a_job_fails_no_job(start_sweep, name):
+    assert start_sweep(FAILING_SCRATCH.format(name=name), True).wait(WAIT_TIMEOUT_S) == 0
+
+
 # Only the hosts of a spread job find this worker's disk full, once the marker exists.
 FULL_NODE_DISKS = """
 import errno, os, sys

@@ -19,6 +19,7 @@ from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
+from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.output_directory import require_own_directory
 from orbitsplit.experiment.pooling.remaining_time import RemainingTime
@@ -190,7 +191,10 @@ class RemoteJob:
         except InputError as error:  # An input file was deleted.
             self._finish_job(attempt, self._create_failure("invalid_input", str(error)), None)
         except JobError as error:
-            self._finish_job(attempt, self._create_failure("failed", str(error)), None)
+            if isinstance(error, ScratchError) and attempt.has_alternative:
+                attempt.is_declined = True
+            else:
+                self._finish_job(attempt, self._create_failure("failed", str(error)), None)
         except Exception as error:
             self._finish_job(attempt, self._create_failure("failed", repr(error)), None)
         else:

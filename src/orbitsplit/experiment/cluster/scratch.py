@@ -25,7 +25,10 @@ def prepare_scratch_directory(parent_directory: Path) -> Path:
             with contextlib.suppress(FileExistsError):
                 paths[0 if os.path.lexists(paths[1]) else 1].mkdir(mode=0o700)
         for path in filter(_is_private, paths):
-            path.chmod(0o700)  # One that its user has created may be readable.
+            if (
+                stat.S_IMODE(path.stat().st_mode) != 0o700
+            ):  # A read-only disk still has its results.
+                path.chmod(0o700)  # One that its user has created may be readable.
             return path
     except OSError as error:
         advice = f"; {_ADVICE}" if isinstance(error, PermissionError) else ""

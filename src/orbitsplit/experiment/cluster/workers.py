@@ -249,7 +249,7 @@ def _report_former_entries(worker: str, profile: tasks.MachineProfile) -> None:
 
 
 def _wait_for_futures(futures: list[Any]) -> None:
-    with contextlib.suppress(TimeoutError, *tasks.WORKER_LOSS_ERRORS):
+    with contextlib.suppress(TimeoutError, ScratchError, *tasks.WORKER_LOSS_ERRORS):
         for future in futures:
             future.result(timeout=LATE_TIMEOUT_S)
 
