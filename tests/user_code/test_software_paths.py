@@ -4,9 +4,12 @@ import os
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_files, write_study
+
+import orbitsplit
 
 
 def run_header(tmp_path, header, variables):
@@ -48,4 +51,6 @@ def test_linked_package_is_imported(tmp_path, link_level):
         shutil.copytree(store / "heads", site / "heads", copy_function=os.symlink)
     else:
         (site / "heads").symlink_to(store / "heads")
-    run_header(tmp_path, "import heads", {"PYTHONPATH": site})
+    run_header(
+        tmp_path, "import heads", {"PYTHONPATH": f"{site}:{Path(orbitsplit.__file__).parents[1]}"}
+    )
