@@ -293,6 +293,18 @@ def test_relay_chooses_its_carrier_again_when_a_station_returns(tmp_path, monkey
     assert choices == [((station,), 0), ((), 0)]
 
 
+def test_relay_asks_for_later_statuses_while_a_station_is_silent(tmp_path):
+    world = build_world(create_ground_scenario(tmp_path, "ring"))
+    relay = Node(world, world.node_table.relays[0], lambda context: CarriedRelay(context, True))
+    contribution = Contribution(create_header(0, PAYLOAD), (), 0)
+    relay.program.upload = Upload(relay.context, contribution, PAYLOAD)
+    relay.program._get_handover().first_arrival_us = 0
+    reply = m.StatusReply(0, 0, -1, None, -1, (world.node_table.stations[0],))
+    assert f"confirmed_us={WINDOW_S * SECOND_US // 2}," in repr(
+        relay.deliver_message(0, reply, m.StatusQuery)
+    )
+
+
 def test_few_queued_bytes_cost_no_further_step_on_an_open_link(world):
     """Satellite 0 sees a station from 120 s to 240 s. The last step of that pass must still count."""
     carrier = Node(world, 0, SatelliteCarrier)
@@ -416,7 +428,7 @@ def create_known_miss(seed, cause):
         create_known_miss(3120010312, "concurrent_uploads_share_a_slow_station_link"),
         create_known_miss(3020010518, "earlier_carriers_have_no_volume_left"),
         create_known_miss(3270010518, "statuses_fill_a_slowed_station_link"),
-        create_known_miss(3370010400, "full_buffers_postpone_the_first_merge_beyond_the_stop"),
+        pytest.param(3370010400, id="full_buffers_postpone_the_first_merge_beyond_the_stop"),
         create_known_miss(3620000506, "failed_crosslinks_split_the_cores_ring"),
         pytest.param(3399000032, id="outage_ends_just_before_the_deadline"),
         pytest.param(3147002020, id="later_carrier_has_a_full_buffer"),

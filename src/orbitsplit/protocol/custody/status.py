@@ -58,7 +58,8 @@ class StatusPublisher:
             <= arrival_us
             < plan.extend_link(link).end_us
             <= arrival_us + timing.tick_us
-            for station in self._unanswered_counts
+            for station, unanswered_count in self._unanswered_counts.items()
+            if not unanswered_count  # A silent station would pass no status on.
             for link in routes.list_links(station, context.now_us)
         ):
             self._departure_us = context.now_us
