@@ -22,6 +22,7 @@ it to `unconfirmed/`. `protocol/archive/chain.py` has the rule, and `verify` its
 | The reader's log | A client saw it. It is optional, and keeps the last version of a job that SIGTERM stopped out of `unconfirmed/`. |
 
 A finished job has every version in three archives, so it needs only the first.
+The log first outranked any number of disks, but a restored backup can make it [outdated too](bugs/outdated-reader-log.md).
 
 ## Discarded versions
 

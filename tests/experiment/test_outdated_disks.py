@@ -113,6 +113,7 @@ def test_damaged_manifest_costs_no_disk_its_copy(finished_run, tmp_path):
 def test_versions_beyond_the_latest_are_deleted_with_their_record(finished_run, tmp_path):
     directory = shutil.copytree(finished_run, tmp_path / "run")
     delete_discarded_versions(directory, os.listdir(directory / "nodes"), 4)
+    (directory / "history/reader.log").unlink()  # A rewind would have removed its row of version 5.
     assert recover_versions(directory, tmp_path / "out") == 5
 
 

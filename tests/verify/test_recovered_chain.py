@@ -181,6 +181,21 @@ def test_one_disk_against_two_is_decided_only_by_the_reader(tmp_path, has_log):
     assert recover_names(tmp_path) == (("abcde", "") if has_log else ("abc", "WXYZ"))
 
 
+def test_outdated_reader_log_and_disk_replace_no_version_of_three_disks(tmp_path):
+    for satellite, versions in enumerate((DISCARDED[:4], CURRENT, CURRENT, CURRENT)):
+        write_disk(tmp_path, satellite, versions)
+    write_reader_log(tmp_path, DISCARDED[:4])
+    assert recover_names(tmp_path) == ("abc", "de")
+
+
+def test_last_versions_that_the_reader_saw_are_not_omitted_silently(tmp_path):
+    write_disk(tmp_path, 0, CURRENT[:3])
+    write_reader_log(tmp_path, CURRENT)
+    with pytest.raises(JobError, match=r"versions \[3, 4\]"):
+        recover_versions(tmp_path, tmp_path / "out")
+    assert read_names(tmp_path / "out") == "abc"
+
+
 @pytest.mark.parametrize("error_number", [errno.EIO, errno.EISDIR])
 def test_unreadable_disk_is_lost_and_named_if_it_was_the_last(tmp_path, error_number):
     write_disk(tmp_path, 1, CURRENT[1:])

@@ -190,7 +190,8 @@ def _write_versions(
     # A live job moves a version from the records to the archives meanwhile.
     list_later_disks = functools.cache(functools.partial(list_satellite_disks, run_directory))
     version_count, frozen_part, missing = 0, b"", []
-    for number, candidate in _enumerate_versions(chain, 1):
+    last_seen = max((number for number, digest in seen_digests.items() if digest), default=0)
+    for number, candidate in _enumerate_versions(chain, last_seen + 1):
         version = candidate and (_read_copy(candidate) or _read_copy(candidate, list_later_disks()))
         if not (candidate and version):
             missing.append(number)

@@ -170,6 +170,7 @@ def _select_versions(
         best = max(
             children,
             key=lambda item: (
+                item.proof_mask.bit_count() >= ARCHIVE_COPY_COUNT,  # The log can be outdated too.
                 item.digest == seen,
                 item.proof_mask.bit_count(),
                 item.is_archived,
