@@ -1,5 +1,6 @@
 """A resume of records that are of different times or jobs gives the job's own result, or the cause."""
 
+import contextlib
 import os
 import shutil
 
@@ -13,6 +14,7 @@ from tests.experiment.interruptions import (
     read_versions,
     run_until_killed,
 )
+from tests.experiment.releases import read_file_states, resume_run, unpack_directory
 
 from orbitsplit import InputError, load_run, run_job
 from orbitsplit.backends.node_disk import NodeDisk
@@ -24,7 +26,7 @@ from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.protocol.consensus.record import encode, prefix_digest
 from orbitsplit.protocol.stored import format_blob_key
 from orbitsplit.records.events import ReaderAdopted, SensorAvailability
-from orbitsplit.records.log import encode_frame
+from orbitsplit.records.log import encode_frame, read_frames
 from orbitsplit.records.watermark import UNKNOWN_BOOT_ID, read_watermark
 from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.verify import verify_run
@@ -242,6 +244,28 @@ def test_replay_needs_no_unreadable_log_of_sensors_or_links(stages, tmp_path, mo
     assert prepare_resume(directory, CheckpointStore(directory), is_in_sweep=False).replay
 
 
+def test_extension_with_a_damaged_event_log_changes_nothing(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    damage_file(directory / "events.log", "flip")
+    states = read_file_states(directory)
+    with pytest.raises(InputError, match=r"events\.log"):
+        resume_job(directory, {"stop.max_versions": 8})
+    assert read_file_states(directory) == states
+
+
+@pytest.mark.parametrize(
+    ("pattern", "damage"),
+    [("clock.json", "truncate"), ("history/sensors-*", "flip"), ("links/satellite-*", "flip")],
+)
+def test_migration_that_would_fail_a_complete_job_changes_nothing(tmp_path, pattern, damage):
+    directory = unpack_directory(5, "finished", tmp_path / "run")
+    damage_file(path := max(directory.glob(pattern), key=os.path.getsize), damage)
+    states = read_file_states(directory, "**/[!.]*")
+    with pytest.raises(InputError, match=path.name):
+        resume_run(directory, {"stop.max_versions": 8})
+    assert read_file_states(directory, "**/[!.]*") == states
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the logs are synced at intervals")
 def test_cold_start_after_a_power_loss_has_a_whole_verdict(stages, tmp_path):
     directory = mix_stages(stages, tmp_path / "run")
@@ -249,3 +273,24 @@ def test_cold_start_after_a_power_loss_has_a_whole_verdict(stages, tmp_path):
     os.truncate(directory / name, read_watermark(directory).byte_counts.get(name, 0))
     request_cold_start(directory)
     assert not resume_job(directory).verdict.get_check("P5").omissions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no synced record covers the rows")
+def test_recent_rows_that_a_disk_drops_with_their_length_are_no_violation(tmp_path):
+    """The relay has sent its contribution since the last write of `clock.json`."""
+    run_until_killed(directory := tmp_path / "run", 1490, overrides=OVERRIDES)
+    (batch,) = read_frames(path := directory / "history/relay-0.log")
+    os.truncate(path, batch.ends[-3])
+    os.truncate(directory / "written-lengths", 16)
+    request_cold_start(directory)
+    assert resume_job(directory).verdict.passed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the replay shows that it fails")
+def test_extension_whose_replay_fails_keeps_a_summary_without_a_clock(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    (directory / "clock.json").unlink()
+    request_cold_start(directory)
+    with contextlib.suppress(InputError, JobError):
+        resume_job(directory, {"stop.max_versions": 8})
+    assert (load_run(directory).summary or {}).get("status") == "finished"

@@ -79,6 +79,14 @@ def test_corrupt_copy_of_a_large_archive_is_found(world, is_final_check):
     assert polled.poll_for(1 if is_final_check else 5) == 77
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scrub has a budget for each W")
+def test_corrupt_copy_of_a_large_archive_is_found_within_the_repair_period(world):
+    polled = PolledHolder(world, 5 * MAX_SCRUB_VERSION_COUNT)
+    polled.poll_for(5)
+    polled.files.corrupt_value(0, format_file_key(77))
+    assert polled.poll_for(3) == 77
+
+
 def test_inventory_equals_a_set():
     archive, inventory, numbers = Archive(7, 3, ()), Inventory(), set()
     for step in range(600):

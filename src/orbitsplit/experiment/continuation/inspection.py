@@ -10,6 +10,7 @@ from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.data.split_samples import check_samples, sample_splits
 from orbitsplit.errors import ChangedJobError, JobError
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
+from orbitsplit.experiment.continuation.mixed_records import check_complete_records, check_logs
 from orbitsplit.experiment.continuation.rewind import read_source_info
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
@@ -17,7 +18,13 @@ from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.experiment.job.resolved_inputs import find_input_difference
 from orbitsplit.experiment.job.summary import describe_run
 from orbitsplit.experiment.migration.disks import find_migration_obstacle
-from orbitsplit.records.layout import NODE_DIRECTORY, READER_LOG, RUN_FILE, find_record_root
+from orbitsplit.records.layout import (
+    EVENT_LOG,
+    NODE_DIRECTORY,
+    READER_LOG,
+    RUN_FILE,
+    find_record_root,
+)
 from orbitsplit.records.log import read_rows
 from orbitsplit.records.probes import Probe, read_probe
 from orbitsplit.records.run import Run
@@ -27,12 +34,14 @@ from orbitsplit.simulation.world import World
 
 def inspect_job(world: World, run_directory: Path) -> Inspection:
     check_resolved_inputs(world, run_directory)
+    if is_complete := read_stored_job(run_directory).summary is not None:
+        check_logs(Run(run_directory), [EVENT_LOG])  # before the continuation deletes the summary
     return Inspection(
         model_difference=find_model_difference(world, run_directory),
         migration_obstacle=find_migration_obstacle(world, Run(run_directory)),
         has_saved_state=world.scenario.training.scheme == "central"  # its versions are its state
         or _has_checkpoint(run_directory)
-        or _has_record(run_directory)
+        or _has_record(run_directory, is_complete)
         or count_copied_versions(run_directory) > 0,
     )
 
@@ -101,11 +110,11 @@ def _read_checkpoint_probe(world: World, run_directory: Path) -> Probe | None:
     )
 
 
-def _has_record(run_directory: Path) -> bool:
+def _has_record(run_directory: Path, is_complete: bool) -> bool:
     """A complete job's record must also allow a cold start, so that the job cannot become failed."""
     disks = list_satellite_disks(find_record_root(run_directory, NODE_DIRECTORY))
     write = find_highest_record(disks)
-    if write and read_stored_job(run_directory).summary:
+    if write and is_complete:
         run = Run(run_directory)
         history = itertools.chain(run.read_relay_history(), read_rows(run_directory / READER_LOG))
         try:
@@ -113,6 +122,8 @@ def _has_record(run_directory: Path) -> bool:
             check_against_history(write.record, history, limit)
         except JobError:
             return False
+        if run.format_history.has_earlier_part():  # No replay can write its records again.
+            check_complete_records(run)
     return write is not None
 
 

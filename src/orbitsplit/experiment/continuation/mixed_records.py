@@ -3,10 +3,11 @@
 A replay writes all of them again. A cold start continues them as they are, so they must be of one time.
 """
 
+import collections
 import contextlib
 import glob
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from orbitsplit.backends.recovery import list_satellite_disks
@@ -15,7 +16,8 @@ from orbitsplit.experiment.job.durability import replace_log
 from orbitsplit.records import layout
 from orbitsplit.records.clock import find_clock, read_clock
 from orbitsplit.records.log import chain_rows, read_frame_range
-from orbitsplit.records.watermark import read_boot_id, read_watermark
+from orbitsplit.records.run import Run
+from orbitsplit.records.watermark import read_boot_id, read_final_watermark, read_watermark
 from orbitsplit.simulation.cold_start import find_highest_record
 
 
@@ -46,12 +48,31 @@ def check_cold_start(run_directory: Path) -> None:
         )
 
 
+def check_complete_records(run: Run) -> None:
+    """Raise InputError if a cold start would fail the complete job `run`."""
+    check_logs(run, layout.LOG_PATTERNS)
+    try:
+        check_cold_start(run.path)
+    except JobError as error:
+        raise InputError(f"{run.path} cannot be extended: {error}") from error
+
+
+def check_logs(run: Run, patterns: Iterable[str]) -> None:
+    """Raise InputError if one is damaged, except an availability log that the clock can expose."""
+    has_checksum = find_clock(run.path).availability_byte_count > 0
+    for pattern in patterns:
+        for name, read_log in run.list_log_readers(pattern).items():
+            if not (has_checksum and name == layout.AVAILABILITY_LOG):
+                collections.deque(read_log(), maxlen=0)
+
+
 def _iterate_conflicts(run_directory: Path) -> Iterator[str]:
     """The cold start itself finds disks that are older than the clients' logs."""
-    watermark = read_watermark(run_directory)
-    if not (watermark and (write := find_highest_record(list_satellite_disks(run_directory)))):
+    if not (write := find_highest_record(list_satellite_disks(run_directory))):
         return
     clock, latest = read_clock(run_directory), write.record.round.versions[-1]
+    if not (watermark := read_watermark(run_directory) or read_final_watermark(run_directory)):
+        return
     event_path = run_directory / layout.EVENT_LOG
     if (event_path.stat().st_size if event_path.exists() else 0) < clock.synced_event_byte_count:
         yield f"{layout.EVENT_LOG} is older than {layout.CLOCK_FILE}"
