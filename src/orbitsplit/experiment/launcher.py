@@ -14,7 +14,11 @@ from orbitsplit.experiment.continuation.fork import (
     inherit_forks,
     initialize_fork,
 )
-from orbitsplit.experiment.continuation.repetition import find_repeated_run, require_repeated_inputs
+from orbitsplit.experiment.continuation.repetition import (
+    find_repeated_run,
+    has_run_factories,
+    require_repeated_inputs,
+)
 from orbitsplit.experiment.executor import Executor, Task
 from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.joining.replacement import finish_replacements
@@ -117,7 +121,8 @@ def run_job(
     hint = "; use --resume to continue its run" if is_run else "; it is not a run directory"
     stored_directories = list(filter(None, [source[0] if source else repeated, directory]))
     with contextlib.ExitStack() as stack:
-        store = SnapshotStore(stored_directories if use_snapshot or repeated else None)
+        use_snapshot |= repeated is not None and has_run_factories(scenario, repeated)
+        store = SnapshotStore(stored_directories if use_snapshot else None)
         stack.callback(store.close)
         if source:
             scenario = create_fork_scenario(scenario, *source, store)

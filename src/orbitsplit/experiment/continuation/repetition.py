@@ -4,10 +4,13 @@ import os
 from pathlib import Path
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.inputs import format_differences
+from orbitsplit.experiment.inputs import describe_settings, format_differences
 from orbitsplit.experiment.migration.settings import read_recorded_inputs
+from orbitsplit.experiment.output_directory import is_run_directory
 from orbitsplit.experiment.scheduled_job import ScheduledJob
-from orbitsplit.records.layout import INPUTS_FILE, SCENARIO_FILE
+from orbitsplit.records.layout import SCENARIO_FILE
+from orbitsplit.scenario import Scenario
+from orbitsplit.scenario.files import list_factories
 
 
 def find_repeated_run(scenario_path: Path | None, output_directory: Path) -> Path | None:
@@ -16,7 +19,7 @@ def find_repeated_run(scenario_path: Path | None, output_directory: Path) -> Pat
         return None
     directory = scenario_path.parent.absolute()
     is_output = os.path.realpath(directory) == os.path.realpath(output_directory)
-    return directory if (directory / INPUTS_FILE).is_file() and not is_output else None
+    return directory if is_run_directory(directory) and not is_output else None
 
 
 def require_repeated_inputs(job: ScheduledJob, source_directory: Path) -> None:
@@ -34,11 +37,7 @@ def require_repeated_inputs(job: ScheduledJob, source_directory: Path) -> None:
         }
 
     differences = format_differences(select_files(recorded), select_files(job.inputs))
-    if (
-        job.snapshot
-        and not differences
-        and _select_factories(recorded) == _select_factories(job.inputs)
-    ):
+    if job.snapshot and not differences and has_run_factories(job.scenario, source_directory):
         job.snapshot.compare_files(source_directory, recorded)
         differences = job.snapshot.differences
     if differences:
@@ -48,5 +47,7 @@ def require_repeated_inputs(job: ScheduledJob, source_directory: Path) -> None:
         )
 
 
-def _select_factories(inputs: dict[str, str]) -> dict[str, str]:
-    return {key: value for key, value in inputs.items() if key.endswith("factory")}
+def has_run_factories(scenario: Scenario, source_directory: Path) -> bool:
+    """Return whether that run ran each factory. Its snapshot may have an outdated copy of another."""
+    recorded, settings = read_recorded_inputs(source_directory), describe_settings(scenario)
+    return all(recorded.get(key) == settings[key] for key in list_factories(scenario))
