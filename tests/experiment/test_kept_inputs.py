@@ -3,6 +3,7 @@
 `readers`, `outside` and `split` in `format-4/` and `readers` in `format-5/` each hold a study and
 its finished `run`.
 `two-releases` is a sweep that release 5a3c2b2 began, and to which 15c6c52e added `seed-2`.
+`ineffective` in `format-5/` is a study and its finished `sweep`.
 """
 
 import json
@@ -18,7 +19,7 @@ from tests.experiment.releases import (
     unpack_directory,
 )
 
-from orbitsplit import InputError, load_run, load_scenario, run_job, verify_run
+from orbitsplit import InputError, load_run, load_scenario, run_job, run_sweep, verify_run
 from orbitsplit.experiment.job.resolved_inputs import find_input_difference
 from orbitsplit.experiment.job.summary import describe_run
 from orbitsplit.simulation.world import build_world
@@ -155,6 +156,35 @@ def test_own_scenario_repeats_the_job_after_its_code_is_edited_or_deleted(tmp_pa
     assert {run.summary["final_digest"] for run in (edited, deleted)} == {
         first.summary["final_digest"]
     }
+
+
+def test_own_scenario_takes_another_factory_from_the_study(tmp_path):
+    (study := tmp_path / "study").mkdir()
+    shutil.copy(SCENARIO_PATH, study)
+    other_source = MODEL_SOURCE.replace("create_model", "create_other")
+    (model_path := study / "model.py").write_text(MODEL_SOURCE + other_source)
+    overrides = {"model.factory": f"{model_path}:create_model", "model.cut": 2}
+    first = run_job(study / "scenario.toml", tmp_path / "first", overrides=overrides, **OPTIONS)
+    model_path.write_text(MODEL_SOURCE + other_source.replace("16", "32"))
+    overrides = {"model.factory": f"{model_path}:create_other"}
+    run = run_job(first.path / "scenario.toml", tmp_path / "other", overrides=overrides, **OPTIONS)
+    assert run.load_version(0)["1.weight"].shape == (32, 64)
+
+
+def test_study_with_its_own_inputs_file_is_not_taken_for_a_run(tmp_path):
+    (tmp_path / "inputs.json").write_text('{"sites": [1, 2]}')
+    run = run_job(shutil.copy(SCENARIO_PATH, tmp_path), tmp_path / "run", **OPTIONS)
+    assert run.summary["status"] == "finished"
+
+
+def test_sweep_of_format_5_keeps_settings_that_now_have_no_effect(tmp_path):
+    """Its variants are central with batteries, and a default optimiser over a strategy's factory."""
+    study = unpack_directory(5, "ineffective", tmp_path / "study")
+    for limit in (1, 2, 3):
+        overrides = {LIMIT_KEY: limit}
+        result = run_sweep(study / "sweep.toml", study / "sweep", overrides=overrides, **OPTIONS)
+        assert [row["version_count"] for row in result.rows] == [limit, limit]
+    assert not list(study.glob("sweep/jobs/*/superseded"))
 
 
 def test_own_scenario_is_refused_after_an_input_file_is_edited(tmp_path):

@@ -120,7 +120,9 @@ def load_jobs(
     if isinstance(sweep, Sweep):
         sweep = apply_sweep_overrides(sweep, overrides)
     else:
-        sweep = read_sweep(Path(sweep), overrides, record.list_former_inputs())
+        sweep = read_sweep(
+            Path(sweep), overrides, record.list_former_inputs(), record.format_version
+        )
     sweep_defaults, shared_inputs = (
         list_earlier_defaults(record.format_version),
         record.find_shared_former_inputs(),

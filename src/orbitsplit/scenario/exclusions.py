@@ -434,7 +434,8 @@ def _list_onboard_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         "energy": "transmit_nj_per_bit receive_nj_per_bit",
     }.items():
         yield Exclusion(table, names, "fleet.relay_site")
-    yield Exclusion("sensors", "rate_sigma", "fleet.relay_site", was_accepted=True)
+    if scenario.runtime.reader_format >= 6:
+        yield Exclusion("sensors", "rate_sigma", "fleet.relay_site", was_accepted=True)
 
 
 def _list_control_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
@@ -511,4 +512,5 @@ def _list_central_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion(table, names, "training.scheme")
     for table, names in inactive_names.items():
         yield Exclusion(table, names, "training.scheme", True)
-    yield Exclusion("energy", "deplete_batteries", "training.scheme", was_accepted=True)
+    if scenario.runtime.reader_format >= 6:
+        yield Exclusion("energy", "deplete_batteries", "training.scheme", was_accepted=True)

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.scenario.keys import (
     Key,
     flatten_tables,
@@ -31,6 +32,7 @@ from orbitsplit.scenario.loading import (
 )
 from orbitsplit.scenario.overrides import OVERRIDE_SOURCE, Overrides, parse_overrides
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
+from orbitsplit.scenario.sections.control import Runtime
 
 MAX_JOB_COUNT = 10_000
 MAX_JOB_NAME_LENGTH = 120
@@ -83,6 +85,7 @@ class _Definition:
     axes: dict[Key, _Axis]
     fixed_assignments: list[KeyAssignment]
     stored_inputs: StoredInputs
+    initial: Scenario
     jobs: tuple[SweepJob, ...] = ()
 
 
@@ -94,17 +97,22 @@ def load_sweep(path: Path | str, overrides: Overrides = ()) -> Sweep:
     return read_sweep(Path(path), overrides, ())
 
 
-def read_sweep(path: Path, overrides: Overrides, stored_inputs: StoredInputs) -> Sweep:
-    """Like `load_sweep`, for a directory that has jobs with `stored_inputs`."""
+def read_sweep(
+    path: Path,
+    overrides: Overrides,
+    stored_inputs: StoredInputs,
+    format_version: int = FORMAT_VERSION,
+) -> Sweep:
+    """Like `load_sweep`, for a directory of `format_version` that has jobs with `stored_inputs`."""
     table = read_toml(path)
     variants = _list_variant_choices(path, _pop_table(path, table, "variants"))
     axes = {
         key: _Axis(str(path), path.parent.absolute(), values)
         for key, values in flatten_tables(_pop_table(path, table, "grid"))
     }
-    return _expand_sweep(
-        path, _Definition(expand_bases(path, table), variants, axes, [], stored_inputs), overrides
-    )
+    initial = Scenario(runtime=Runtime(reader_format=max(format_version, 4)))
+    definition = _Definition(expand_bases(path, table), variants, axes, [], stored_inputs, initial)
+    return _expand_sweep(path, definition, overrides)
 
 
 def apply_sweep_overrides(sweep: Sweep, overrides: Overrides) -> Sweep:
@@ -171,7 +179,7 @@ def _expand_sweep(path: Path, definition: _Definition, overrides: Overrides) -> 
             scenario = msgspec.structs.replace(scenarios[other_ids], seed=seeds[seed_id])
         else:
             try:
-                scenario = build_scenario(Scenario(), assignments, definition.stored_inputs)
+                scenario = build_scenario(definition.initial, assignments, definition.stored_inputs)
             except InputError as error:
                 raise InputError(f"{error} (job {name})") from None
             scenarios[other_ids], seeds[seed_id] = scenario, scenario.seed

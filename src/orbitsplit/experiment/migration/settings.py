@@ -113,6 +113,7 @@ def apply_kept_defaults(
     table, current_defaults = convert_to_toml(scenario), Scenario()
     for (name, key), value in defaults.items():
         is_default = table[name].get(key) == getattr(getattr(current_defaults, name), key)
+        is_default |= (name, key) == READER_FORMAT_KEY  # A sweep's job is read with the sweep's.
         if is_default and (name, key) not in assigned_keys:
             table[name][key] = value
     try:
