@@ -64,3 +64,8 @@ before each frame, so it now restores a shortened log with zeros, which fail the
 A damaged input in `snapshot/files/` was published beside an intact checkpoint, and failed the job on the next machine too. Its name is its hash, so the copy now checks that.
 
 A job whose local `inputs.json` was deleted stopped saving artifacts, but still published checkpoints, so its successor never wrote those artifacts again. A command now compares its settings' files before each checkpoint too.
+
+## Random schedules
+
+`joined_sweeps.py --storage` and `cluster_sweeps.py` found the last three, and three more bugs: an unmount during the checks, a read-only scratch directory, and a false `interrupted`.
+After the last fix of each, 102 of 102 joined schedules and 23 of 24 Dask schedules ended like an undisturbed sweep. In the other, a worker's disk was read-only for seconds, and its job failed without a try elsewhere.

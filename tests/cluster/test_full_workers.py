@@ -136,6 +136,37 @@ def test_scratch_directory_that_fails_during_a_job_fails_no_job(start_sweep, nam
     assert start_sweep(FAILING_SCRATCH.format(name=name), True).wait(WAIT_TIMEOUT_S) == 0
 
 
+# A job on this worker finds its disk read-only once, after version 1.
+BRIEFLY_READ_ONLY = """
+import errno, os, pathlib
+
+write_bytes = pathlib.Path.write_bytes
+
+def write_or_fail(path, data):
+    if path.name.startswith(".status.json") and b'"state":"running"' in data:
+        if (path.parent / "versions/000001.json").exists():
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+    return write_bytes(path, data)
+
+pathlib.Path.write_bytes = write_or_fail
+"""
+# However fast the job is, it writes a status after that version.
+EVERY_STATUS = """
+import sys
+
+if "orbitsplit.experiment.fork_server" in sys.orig_argv:
+    from orbitsplit.experiment.job import coordinator
+
+    coordinator.STATUS_INTERVAL_S = coordinator.SWEEP_STATUS_INTERVAL_S = 0
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="only a full disk moves a failed job to another worker")
+def test_job_leaves_a_worker_whose_disk_is_briefly_read_only(start_sweep):
+    source = f"{BRIEFLY_READ_ONLY}\n{EVERY_STATUS}"
+    assert start_sweep(source, True).wait(WAIT_TIMEOUT_S) == 0
+
+
 # Only the hosts of a spread job find this worker's disk full, once the marker exists.
 FULL_NODE_DISKS = """
 import errno, os, sys
