@@ -19,6 +19,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Control traffic in a large fleet](control-traffic.md)
 - [A quiet idle fleet](idle-fleet.md)
 - [Stragglers and moving sensors](stragglers.md)
+- [Training again after a refusal](further-attempts.md)
 
 ## Deadlines
 
@@ -38,6 +39,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [The deadlines that carriers missed](carrier-misses.md)
 - [The verdict with carriers](carried-verdict.md)
 - [Forecasting the relays that a partition cuts off](cut-off-relays.md)
+- [Readmitting a replica that every quorum needs](self-readmission.md)
 
 ## The simulated world
 
@@ -65,6 +67,8 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Robust merges](robust-merges.md)
 - [Differential privacy](privacy.md)
 - [Past figures of learning and of other models' speed](learning-figures.md)
+- [Robust aggregation of buffers with stale bases](robust-buffers.md)
+- [What privacy may share, and what it cannot carry](private-tensors.md)
 
 ## Users' models and code
 
@@ -76,6 +80,8 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Each job runs from a snapshot](snapshot.md)
 - [Keeping a job's result its own](job-isolation.md)
 - [One version of a sweep's inputs](input-versions.md)
+- [Finding the tensors that have an entry for each class](class-axes.md)
+- [Inputs that went unnoticed](untracked-inputs.md)
 
 ## Speed of training
 
@@ -135,6 +141,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Job pages, legends and downloads](report-pages.md)
 - [The live page and the map](live-page.md)
 - [Designing the study of handoff, admission and the cut](study-design.md)
+- [Unknown columns](unknown-columns.md)
 
 ## Storage and continuation
 
@@ -146,6 +153,11 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Continuing a job is one decision](continuation.md)
 - [Checkpoints on request, and a launcher's heartbeat](termination.md)
 - [Earlier formats: migrate once](migration.md)
+- [What a valid copy is](valid-copies.md)
+- [The clock describes the logs](clock-describes-logs.md)
+- [Checksums that the writers compute](record-checksums.md)
+- [A continued job keeps its inputs](kept-inputs.md)
+- [A run's identity](run-identity.md)
 
 ## Several machines
 
@@ -159,6 +171,9 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Sweeps without a launcher](joined-sweeps.md)
 - [A week's sweep on separate machines](cluster-week.md)
 - [Where the time of the full-size sweep goes](full-size-sweep.md)
+- [One mutual proof for every TCP connection](mutual-handshake.md)
+- [A round's files travel ahead of its result](files-with-results.md)
+- [Installing a joined result without moving the user's files](joined-installation.md)
 
 ## Verification and testing
 
@@ -178,3 +193,5 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Assumptions about what the code relies on](assumptions.md)
 - [The speed of the checks](test-speed.md)
 - [A guide beside the reference](manual.md)
+- [Which allowances the verdict keeps](verdict-allowances.md)
+- [Recomputing pairs of learning features from the manual](manual-oracle.md)
