@@ -175,7 +175,8 @@ def test_a_sweep_keeps_the_full_report_of_a_job(
 def test_a_promise_whose_conditions_never_held_is_not_shown_as_kept():
     check = {"promise": "P4", "title": "", "detail": "", "violations": [], "omissions": []}
     rules = {"1": "not_applicable", "2": "not_applicable", "3": "kept", "4": "kept"}
-    check |= {"passed": True, "result": "kept", "measures": {"rule_results": rules}}
+    check |= {"passed": True, "violation_count": 0, "result": "kept"}
+    check["measures"] = {"rule_results": rules}
     verdict = {"passed": True, "checks": [check]}
     assert list_texts(build_job_verdict_table(verdict), "Verdict")[0].startswith("not applicable")
     assert format_verdict(verdict).text == "0 kept, 1 did not fully apply"
