@@ -16,12 +16,7 @@ from orbitsplit.experiment.inputs import (
 from orbitsplit.experiment.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
-from orbitsplit.records.layout import (
-    EPOCH_CHECKPOINT_NAME,
-    EPOCH_DIRECTORY,
-    INPUTS_FILE,
-    JOB_DIRECTORY,
-)
+from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, list_published_checkpoints
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.permissions import copy_file
 from orbitsplit.records.run import list_job_directories
@@ -115,9 +110,9 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
 
 def _find_published_checkpoints(sweep_directory: Path) -> dict[str, Path]:
     """Return the latest by job name. With `--join`, an incomplete job has no other directory."""
-    pattern = f"{EPOCH_DIRECTORY}/*/*/{EPOCH_CHECKPOINT_NAME}/{INPUTS_FILE}"
     with contextlib.suppress(FileNotFoundError):  # Another command has just begun, and deleted one.
-        return {path.parents[2].name: path.parent for path in sorted(sweep_directory.glob(pattern))}
+        paths = list_published_checkpoints(sweep_directory)
+        return {path.parents[1].name: path for path in paths if (path / INPUTS_FILE).exists()}
     return {}
 
 

@@ -40,11 +40,10 @@ from orbitsplit.experiment.sweep_record import (
     require_recorded_jobs,
 )
 from orbitsplit.records.layout import (
-    EPOCH_CHECKPOINT_NAME,
-    EPOCH_DIRECTORY,
     LEASE_DIRECTORY,
     RESULTS_FILE,
     SWEEP_FILE,
+    list_published_checkpoints,
 )
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
@@ -110,13 +109,12 @@ def run_sweep(
         cache_directory = output.cache_directory
         finish_replacements(directory)
         create_scheduler: Callable[..., Scheduler] = Scheduler
-        has_checkpoints = False
         if (directory / LEASE_DIRECTORY).exists():
             from orbitsplit.experiment.joining import exclusive_use  # It imports NumPy.
 
             journal = stack.enter_context(exclusive_use.exclude_joined_commands(directory, True))
             create_scheduler = partial(exclusive_use.AdoptingScheduler, journal=journal)
-            has_checkpoints = any(directory.glob(f"{EPOCH_DIRECTORY}/*/*/{EPOCH_CHECKPOINT_NAME}"))
+        has_checkpoints = bool(list_published_checkpoints(directory))
         store = SnapshotStore(record.list_stored_directories(directory) if use_snapshot else None)
         stack.callback(store.close)
         for job in jobs:

@@ -22,12 +22,7 @@ from orbitsplit.experiment.result_table import format_rows
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records.earlier_settings import Settings, list_earlier_defaults
 from orbitsplit.records.files import FORMAT_VERSION
-from orbitsplit.records.layout import (
-    EPOCH_CHECKPOINT_NAME,
-    EPOCH_DIRECTORY,
-    JOB_DIRECTORY,
-    SWEEP_FILE,
-)
+from orbitsplit.records.layout import JOB_DIRECTORY, SWEEP_FILE, list_published_checkpoints
 from orbitsplit.records.machine import Platform
 from orbitsplit.records.run import check_format_version
 from orbitsplit.scenario import Overrides, Scenario, Sweep
@@ -55,7 +50,7 @@ class SweepRecord(msgspec.Struct):
 
     def list_stored_directories(self, directory: Path) -> list[Path]:
         """Return those that may have a job's snapshot. That of a job's own directory prevails."""
-        checkpoints = directory.glob(f"{EPOCH_DIRECTORY}/*/*/{EPOCH_CHECKPOINT_NAME}")
+        checkpoints = list_published_checkpoints(directory)
         paths = (path for path in checkpoints if path.parents[1].name in self.jobs)
         return [
             *sorted(paths, key=lambda path: path.parent.name),

@@ -26,12 +26,12 @@ def check_relay_positions(table: Table, region_names: list[str]) -> None:
             raise _create_zero_error(table, zero_row[0])
 
 
-def mark_missing_fixes(table: Table, rows: IntArray, is_strict: bool) -> NDArray[np.bool_]:
+def mark_missing_fixes(table: Table, rows: IntArray) -> NDArray[np.bool_]:
     """Mark those of one relay's `rows`, in time order, that are at 0, 0 for lack of a fix.
 
-    With `is_strict`, raise InputError for a row that could be a position or a receiver's error.
+    Under strict rules, raise InputError for a row that could be a position or a receiver's error.
     """
-    is_missing = np.zeros(len(rows), dtype=bool)
+    is_missing, is_strict = np.zeros(len(rows), dtype=bool), get_reader_rules().is_strict
     edges = np.flatnonzero(np.diff(_mark_zero_rows(table, rows), prepend=False, append=False))
     if len(edges):
         # The legs that lead to or from 0, 0.

@@ -43,7 +43,7 @@ _REGION_KEYS = (
 )
 
 
-def read_relays(path: Path, is_strict: bool) -> tuple[list[str], list[str], dict[str, FloatArray]]:
+def read_relays(path: Path) -> tuple[list[str], list[str], dict[str, FloatArray]]:
     """Return labels, region names and numeric columns in relay order. Blank cells are NaN."""
     table = read_table(
         path,
@@ -63,16 +63,13 @@ def read_relays(path: Path, is_strict: bool) -> tuple[list[str], list[str], dict
         column: _read_column(path, table, column)[order]
         for column in ("latitude_deg", "longitude_deg", *OVERRIDE_COLUMNS)
     }
-    if is_strict:
+    if get_reader_rules().is_strict:
         check_relay_positions(table, [region_names[relay] for relay in np.argsort(order)])
     return table["relay"][order].tolist(), region_names, columns
 
 
 def read_trajectories(
-    path: Path,
-    relay_by_label: Mapping[str, int],
-    default_altitude_m: FloatArray,
-    is_strict: bool,
+    path: Path, relay_by_label: Mapping[str, int], default_altitude_m: FloatArray
 ) -> dict[int, Trajectory]:
     """Return the trajectory of each relay that the file names. Rows may be in any order."""
     table = read_table(
@@ -112,7 +109,7 @@ def read_trajectories(
         )
     trajectories, missing_count = {}, 0
     for rows in np.split(order, np.flatnonzero(~is_same_relay) + 1):
-        is_missing = mark_missing_fixes(table, rows, is_strict)
+        is_missing = mark_missing_fixes(table, rows)
         is_missing &= get_reader_rules().format_version >= 5
         fixes, missing = rows[~is_missing], rows[is_missing]
         missing_count += len(missing)

@@ -57,7 +57,6 @@ class Relays:
 def build_relays(scenario: Scenario) -> Relays:
     """Build the relays. A value comes from the relay's row, else its region, else the scenario."""
     fleet, seed = scenario.fleet, scenario.get_world_seed()
-    is_strict = scenario.runtime.strict_inputs
     labels: list[str] = []
     if fleet.relays_path is None:
         regions = fleet.regions
@@ -65,7 +64,7 @@ def build_relays(scenario: Scenario) -> Relays:
         columns = _generate_positions(regions, seed)
     else:
         with use_reader_rules(scenario.runtime.get_reader_rules()):
-            labels, names, columns = read_relays(Path(fleet.relays_path), is_strict)
+            labels, names, columns = read_relays(Path(fleet.relays_path))
         index_by_name = {name: index for index, name in enumerate(dict.fromkeys(names))}
         regions = match_regions(scenario, list(index_by_name))
         region_index = np.array([index_by_name[name] for name in names])
@@ -84,7 +83,7 @@ def build_relays(scenario: Scenario) -> Relays:
         relay_by_label = {normalize_name(label): relay for relay, label in enumerate(labels)}
         with use_reader_rules(scenario.runtime.get_reader_rules()):
             trajectories = read_trajectories(
-                Path(fleet.trajectory_path), relay_by_label, altitude_m, is_strict
+                Path(fleet.trajectory_path), relay_by_label, altitude_m
             )
     coordinates = (columns["latitude_deg"], wrap_longitude(columns["longitude_deg"]), altitude_m)
     motion = _build_motion(regions, region_index, coordinates, trajectories, seed)

@@ -124,6 +124,11 @@ def find_last_checkpoint(directory: Path) -> str:
     return max(names, default="")
 
 
+def list_published_checkpoints(sweep_directory: Path) -> list[Path]:
+    """Return those of `sweep --join`, by job and then by lease."""
+    return sorted(sweep_directory.glob(f"{EPOCH_DIRECTORY}/*/*/{EPOCH_CHECKPOINT_NAME}"))
+
+
 def list_core_directories(root: Path) -> list[Path]:
     """Return the directories of the nodes that can hold versions: the servers, or else the satellites."""
     directory = root / NODE_DIRECTORY
