@@ -84,3 +84,15 @@ def test_scaffold_continues_at_a_learning_rate_of_zero(run_tiny, repository_dire
     run = run_tiny("run", PLAIN_SGD | overrides | {"stop.max_versions": 3})
     assert run.summary["version_count"] == 3
     assert run.manifests[3]["digest"] == run.manifests[2]["digest"]
+
+
+def test_whole_change_may_read_the_relays_step_count_with_unequal_sensors(
+    compute_change, write_plugin
+):
+    source = """
+class Plugin:
+    def correct_change(self, change, context):
+        return {name: 0 * value + context.step_count for name, value in change.items()}
+"""
+    for value in compute_change({"training.algorithm_factory": write_plugin(source)}).values():
+        assert (value == 5).all()

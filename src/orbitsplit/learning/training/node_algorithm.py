@@ -34,14 +34,14 @@ class _SharedFlag:
 
 @dataclass(frozen=True, repr=False)
 class _SequentialContext(RoundContext):
-    """A relay's context if the halves take different numbers of steps."""
+    """A relay's context under SplitFed V2, if the halves take different numbers of steps."""
 
     steps_ended: _SharedFlag = field(default_factory=_SharedFlag)
 
     def __getattribute__(self, name: str) -> Any:
         if name == "step_count" and self.steps_ended.is_set:
             raise ValueError(
-                'the halves take different numbers of steps, as with training.scheme = "splitfed_v2" or training.local_epochs, '
+                'the halves take different numbers of steps, with training.scheme = "splitfed_v2", '
                 "so no context.step_count fits the whole change; use context.step_counts[name]"
             )
         return super().__getattribute__(name)
@@ -178,7 +178,7 @@ def start_algorithm(
         step_count = back_step_count
         back_names = parameters.keys() & setup.model.back.parameter_layout.shapes.keys()
         step_counts |= dict.fromkeys(back_names, step_count)
-        if set(step_counts.values()) != {step_count}:
+        if setup.settings.scheme == "splitfed_v2" and set(step_counts.values()) != {step_count}:
             context_class = _SequentialContext
     context = context_class(
         relay,
