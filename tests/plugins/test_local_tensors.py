@@ -1,5 +1,6 @@
 """Results by region, and tensors that each relay keeps for itself."""
 
+import csv
 import json
 import subprocess
 import sys
@@ -15,7 +16,7 @@ from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.measures import list_class_recalls
 from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.targets import read_target
+from orbitsplit.experiment.report.targets import Target, read_target, select_common_target
 from orbitsplit.learning import relay_models
 from orbitsplit.records.layout import DIVERGENCE_FILE
 from orbitsplit.verify import verify_run
@@ -415,6 +416,30 @@ def test_target_floor_and_species_describe_the_relays_models(run_tiny, skewed, t
     assert run.summary["final_min_class_recall"] == pytest.approx(min(expected))
     assert list(list_class_recalls(row).values()) == pytest.approx(expected)
     assert read_target(run).column == "local_macro_recall"
+
+
+def test_figures_of_species_describe_the_relays_models(run_tiny, skewed):
+    run = run_tiny("run", skewed | HEAD)
+    write_report(run.path)
+    species_rows, time_rows = (
+        list(csv.DictReader((run.path / f"figures/recall_by_{name}.csv").read_text().splitlines()))
+        for name in ("species", "time")
+    )
+    expected = run.summary["final_class_recalls"]
+    assert expected != [run.training_metrics[-1][f"recall_{label}"] for label in range(4)]
+    assert [float(row["recall"]) for row in species_rows[-4:]] == expected
+    assert float(time_rows[-1]["worst_species_recall"]) == min(expected)
+
+
+@pytest.mark.parametrize("prefix", ["", "validation_"])
+@pytest.mark.parametrize("local_value", [0, 0.8])
+def test_sweep_with_shared_and_local_jobs_draws_the_relays_models(prefix, local_value):
+    local = Target(
+        f"{prefix * bool(local_value)}local_macro_recall", "Local macro recall", local_value
+    )
+    shared = Target(f"{prefix}macro_recall", "", 0.8)
+    assert select_common_target([shared, local]).column == "local_macro_recall"
+    assert select_common_target([local, Target()]) == local
 
 
 @pytest.mark.parametrize(("metric", "sign"), [("macro_recall", 1), ("loss", -1)])

@@ -26,7 +26,7 @@ from orbitsplit.experiment.report.verdicts import Verdict
 from orbitsplit.experiment.report.world_map import plot_map
 from orbitsplit.records.run import Run
 
-_UNDRAWN_COLUMN = re.compile(r"(?!recall_)\w+_\d+")  # of one class, unless it is the target's
+_UNDRAWN_COLUMN = re.compile(r"(?!(local_)?recall_)\w+_\d+")  # unless it is the target's
 
 
 class JobFigures(NamedTuple):

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 from orbitsplit.records.run import Run
-from orbitsplit.records.stop_columns import select_stop_column, stops_on_relay_models
+from orbitsplit.records.stop_columns import LOCAL_PREFIX, select_stop_column, stops_on_relay_models
 
 _METRIC_LABELS = {"auroc": "AUROC", "macro_auroc": "macro AUROC"}
 
@@ -49,9 +49,12 @@ def select_target(
 
 
 def select_common_target(targets: Iterable[Target]) -> Target:
-    """Return one of `targets` if all that have a value name one column, and else the default."""
-    targets = list(targets)
-    by_column = {target.column: target for target in targets if target.value}
+    """Return one of `targets` if all that have a value or a local column name one, and else a default."""
+    by_column = {
+        target.column: target
+        for target in sorted(targets, key=lambda target: target.value)
+        if target.value or target == _LOCAL_DEFAULT
+    }
     if len(by_column) == 1:
         return by_column.popitem()[1]
-    return _LOCAL_DEFAULT if _LOCAL_DEFAULT in targets else Target()
+    return _LOCAL_DEFAULT if any(LOCAL_PREFIX in column for column in by_column) else Target()
