@@ -12,7 +12,7 @@ An inotify event does not say which process has opened a placeholder.
 
 ## Fix
 
-Such a program first lists the directory above the workspace's root, which no job does. For 60 s after that, an open of a placeholder only renews its watch. The audit hook still refuses the opens of the job's Python code then; a native library or a subprocess reads an empty file unnoticed. A backup still makes every file that it reads an input.
+Such a program first lists the directory above the workspace's root, which no job does. For 60 s after that, an open of a placeholder restarts the job from its last checkpoint, in a new workspace. Ignoring such opens [hid the job's own reads](du-hides-placeholder-read.md). A backup still makes every file that it reads an input.
 
 The first attempt took orbitsplit's own search for installed packages, which lists every parent of a module, for such a program. Symbolic links as placeholders, which these programs do not follow, would each need an open descriptor as their target.
 

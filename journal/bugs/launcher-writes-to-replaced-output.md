@@ -12,7 +12,7 @@ The lock is held on an inode, but every access goes by path.
 
 ## Fix
 
-A command resolves its output's symbolic links once. After each wait, it checks that the path still has the lock file that it holds, and otherwise exits with 1 without writing. A job's own processes do not check: if two directories are exchanged under them, they write there until the launcher's next poll.
+A command resolves its output's symbolic links once. After each wait, it checks that the path still has the lock file that it holds, and otherwise exits with 1 without writing. [The fork server](suspended-job-writes-to-replaced-output.md) ends the job's own processes.
 
 ## Test
 

@@ -14,7 +14,7 @@ Most copies took the umask's mode. The snapshot kept a file's own mode, but igno
 
 `records/permissions.py` derives who can read a source through its directories, and creates each copy with that access. If one group has it, the copy gets that group. Making every copy private was rejected, because a group could then no longer load its members' runs. Cached data is in private directories. The manifest marks private files and directories, so that a worker's workspace has them too.
 
-The probe clips are restricted just after they are written or installed, not before.
+The probe clips needed [another fix](probe-clips-readable.md).
 
 ## Test
 

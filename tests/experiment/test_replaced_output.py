@@ -1,8 +1,19 @@
 """A command whose output path comes to name another run neither changes nor reports that run."""
 
+import os
+import signal
+import subprocess
+import sys
+
 import pytest
 from tests.cluster.loopback import wait_until
-from tests.experiment.studies import run_study, sweep_study, write_study
+from tests.experiment.studies import (
+    STRATEGY_SETTINGS,
+    format_strategy,
+    run_study,
+    sweep_study,
+    write_study,
+)
 
 from orbitsplit import load_run
 from orbitsplit.errors import JobError
@@ -39,6 +50,33 @@ def test_other_run_at_the_path_of_a_moved_one_stays_unchanged(tmp_path, start_st
             tmp_path, "out", verify=False, progress_callback=create_callback(replace_output)
         )
     assert read_files(tmp_path / "out") == expected
+
+
+def test_job_ends_without_its_suspended_launcher(tmp_path):
+    header = f"""
+        import os
+
+        def wait_at_version(version):
+            if version == 2 and os.getenv("WAITS"):
+                os.system(f"echo {{os.getpid()}} > {tmp_path}/new; mv {tmp_path}/new {tmp_path}/pid; sleep 9999")
+            return 1
+        """
+    files = {"strategy.py": format_strategy(header, "wait_at_version(summary.version)")}
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
+    run_study(study, "other")
+    command = [sys.executable, "-m", "orbitsplit", "run", "scenario.toml", "--output=out"]
+    command += ["--processes=1", "--set=runtime.hang_timeout_s=9999"]
+    with subprocess.Popen(command, cwd=study, env=os.environ | {"WAITS": "1"}) as launcher:
+        try:
+            wait_until((tmp_path / "pid").exists)
+            launcher.send_signal(signal.SIGSTOP)
+            (study / "out").rename(study / "moved")
+            expected = read_files((study / "other").rename(study / "out"))
+            wait_until(lambda: not os.path.exists(f"/proc/{int((tmp_path / 'pid').read_text())}"))
+            launcher.send_signal(signal.SIGCONT)
+            assert launcher.wait() == 1 and read_files(study / "out") == expected
+        finally:
+            launcher.kill()
 
 
 @pytest.mark.parametrize(("start_study", "name"), [(run_study, ""), (sweep_study, "jobs/seed-1")])

@@ -14,11 +14,15 @@ from tests.experiment.studies import (
     extend_study,
     format_model,
     format_strategy,
+    get_digest,
     list_artifacts,
     read_artifact_words,
     run_study,
     write_study,
 )
+
+from orbitsplit import load_run
+from orbitsplit.errors import JobError
 
 LOGGING_STRATEGY = format_strategy(
     """
@@ -120,9 +124,9 @@ def test_artifacts_are_stored_before_the_summary(tmp_path):
     assert "2" in read_artifact_words(run, "versions.log")
 
 
-@pytest.mark.parametrize("command", ["du -s {}", "tar -cf - {} | cksum"])
-def test_other_program_may_open_the_placeholders(tmp_path, version_gate, monkeypatch, command):
-    files = {"strategy.py": LOGGING_STRATEGY, ".git/HEAD": "", ".env": ""}
+def run_during_traversals(tmp_path, version_gate, monkeypatch, strategy, command):
+    """Run a job, and `command` on its TMPDIR at versions 1 and 3. Return its summary and exit status."""
+    files = {"strategy.py": strategy, ".git/HEAD": "", ".env": "1"}
     study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
     (temporary_directory := tmp_path / "tmp").mkdir()
     for key, value in (version_gate.environment | {"TMPDIR": temporary_directory}).items():
@@ -138,7 +142,46 @@ def test_other_program_may_open_the_placeholders(tmp_path, version_gate, monkeyp
                 subprocess.run(command.format(temporary_directory), shell=True, check=False)
         finally:
             version_gate.allow_versions()
-    assert job.returncode == 0
+    return load_run(study / "run").summary, job.returncode
+
+
+@pytest.mark.parametrize("command", ["du -s {}", "tar -cf - {} | cksum"])
+def test_other_program_may_open_the_placeholders(tmp_path, version_gate, monkeypatch, command):
+    summary, status = run_during_traversals(
+        tmp_path, version_gate, monkeypatch, LOGGING_STRATEGY, command
+    )
+    assert status == 0 and not summary["unplanned_faults"]
+    assert (
+        get_digest(run_study(tmp_path / "study", "plain", overrides=["stop.max_versions=5"]))
+        == summary["final_digest"]
+    )
+
+
+def test_other_program_hides_no_read_of_a_placeholder(tmp_path, version_gate, monkeypatch):
+    read = "return version < 5 or 1 + __import__('os').system('cat .en[v]')"
+    strategy = LOGGING_STRATEGY.replace("return 1", read)
+    summary, status = run_during_traversals(
+        tmp_path, version_gate, monkeypatch, strategy, "du -s {}"
+    )
+    assert status == 1 and f"reads {tmp_path}/study/.env" in summary["reason"]
+
+
+def test_files_are_kept_if_the_identity_file_gets_another_inode(tmp_path):
+    path = tmp_path / "run/.orbitsplit-id"
+    replacement = f"return version != 2 or 1 + __import__('os').system('cp {path} {path}2; mv {path}2 {path}')"
+    source = LOGGING_STRATEGY.replace("return 1", replacement)
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, {"strategy.py": source})
+    assert "2" in read_artifact_words(run_study(study, "../run", verify=False), "versions.log")
+
+
+def test_run_that_is_moved_during_its_job_gets_its_files_at_the_resume(tmp_path):
+    move = f"return version != 2 or 1 + 0 * __import__('os').system('cd {tmp_path}; test -e moved || mv run moved')"
+    source = LOGGING_STRATEGY.replace("return 1", move)
+    study = write_study(tmp_path / "study", STRATEGY_SETTINGS, {"strategy.py": source})
+    with pytest.raises((JobError, OSError)):
+        run_study(study, "../run")
+    run = run_study(study, "../moved", resume=True)
+    assert [path.parents[1].name for path in list_artifacts(run, "versions.log")] == ["1", "2"]
 
 
 def test_files_of_an_evaluation_are_kept(tmp_path):

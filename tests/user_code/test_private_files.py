@@ -2,7 +2,10 @@
 
 import hashlib
 import os
+import tempfile
+from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from tests.experiment.studies import (
@@ -15,7 +18,11 @@ from tests.experiment.studies import (
     write_study,
 )
 
+from orbitsplit.backends.cluster.archive import pack_files
+from orbitsplit.experiment import remote_result
+from orbitsplit.records.layout import PROBE_CLIPS_FILE, STAGING_DIRECTORY
 from orbitsplit.records.permissions import Access, copy_file, read_access
+from orbitsplit.records.probes import write_probe_clips
 
 OTHER_GROUP_ID = 65534
 PRIVATE_HEADER = """
@@ -28,6 +35,21 @@ PRIVATE_HEADER = """
         stream.write("more")
     Path("public.txt").write_text("")
     """
+DATA_FACTORY = """
+    import numpy as np
+
+    def create():
+        arrays = np.load("calls.npz")
+        splits = ("train", "test")
+        return {key: list(zip(arrays[f"{key}_images"], arrays[f"{key}_labels"])) for key in splits}
+    """
+
+
+@pytest.fixture
+def public_directory():
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:  # Only its user can enter a `tmp_path`.
+        os.chmod(name, 0o755)
+        yield Path(name)
 
 
 @pytest.fixture(autouse=True)
@@ -57,14 +79,39 @@ def test_inputs_and_artifacts_are_as_private_as_their_sources(tmp_path):
     assert_private_copies(run_study(write_private_study(tmp_path / "study")).path)
 
 
-def test_probe_clips_are_as_private_as_the_data(tmp_path):
+@pytest.mark.parametrize(
+    ("setting", "mode"),
+    [
+        ('data.path = "calls.npz"', 0o600),
+        ('data.path = "calls.npz"', 0o644),
+        ('data.path = "calls"', 0o600),
+        ('data.path = "calls"', 0o644),
+        ('data.factory = "clips.py:create"', 0o600),
+    ],
+)
+def test_probe_clips_are_as_private_as_the_data(public_directory, setting, mode):
     images, labels = np.random.default_rng(0).random((400, 12, 12)), np.arange(400) % 4
     arrays = {"train_images": images, "train_labels": labels}
-    np.savez(tmp_path / "calls.npz", **arrays, test_images=images[:8], test_labels=labels[:8])
-    (tmp_path / "calls.npz").chmod(0o600)
-    settings = f'{MODEL_SETTINGS}data.path = "calls.npz"'
-    run = run_study(write_study(tmp_path, settings, {"model.py": format_model(gain="1")}))
-    assert read_access(run.path / "probe-clips.safetensors") == Access(0o600)
+    arrays |= {"test_images": images[:8], "test_labels": labels[:8]}
+    np.savez(public_directory / "calls.npz", **arrays)
+    (public_directory / "calls").mkdir()
+    for name, array in arrays.items():
+        np.save(public_directory / f"calls/{name}.npy", array)
+    for name in ("calls.npz", "calls/test_images.npy"):
+        (public_directory / name).chmod(mode)
+    files = {"model.py": format_model(gain="1"), "clips.py": DATA_FACTORY}
+    run = run_study(write_study(public_directory, MODEL_SETTINGS + setting, files))
+    assert read_access(run.path / PROBE_CLIPS_FILE) == Access(mode)
+
+
+def test_probe_clips_are_private_when_they_are_written_or_received(tmp_path, monkeypatch):
+    write_probe_clips(tmp_path, np.zeros(1, np.float32))
+    assert read_access(tmp_path / PROBE_CLIPS_FILE) == Access(0o600)
+    (parts := tmp_path / "parts").mkdir()
+    (parts / "0").write_bytes(msgspec.msgpack.encode(pack_files(tmp_path, [PROBE_CLIPS_FILE])))
+    monkeypatch.setattr(remote_result, "accept_staged_records", lambda *_: None)
+    remote_result.unpack_result(tmp_path, parts)
+    assert read_access(tmp_path / STAGING_DIRECTORY / PROBE_CLIPS_FILE) == Access(0o600)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

@@ -37,6 +37,8 @@ from orbitsplit.records.layout import WORKSPACE_PLAN_FILE
 from orbitsplit.system_limits import open_standard_streams, set_task_count
 from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
 
+POLL_INTERVAL_S = 0.1
+
 
 class StartTask(msgspec.Struct, tag=True):
     task: Task
@@ -67,6 +69,7 @@ class TaskEnded(msgspec.Struct, tag=True):
 class _Child:
     task: Task
     connection: Connection
+    inode: int | None  # of the task's directory at its start
     result: TaskResult | None = None
     is_cancelled: bool = False
 
@@ -99,7 +102,8 @@ class ForkServer:
     def serve_tasks(self) -> None:
         try:
             while not self._launcher.is_closed:
-                self._poller.dispatch_events(None)
+                self._poller.dispatch_events(POLL_INTERVAL_S if self._children else None)
+                self._end_displaced_jobs()
                 set_task_count(len(self._children))
             # A killed launcher's signal follows the close, and must not interrupt the clean-up.
             _ignore_stop_signals()
@@ -140,10 +144,15 @@ class ForkServer:
             reason = f"fork: {error}; check ulimit -u, the cgroup's pids.max and free memory"
             self._launcher.send_frame(TaskEnded(self._tasks.create_failure(task, reason)))
             return
-        self._children[pid] = _Child(
-            task, Connection(stream, self._poller, partial(self._receive_result, pid))
-        )
+        connection = Connection(stream, self._poller, partial(self._receive_result, pid))
+        self._children[pid] = _Child(task, connection, _read_inode(task))
         self._launcher.send_frame(TaskStarted(task, pid))
+
+    def _end_displaced_jobs(self) -> None:
+        """A job writes by path, and its launcher, which checks that too, may be suspended."""
+        for pid, child in list(self._children.items()):
+            if pid in self._children and _read_inode(child.task) not in (None, child.inode):
+                self._end_task(pid, f"another directory has replaced {child.task.directory}")
 
     def _start_hosts(self, task: Task) -> _StandingHosts:
         """Return the standing hosts of `task`, which start if necessary."""
@@ -244,6 +253,12 @@ class ForkServer:
     def _reap_groups(self) -> None:
         while self._dying_groups:
             _reap_group(self._dying_groups.pop())
+
+
+def _read_inode(task: Task) -> int | None:
+    with contextlib.suppress(OSError):
+        return os.stat(task.directory).st_ino if task.kind == "job" else None
+    return None
 
 
 def _reap_group(group_id: int) -> None:

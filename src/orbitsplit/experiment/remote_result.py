@@ -9,6 +9,7 @@ from orbitsplit.backends.cluster.archive import Archive, unpack_files
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 from orbitsplit.experiment.continuation.installation import create_staging_directory
 from orbitsplit.experiment.continuation.received_records import accept_staged_records
+from orbitsplit.records.layout import PROBE_CLIPS_FILE
 
 THREAD_COUNT = 4
 
@@ -21,7 +22,10 @@ def unpack_result(directory: Path, archive_directory: Path) -> None:
     staging = create_staging_directory(directory)
 
     def unpack_part(path: Path) -> None:
-        unpack_files(staging, msgspec.msgpack.decode(path.read_bytes(), type=Archive))
+        archive = msgspec.msgpack.decode(path.read_bytes(), type=Archive)
+        if PROBE_CLIPS_FILE in archive:  # An archive has no modes.
+            (staging / PROBE_CLIPS_FILE).touch(0o600)
+        unpack_files(staging, archive)
         path.unlink()
 
     with ThreadPoolExecutor(THREAD_COUNT) as threads:

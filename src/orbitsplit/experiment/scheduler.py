@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import importlib
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -63,7 +64,7 @@ from orbitsplit.records.layout import (
     VERDICT_FILE,
 )
 from orbitsplit.records.machine import read_machine_record, write_machine_record
-from orbitsplit.records.permissions import restrict_file
+from orbitsplit.records.permissions import share_file
 from orbitsplit.records.run import Run
 from orbitsplit.records.run_id import claim_run_id
 from orbitsplit.scenario import list_factories
@@ -483,8 +484,10 @@ class Scheduler:
     def _end_job(
         self, job: ScheduledJob, summary: dict[str, Any], has_current_verdict: bool = False
     ) -> None:
-        # A worker's result arrives without modes.
-        restrict_file(job.directory / PROBE_CLIPS_FILE, job.scenario.data.get_source_path())
+        if not job.scenario.data.factory:  # It can take its clips from any file.
+            source = Path(job.scenario.data.path or job.directory / RUN_FILE)
+            source = source / "test_images.npy" if os.path.isdir(source) else source
+            share_file(job.directory / PROBE_CLIPS_FILE, job.directory / RUN_FILE, source)
         if summary != Run(job.directory).summary:
             write_json(job.directory / SUMMARY_FILE, summary)
             has_current_verdict = False

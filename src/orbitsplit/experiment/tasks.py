@@ -65,6 +65,7 @@ from orbitsplit.simulation.world import World
 from orbitsplit.user_code.input_check import check_reads, check_task_inputs
 from orbitsplit.user_code.sources import Sources
 from orbitsplit.user_code.task_workspace import enter_workspace, read_plan
+from orbitsplit.user_code.workspace import TRAVERSAL_NOTE
 
 MAX_REASON_LENGTH = 4000
 FIGURE_LIST_FILE = "figures.json"
@@ -162,7 +163,7 @@ def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -
 
 
 def _convert_error(task: Task, error: Exception, outcome: TaskOutcome = "failed") -> TaskResult:
-    failure = create_failure(task, str(error), outcome)
+    failure = create_failure(task, str(error), "lost" if TRAVERSAL_NOTE in str(error) else outcome)
     return msgspec.structs.replace(
         failure,
         is_disk_full=is_caused_by_full_disk(error),

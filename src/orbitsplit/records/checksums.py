@@ -76,10 +76,10 @@ def write_checksums(run_directory: Path, checksums: Mapping[str, str]) -> None:
     write_atomically(run_directory / layout.CHECKSUM_FILE, format_checksums(checksums), sync=True)
 
 
-def write_record(run_directory: Path, name: str, content: bytes) -> None:
+def write_record(run_directory: Path, name: str, content: bytes, mode: int = 0o666) -> None:
     """Write and sync the job's file `name` atomically, with its checksum."""
     append_checksums(run_directory, {name: hash_bytes(content)})
-    write_atomically(run_directory / name, content, sync=True)
+    write_atomically(run_directory / name, content, sync=True, mode=mode)
 
 
 def amend_summary(run_directory: Path, summary: Mapping[str, object]) -> None:

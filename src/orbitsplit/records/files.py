@@ -9,6 +9,7 @@ import os
 import shutil
 import stat
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 
 from orbitsplit.errors import InputError
@@ -50,14 +51,17 @@ def read_file(path: Path) -> bytes:
         return path.read_bytes()
 
 
-def write_atomically(path: Path, data: bytes | memoryview, sync: bool = False) -> None:
+def write_atomically(
+    path: Path, data: bytes | memoryview, sync: bool = False, mode: int = 0o666
+) -> None:
     """Replace `path`, so that a reader sees the old or the new content and never a mixture.
 
     With `sync`, the new content also survives a power loss.
     """
     temporary_path = _get_temporary_path(path)
     try:
-        with add_path_to_errors(path), temporary_path.open("wb") as stream:
+        opener = partial(os.open, mode=mode)
+        with add_path_to_errors(path), open(temporary_path, "wb", opener=opener) as stream:
             stream.write(data)
             if sync:
                 stream.flush()

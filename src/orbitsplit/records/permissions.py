@@ -47,14 +47,12 @@ def create_file(path: Path, access: Access) -> BinaryIO:
     return open(descriptor, "wb")
 
 
-def restrict_file(path: Path, source: str | None) -> None:
-    """Exclude those who cannot read `source` from a file that holds some of its content."""
+def share_file(path: Path, model: Path, source: Path) -> None:
+    """Open a private file to the readers of `model` who can read `source`, whose content it holds."""
     with contextlib.suppress(OSError):  # One of them is absent, or the file system has no modes.
-        if source and not (access := read_effective_access(Path(source))).is_public:
-            mode = path.stat().st_mode & 0o777 & (access.mode | stat.S_IRWXU)
-            path.chmod(mode & stat.S_IRWXU)
-            if access.group_id != ANY_GROUP:
-                _admit_group(path, Access(mode, access.group_id))
+        access = read_effective_access(source)
+        mode = model.stat().st_mode & 0o777 & (access.mode | stat.S_IRWXU)
+        _admit_group(path, Access(mode, access.group_id))
 
 
 def copy_file(source: str | Path, target: str | Path) -> None:

@@ -23,7 +23,8 @@ class Probe(NamedTuple):
 
 
 def write_probe_clips(run_directory: Path, clips: NDArray[np.float32]) -> None:
-    write_record(run_directory, PROBE_CLIPS_FILE, safetensors.numpy.save({"clips": clips}))
+    """The file is private until the launcher, which can see the data's permissions, ends the job."""
+    write_record(run_directory, PROBE_CLIPS_FILE, safetensors.numpy.save({"clips": clips}), 0o600)
 
 
 def format_probe_row(version: int, digest: str, logits: bytes) -> dict[str, object]:

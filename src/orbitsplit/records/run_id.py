@@ -13,13 +13,16 @@ from orbitsplit.records.files import sync_directory, write_atomically
 from orbitsplit.records.layout import INPUTS_FILE, RUN_ID_FILE
 
 
-def read_run_id(run_directory: Path) -> str | None:
-    """Return None if there is no run, and an empty string if it has yet to claim an identity."""
+def read_run_id(run_directory: Path, is_strict: bool = True) -> str | None:
+    """Return None if there is no run, and an empty string if it has yet to claim an identity.
+
+    Unless `is_strict`, only the directory's inode counts, which cannot change while the run is locked.
+    """
     if not os.path.exists(run_directory / INPUTS_FILE):
         return None
     with contextlib.suppress(OSError, ValueError):
-        run_id, _, inodes = (run_directory / RUN_ID_FILE).read_text().strip().partition(" ")
-        if inodes == _format_inodes(run_directory):
+        run_id, *inodes = (run_directory / RUN_ID_FILE).read_text().split()
+        if inodes[: 1 + is_strict] == _format_inodes(run_directory).split()[: 1 + is_strict]:
             return uuid.UUID(run_id).hex
     return ""
 

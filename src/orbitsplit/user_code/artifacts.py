@@ -109,10 +109,10 @@ def save_artifacts(workspace_directory: Path, destination: Path | None = None) -
         state, output_directory = read_state(workspace_directory), None
         if not state or destination not in (None, Path(state.destination)):
             return True
-        has_destination = state.is_outbox or read_run_id(Path(state.destination)) == state.run_id
+        run_id = read_run_id(Path(state.destination), is_strict=False)
         known_files = dict(state.known_files)
         for change in iterate_changes(workspace_directory, state):
-            if not has_destination:
+            if not state.is_outbox and run_id != state.run_id:
                 return False
             output_directory = output_directory or stack.enter_context(_open_output(state))
             change.digest = install_file(

@@ -35,25 +35,24 @@ class OpenWatcher:
 
     def __init__(self, paths: list[str], parent: str) -> None:
         """No process of the job lists `parent`, which is above all `paths`."""
-        self.has_lost_events = False
         self._descriptor = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
-        self._paths = paths
-        # In shared memory: the watch of each path, and the time at which `parent` was last listed.
-        self._watches = memoryview(mmap.mmap(-1, 4 * len(paths) + 4)).cast("i")
+        # In shared memory: the time at which `parent` was last listed.
         self._traversal_s = memoryview(mmap.mmap(-1, 8)).cast("d")
         self._traversal_s[0] = -math.inf
         self._parent_watch = _libc.inotify_add_watch(
             self._descriptor, os.fsencode(parent), _IN_ACCESS
         )
-        self._indices = {self._add_watch(index): index for index in range(len(paths))}
+        entry_events = _IN_CREATE | _IN_MOVED_TO | _IN_DELETE | _IN_MOVED_FROM
+        mask = ctypes.c_uint32(_IN_OPEN | entry_events | _IN_ONESHOT)
+        self._paths = {
+            _libc.inotify_add_watch(self._descriptor, os.fsencode(path), mask): path
+            for path in paths
+        }
+        self.has_lost_events = -1 in self._paths
 
     def ignore_path(self, path: str) -> None:
-        for index in (index for index, other in enumerate(self._paths) if other == path):
-            _libc.inotify_rm_watch(self._descriptor, self._watches[index])
-
-    def renew_watch(self, path: str) -> None:
-        """Report the next open of `path` too."""
-        self._add_watch(self._paths.index(path))
+        for watch in (watch for watch, other in self._paths.items() if other == path):
+            _libc.inotify_rm_watch(self._descriptor, watch)
 
     def is_traversed(self) -> bool:
         """Return whether a program such as `du` may be opening the paths. No event has a pid."""
@@ -76,25 +75,12 @@ class OpenWatcher:
                     if watch == self._parent_watch and mask & _IN_ACCESS and not name_length:
                         self._traversal_s[0] = time.monotonic()
                     elif mask & _IN_OPEN and not name_length:
-                        paths.append(self._paths[self._find_index(watch)])
+                        paths.append(self._paths[watch])
         return paths
 
     def close(self) -> None:
         if self._descriptor >= 0:
             os.close(self._descriptor)
-
-    def _add_watch(self, index: int) -> int:
-        entry_events = _IN_CREATE | _IN_MOVED_TO | _IN_DELETE | _IN_MOVED_FROM
-        mask = ctypes.c_uint32(_IN_OPEN | entry_events | _IN_ONESHOT)
-        path = os.fsencode(self._paths[index])
-        self._watches[index] = _libc.inotify_add_watch(self._descriptor, path, mask)
-        self.has_lost_events |= self._watches[index] < 0
-        return self._watches[index]
-
-    def _find_index(self, watch: int) -> int:
-        """Another process may have renewed the watch."""
-        is_known = watch in self._indices
-        return self._indices[watch] if is_known else self._watches.tolist().index(watch)
 
 
 def has_landlock() -> bool:

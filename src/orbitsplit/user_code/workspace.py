@@ -20,7 +20,7 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.errors import InputError, register_workspace_root
+from orbitsplit.errors import InputError, RestartError, register_workspace_root
 from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG
 from orbitsplit.records.permissions import OWNER_ACCESS
 from orbitsplit.records.private_directory import PrivateDirectory
@@ -41,6 +41,8 @@ from orbitsplit.user_code.snapshot import (
     restore_file,
 )
 
+# In the message of a denial that only an attempt in a new workspace can confirm
+TRAVERSAL_NOTE = ", unless the reader was another program that has listed the workspace, such as du"
 _CHANGE_REASON = "is absent or has changed since the job's snapshot, which has only its SHA-256"
 _MAX_DENIAL_BYTE_COUNT = 8192
 _MAX_ABSENT_NAME_COUNT = 100  # of a process. Each costs a sync.
@@ -143,7 +145,7 @@ class Workspace:
         state = artifacts.ArtifactState(
             destination, self._plan.is_outbox, name, study, links, known_files
         )
-        state.run_id = read_run_id(Path(destination)) or ""
+        state.run_id = read_run_id(Path(destination), is_strict=False) or ""
         for parent, entry_name in (os.path.split(path.rstrip("/")) for path in self._omitted):
             state.placeholder_names.setdefault(parent, []).append(entry_name)
         artifacts.write_state(self.directory, state)
@@ -199,12 +201,8 @@ class Workspace:
                 names, self._watcher.has_lost_events = [*names, *self._stamps], False
             for name in names:
                 reason = self._omitted.get(name) or self._omitted.get(f"{name}/")
-                if not reason or self._is_replaced_output(name):
-                    continue
-                if self._watcher.is_traversed():  # `check_open` still sees the code's own opens.
-                    self._watcher.renew_watch(self.locate_path(name))
-                else:
-                    self._store_denial(name, reason)
+                if reason and not self._is_replaced_output(name):
+                    self._store_denial(name, reason + TRAVERSAL_NOTE * self._watcher.is_traversed())
             self.add_inputs(names)
 
     def read_input_rows(self, offset: int) -> bytes:
@@ -238,10 +236,10 @@ class Workspace:
             artifacts.install_file(io.BytesIO(row), batch / SNAPSHOT_INPUT_LOG, OWNER_ACCESS)
 
     def close(self) -> None:
-        """After an error, the directory stays until `remove_orphaned_workspaces` has saved it."""
+        """After an error or a move of its run, the directory stays for `remove_orphaned_workspaces`."""
         self._watcher.close()
-        artifacts.save_artifacts(self.directory)
-        self._private_directory.close()
+        if artifacts.save_artifacts(self.directory):
+            self._private_directory.close()
 
     def _create_entries(self, find_copies: Callable[[str, str], Iterable[Path]]) -> None:
         snapshot, stores = self.snapshot, [open_store(Path(path)) for path in self._plan.stores]
@@ -352,6 +350,13 @@ def use_workspace(workspace: Workspace | None) -> Iterator[None]:
     finally:
         vars(_current).clear()
         vars(_current).update(previous)
+
+
+def restart_after_traversal(failure: str) -> None:
+    """Raise RestartError if another program may have caused a denial, here or on the machine of `failure`."""
+    for message in (workspace.denial if (workspace := get_workspace()) else "", failure):
+        if TRAVERSAL_NOTE in message:
+            raise RestartError(message)
 
 
 def save_current_artifacts() -> None:

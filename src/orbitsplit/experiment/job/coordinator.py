@@ -118,7 +118,7 @@ from orbitsplit.simulation.checkpoint import restore_simulation
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World
-from orbitsplit.user_code.workspace import save_current_artifacts
+from orbitsplit.user_code.workspace import restart_after_traversal, save_current_artifacts
 
 STATUS_INTERVAL_S = 0.25
 SWEEP_STATUS_INTERVAL_S = 1.0  # while there is no new version
@@ -309,6 +309,8 @@ class JobCoordinator:
         except (JobError, OSError) as error:
             failure = failure or str(error)
             is_disk_full |= is_caused_by_full_disk(error)
+        if failure:
+            restart_after_traversal(failure)
         supervisor = self._simulation.supervisor if self._simulation else None
         self._results.repair_frozen_part(supervisor.down_until_us if supervisor else ())
         self._results.close()

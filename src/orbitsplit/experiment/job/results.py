@@ -48,7 +48,6 @@ from orbitsplit.records.layout import (
     METRICS_FILE,
     PAYLOAD_DIGEST_DIRECTORY,
     PAYLOAD_DIRECTORY,
-    PROBE_CLIPS_FILE,
     PROBE_LOGITS_FILE,
     READER_LOG,
     VERSION_DIRECTORY,
@@ -56,7 +55,6 @@ from orbitsplit.records.layout import (
 from orbitsplit.records.local_tensors import name_local_tensors
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.names import format_contribution_id
-from orbitsplit.records.permissions import restrict_file
 from orbitsplit.records.probes import format_probe_row, write_probe_clips
 from orbitsplit.records.round_sums import STATE_INTERVAL, encode_round_sum
 from orbitsplit.records.run import Run, is_drain_version
@@ -112,7 +110,6 @@ class Results:
         self._logits_file = None
         if world.scenario.model.factory:
             write_probe_clips(run_directory, world.learner.select_probe_clips())
-            restrict_file(run_directory / PROBE_CLIPS_FILE, world.scenario.data.get_source_path())
             self._logits_file = MetricsFile(run_directory / PROBE_LOGITS_FILE, kept_version_count)
 
     def handle_event(self, row: Row) -> None:
