@@ -89,7 +89,6 @@ class OutboxCollector:
         self._batch_names: dict[tuple[str, Path], str] = {}
         self._outbox_names: dict[Path, str] = {}  # by run directory, when its job last started
         self._lock = threading.Lock()
-        self._is_closed = threading.Event()
 
     def add_outbox(self, worker: str, directory: Path, stores: list[Path]) -> None:
         self._outbox_names[directory] = get_outbox_name(directory)
@@ -124,10 +123,10 @@ class OutboxCollector:
 
     def close(self) -> None:
         """Collect every outbox that may have content."""
-        self._is_closed.set()
         with ThreadPoolExecutor() as threads:
             futures = {
-                threads.submit(self.collect_if_timely, *key): key for key in list(self._stores)
+                threads.submit(self.collect_if_timely, *key, is_last=True): key
+                for key in list(self._stores)
             }
             while wait(futures, POLL_INTERVAL_S).not_done:
                 with contextlib.suppress(JobError):
@@ -137,13 +136,13 @@ class OutboxCollector:
                 cause = future.exception() or "it does not answer"
                 _logger.warning("worker %s may keep artifacts of %s: %s", worker, directory, cause)
 
-    def collect_if_timely(self, worker: str, directory: Path) -> bool:
+    def collect_if_timely(self, worker: str, directory: Path, is_last: bool = False) -> bool:
         with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):
             if address := self._workers.find_current_address(worker):
                 if stores := self._stores.get((worker, directory)):
                     self._stores.setdefault((address, directory), stores)
                 is_timely = partial(self._workers.is_timely, address)
-                self.collect_outbox(address, directory, is_timely, self._is_closed.is_set())
+                self.collect_outbox(address, directory, is_timely, is_last)
                 return True
         return False
 
