@@ -1,10 +1,18 @@
 """Only a fault that leaves a logged set of voters without a quorum exempts a stall. W = 100 s."""
 
 import pytest
+from tests.protocol.harness import WINDOW_S
+from tests.seeded.promises import ViolationError
+from tests.verify.test_carriers import create_fault, postpone_method, run_trial
 from tests.verify.test_progress import list_violated_rules
 
+from orbitsplit import load_run
+from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.records import events
-from orbitsplit.units import SECOND_US
+from orbitsplit.records.format_history import FormatHistory
+from orbitsplit.units import NEVER_US, SECOND_US
+from orbitsplit.verify.checker import judge_records
+from orbitsplit.verify.run_records import RunRecords
 
 OLD, NEW = (0, 1, 2, 3, 4), (0, 1, 2, 3, 5)
 
@@ -56,3 +64,36 @@ def test_stall_before_format_6_is_not_judged_if_voters_may_be_lost(create_builde
     builder.facts["format_version"] = 5
     builder.add_fault("pause", victims, 420, 880)
     assert builder.verify_files().get_check("P4").result == result
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [("partition", [5], 450, 451)],
+        [("partition", [5], 800, 880)],  # after the deadline
+        [("pause", [2, 3, 5], 450, 451)],
+        [("pause", [2, 3], 420, 600), ("pause", [5], 650, 880)],
+    ],
+)
+def test_stall_before_format_6_is_reported_if_it_outlasts_the_faults(create_builder, faults):
+    builder = create_builder(round_starts_s=(0, 200, 400, 900))
+    builder.facts["format_version"] = 5
+    for fault in faults:
+        builder.add_fault(*fault)
+    assert list_violated_rules(builder) == [1, 3]
+
+
+@pytest.mark.parametrize(
+    ("start_s", "duration_s", "result"),
+    [(21 * WINDOW_S, 1, "violated"), (9 * WINDOW_S, 14 * WINDOW_S, "partial")],
+)
+def test_carried_stall_before_format_6_is_reported_unless_faults_can_explain_it(
+    tmp_path, monkeypatch, start_s, duration_s, result
+):
+    postpone_method(monkeypatch, Forwarder, "_forward_bundles")
+    with pytest.raises(ViolationError):
+        run_trial(tmp_path, create_fault("partition", "server-4", start_s, duration_s=duration_s))
+    records = RunRecords(load_run(tmp_path / "run"))
+    monkeypatch.setattr(FormatHistory, "get_start_us", lambda _, number: NEVER_US * (number > 5))
+    check = judge_records(records, False).get_check("P4")
+    assert check.result == result

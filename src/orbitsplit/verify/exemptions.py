@@ -15,13 +15,12 @@ import numpy as np
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.contact_table import ContactTable
-from orbitsplit.verify.faults import Loss, list_third_losses
+from orbitsplit.verify.faults import QUORUM_SIZE, REPLICA_COUNT, Loss, list_third_losses
 from orbitsplit.verify.ground_links import RateLimit
 from orbitsplit.verify.intervals import Interval, merge_intervals
 from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.run_records import RunRecords
 
-REPLICA_COUNT, QUORUM_SIZE = 5, 3
 # Connectivity is evaluated at each start and end of a fault, and this often in between.
 _SAMPLES_PER_PASS_WINDOW = 16
 

@@ -4,9 +4,14 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from orbitsplit.records.events import ColdStarted, FaultFired
 from orbitsplit.records.node_table import NodeTable
-from orbitsplit.verify.intervals import Interval, has_time_in_range
+from orbitsplit.units import NEVER_US
+from orbitsplit.verify.intervals import Interval, has_time_in_range, intersect_majority
+
+REPLICA_COUNT, QUORUM_SIZE = 5, 3
 
 
 class Loss(NamedTuple):
@@ -67,6 +72,23 @@ class FaultTimeline:
             for fault in self.faults
             if is_disconnecting(fault)
             for satellite in self.list_satellite_victims(fault)
+        ]
+
+    def list_quorum_threats(self, repair_us: int) -> list[Interval]:
+        """Return the periods of a partition, and those in which three satellites may lack a vote.
+
+        A crashed one may lack it for `repair_us` after its restart, or after the crash if none follows.
+        """
+        rows = []
+        for time_us, end_us, satellite, is_crash in self.list_losses():
+            if is_crash:
+                end_us = (end_us if end_us < NEVER_US else time_us) + repair_us
+            rows.append((satellite, time_us, end_us))
+        satellites, starts_us, ends_us = np.array(rows, np.int64).reshape(-1, 3).T
+        return intersect_majority(satellites, starts_us, ends_us, REPLICA_COUNT) + [
+            (fault.time_us, fault.end_us)
+            for fault in self.faults
+            if fault.kind == "partition" and self.list_satellite_victims(fault)
         ]
 
 

@@ -247,7 +247,9 @@ class _RuleChecker:
         if deadline is None or not is_missed(deadline):
             self._exempt_count += 1
             return deadline
-        if self._records.may_lack_quorum(start_us, end_us):
+        if (periods := self._records.unknown_quorum_periods) and not is_missed(
+            find_deadline(self._create_deadlines((start_us, end_us), periods))
+        ):
             self._check.omissions.append(describe_unknown_voters(_describe_miss(deadline, message)))
             return deadline
         create_proven = partial(self._create_deadlines, (start_us, end_us), assumes_sensors=False)

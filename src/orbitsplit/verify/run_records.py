@@ -17,7 +17,7 @@ from orbitsplit.verify.availability import Availability
 from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.cycle import compute_round_trip_us
 from orbitsplit.verify.faults import Loss
-from orbitsplit.verify.intervals import Interval
+from orbitsplit.verify.intervals import Interval, merge_intervals
 from orbitsplit.verify.links import Contacts, count_hops
 from orbitsplit.verify.measures import compute_inclusion_waits
 from orbitsplit.verify.roles import Roles
@@ -67,22 +67,14 @@ class RunRecords(RunIndex):
         is_earlier = time_us < self.format_history.get_start_us(6)
         return is_earlier and self.scenario.links.has_contact_faults()
 
-    def may_lack_quorum(self, start_us: int, end_us: int) -> bool:
-        """Return whether faults in the range can have stopped voters that the logs do not name.
-
-        That takes a partition or three victims. A crash counts for 3W, the time of its repair.
-        """
-        if start_us >= self.format_history.get_start_us(6):
-            return False
-        repair_us = 3 * self.pass_window_us
-        victims = {
-            loss.satellite
-            for loss in self.faults.list_losses()
-            if loss.time_us < end_us and start_us < loss.end_us + loss.is_crash * repair_us
-        }
-        return len(victims) >= 3 or any(
-            fault.kind == "partition" and fault.time_us < end_us and start_us < fault.end_us
-            for fault in self.faults.faults
+    @cached_property
+    def unknown_quorum_periods(self) -> list[Interval]:
+        """The merged periods that may be exempt, because no log before format 6 has the voters."""
+        window_us, last_us = self.pass_window_us, self.format_history.get_start_us(6)
+        return merge_intervals(
+            (start_us, min(end_us, last_us) + window_us // 2)
+            for start_us, end_us in self.faults.list_quorum_threats(3 * window_us)
+            if start_us < last_us
         )
 
     @cached_property

@@ -5,8 +5,8 @@ from functools import cached_property
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
-from orbitsplit.verify.exemptions import QUORUM_SIZE, find_exemptions, list_repair_periods
-from orbitsplit.verify.faults import is_disconnecting
+from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
+from orbitsplit.verify.faults import QUORUM_SIZE, is_disconnecting
 from orbitsplit.verify.intervals import Interval, merge_intervals
 from orbitsplit.verify.run_records import RunRecords
 

@@ -73,8 +73,10 @@ class CarriedProgress:
         outages = list_relay_outages(records)
         for gap, columns in itertools.groupby(np.flatnonzero(rules[late]), gaps[late].item):
             first_us, last_us = edges_us[gap : gap + 2]
-            for column in columns:
-                start_us, end_us = starts_us[late[column]], ends_us[late[column]]
+            intervals = {item: (starts_us[late[item]], ends_us[late[item]]) for item in columns}
+            for column, (start_us, end_us) in sorted(
+                intervals.items(), key=lambda item: results.may_lack_quorum(item[1])
+            ):
                 if measure_overlap_us(outages, start_us, end_us) <= window_us and any(
                     self._has_restarted_cycle(relay, start_us, end_us)
                     for relay in np.flatnonzero(late_cycles[:, column]).tolist()
@@ -83,6 +85,7 @@ class CarriedProgress:
                         int(rules[late[column]]),
                         first_us,
                         last_us,
+                        (start_us, end_us),
                         f"no version was committed from {format_time(first_us)} to "
                         f"{format_time(last_us)}, although the interval of 3W from "
                         f"{format_time(start_us)} was eligible",
@@ -114,6 +117,7 @@ class CarriedProgress:
                     3,
                     previous_us,
                     end_us,
+                    (previous_us, deadline_us),
                     f"version {version} was not committed before {format_time(end_us)}; the deadline "
                     f"was {format_time(deadline_us)}, because the previous commit was at "
                     f"{format_time(previous_us)} and the round's first acknowledgement at "
@@ -144,11 +148,13 @@ class CarriedProgress:
         for index, own_us in zip(late.tolist(), fetches_us.T, strict=True):
             commit_us, end_us = commits_us[index], received_us[index]
             fetched_us = self._find_half_fetched_us(commit_us, own_us, end_us)
-            if self._add_time(np.array([fetched_us]), window_us)[0] < end_us:
+            (deadline_us,) = self._add_time(np.array([fetched_us]), window_us)
+            if deadline_us < end_us:
                 self._results.report_miss(
                     4,
                     commit_us,
                     end_us,
+                    (commit_us, deadline_us),
                     f"no relay had version {versions[index]} or a later one before {format_time(end_us)}, "
                     f"although half of the relays could have fetched it by {format_time(fetched_us)}",
                 )

@@ -54,6 +54,7 @@ def _check_late_versions(
                 5,
                 commit_us,
                 end_us,
+                (commit_us, deadline_us),
                 f"{format_contribution_id(relay, wait.base_version)} was refused, and version "
                 f"{version} was committed at {format_time(commit_us)}, but its relay had no later "
                 f"version by the deadline of {format_time(deadline_us)}; it waited until "
@@ -84,6 +85,7 @@ def check_outcomes(
                     5,
                     wait.ready_us,
                     end_us,
+                    (wait.ready_us, deadline_us),
                     f"{format_contribution_id(relay, wait.base_version)} was ready at "
                     f"{format_time(wait.ready_us)}, but its relay had {subject} by the deadline of "
                     f"{format_time(deadline_us)}{restart}; it waited until {format_time(end_us)}",
@@ -121,6 +123,7 @@ def check_trainings(
                 5,
                 free_us,
                 result_us,
+                (free_us, free_us),  # A training needs no quorum.
                 f"relay-{relay} had a version and could train from {format_time(free_us)} on, but "
                 f"had no result by {format_time(deadline_us)}",
             )

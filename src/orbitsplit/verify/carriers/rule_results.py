@@ -1,5 +1,6 @@
 """The result of each of P4's rules in a job with carriers."""
 
+from orbitsplit.verify.intervals import measure_overlap_us
 from orbitsplit.verify.progress import describe_unknown_voters, report_turned_off_rules
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
@@ -17,8 +18,15 @@ class RuleResults:
         if self._results[rule] == "not_applicable":
             self._results[rule] = "kept"
 
-    def report_miss(self, rule: int, start_us: float, end_us: float, message: str) -> None:
-        if self._records.may_lack_quorum(int(start_us), int(end_us)):
+    def may_lack_quorum(self, period: tuple[float, float]) -> bool:
+        periods = self._records.unknown_quorum_periods
+        return measure_overlap_us(periods, int(period[0]), int(period[1])) > 0
+
+    def report_miss(
+        self, rule: int, start_us: float, end_us: float, due: tuple[float, float], message: str
+    ) -> None:
+        """Report a wait from `start_us` to `end_us`. Only a fault within `due` can excuse it."""
+        if self.may_lack_quorum(due):
             self.check.omissions.append(describe_unknown_voters(f"rule {rule}: {message}"))
             return
         has_log_gap = self._records.interruptions.has_gap(int(start_us), int(end_us))
