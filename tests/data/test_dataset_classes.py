@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from tests.experiment.studies import write_study
 from torch.utils.data import ConcatDataset, Subset, random_split
 
 from orbitsplit.errors import InputError
-from orbitsplit.learning.plugins.datasets import _parse_result
+from orbitsplit.learning.plugins.datasets import _parse_result, load_job_dataset
+from orbitsplit.scenario import load_scenario
 from orbitsplit.tables.reader_rules import ReaderRules, use_reader_rules
 
 
@@ -85,3 +87,41 @@ def test_other_attribute_with_classes_is_no_data_set(attribute):
     train = Transformed(Clips("abcd"))
     train.attribute = attribute
     assert _parse_result({"train": train, "test": Clips("abcd")})[1] == list("abcd")
+
+
+FACTORY = """
+import numpy as np
+from torch.utils.data import ConcatDataset, Subset
+
+class Clips:
+    def __init__(self, classes, labels):
+        self.classes, self.labels = classes, list(labels) * 20
+
+    def __len__(self):
+        return len(self.labels)
+
+    def __getitem__(self, index):
+        return np.full((12, 12), index, np.float32), self.labels[index]
+
+def create():
+    return dict.fromkeys(["train", "test"], {dataset})
+"""
+
+
+@pytest.mark.parametrize(
+    ("dataset", "class_count", "is_named"),
+    [
+        ("Subset(Clips('abcd', range(4)), range(40))", 4, True),
+        ("Subset(Clips('abcd', range(4)), [i for i in range(80) if i % 4 < 3])", 3, False),
+        ("Subset(Clips('abcd', [0, 0, 1, 1]), range(40))", 2, False),
+        ("Subset(Clips(4, range(4)), range(40))", 4, False),
+        ("ConcatDataset([Clips('abc', range(3)), Clips('de', [3, 4])])", 5, False),
+    ],
+)
+def test_wrapped_classes_apply_only_if_they_fit_the_labels(
+    tmp_path, dataset, class_count, is_named
+):
+    files = {"clips.py": FACTORY.format(dataset=dataset)}
+    write_study(tmp_path, 'data.factory = "clips.py:create"\n', files)
+    names = load_job_dataset(load_scenario(tmp_path / "scenario.toml"), None).class_names
+    assert (len(names), names[0] == "a") == (class_count, is_named)

@@ -1,10 +1,11 @@
 """Compares the `classes` of a factory's data sets, also within the data sets that wrap them."""
 
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
 from orbitsplit.tables.reader_rules import get_reader_rules
@@ -15,7 +16,8 @@ _COMPARED_LABEL_COUNT = 32
 
 class _ClassList(NamedTuple):
     names: list[Any]
-    owner: str  # the expression of its data set
+    dataset: Any
+    owner: str  # the expression of that data set
     is_certain: bool  # whether the split is known to have that data set's labels
 
 
@@ -30,6 +32,10 @@ def find_class_names(datasets: Mapping[str, Any], given_names: Any) -> Any:
         for each in _iterate_class_lists(dataset, split, True, ())
         if each.is_certain or given_names is None
     ]
+    if any(each.names != lists[0].names for each in lists):
+        lists = [
+            each for each in lists if each.owner in datasets or not _has_renumbered_labels(each)
+        ]
     for other in lists:
         if other.names != lists[0].names:
             raise InputError(
@@ -41,11 +47,16 @@ def find_class_names(datasets: Mapping[str, Any], given_names: Any) -> Any:
     return next(certain_names, None) if given_names is None else given_names
 
 
+def has_classes(dataset: Any) -> bool:
+    """`classes` can also be their count."""
+    return isinstance(getattr(dataset, "classes", None), Iterable)
+
+
 def _iterate_class_lists(
     dataset: Any, owner: str, is_certain: bool, parent_ids: tuple[int, ...]
 ) -> Iterator[_ClassList]:
-    if hasattr(dataset, "classes"):
-        yield _ClassList(list(dataset.classes), owner, is_certain)
+    if has_classes(dataset):
+        yield _ClassList(list(dataset.classes), dataset, owner, is_certain)
         return
     if get_reader_rules().format_version < _WRAPPER_FORMAT or id(dataset) in parent_ids:
         return
@@ -59,7 +70,7 @@ def _iterate_class_lists(
             continue
         elif len(inner) != len(dataset):  # It may select items, and may renumber their labels.
             yield from (each._replace(is_certain=False) for each in lists)
-        elif _has_same_labels(dataset, inner):  # It transforms the clips.
+        elif all(map(np.array_equal, _read_labels(dataset), _read_labels(inner))):
             yield from lists
 
 
@@ -90,6 +101,14 @@ def _has_labels(value: Any) -> bool:
     return isinstance(item, tuple | list) and len(item) > 1
 
 
-def _has_same_labels(first: Any, second: Any) -> bool:
-    indices = np.linspace(0, len(first) - 1, min(len(first), _COMPARED_LABEL_COUNT), dtype=int)
-    return all(np.array_equal(first[index][1], second[index][1]) for index in indices.tolist())
+def _has_renumbered_labels(classes: _ClassList) -> bool:
+    """Return whether a label is no index of the names, as after a `target_transform`."""
+    labels = _read_labels(classes.dataset) if _has_labels(classes.dataset) else ()
+    return any(
+        each.dtype.kind in "iu" and not each.ndim and each >= len(classes.names) for each in labels
+    )
+
+
+def _read_labels(dataset: Any) -> Iterator[NDArray[Any]]:
+    indices = np.linspace(0, len(dataset) - 1, min(len(dataset), _COMPARED_LABEL_COUNT), dtype=int)
+    return (np.asarray(dataset[index][1]) for index in indices.tolist())

@@ -19,7 +19,7 @@ from orbitsplit.data.array_files import SPLITS
 from orbitsplit.data.datasets import Dataset, load_dataset
 from orbitsplit.data.recording import SPLIT_NAMES
 from orbitsplit.errors import InputError, format_user_error
-from orbitsplit.learning.plugins.dataset_classes import find_class_names
+from orbitsplit.learning.plugins.dataset_classes import find_class_names, has_classes
 from orbitsplit.learning.process_settings import isolate_caller
 from orbitsplit.learning.seeding import CONSTRUCTION_SEED, seed_generators
 from orbitsplit.process_pool import map_in_pool
@@ -90,6 +90,7 @@ class _Source:
         self._pid = 0
         self._datasets: dict[str, Any] = {}
         self.class_names: list[str] | None = None
+        self.has_wrapped_names = False  # whether only the data sets within the splits have them
 
     def open_datasets(self) -> dict[str, Any]:
         """Each process calls the factory, because a fork would share an open file's offset."""
@@ -98,6 +99,9 @@ class _Source:
             result = self.factory.create_object(*self._roots)
             with self._enclose_call("its result"):
                 self._datasets, self.class_names = _parse_result(result)
+                self.has_wrapped_names = result.get("class_names") is None and not any(
+                    map(has_classes, self._datasets.values())
+                )
             self._pid = os.getpid()
         return self._datasets
 
@@ -146,12 +150,17 @@ def _write_arrays(source: _Source, splits: Sequence[str], directory: Path) -> No
     shutil.rmtree(staging, ignore_errors=True)  # Its writer was killed.
     staging.mkdir(mode=0o700)  # The clips may be private.
     input_names: set[str] = set()
+    class_count = 0
     for split in sorted(source.open_datasets().keys() & splits):
         labels, names = _write_clips(source, split, staging / f"{split}_images.npy")
         np.save(staging / f"{split}_labels.npy", labels)
         input_names |= names
+        class_count = max(class_count, labels.shape[1] if labels.ndim > 1 else labels.max() + 1)
     (staging / _INPUT_LIST_FILE).write_text(json.dumps(sorted(input_names)))
-    if source.class_names is not None:
+    # A subset can have fewer classes than its source, and a `target_transform` can merge or add some.
+    if source.class_names is not None and (
+        len(source.class_names) == class_count or not source.has_wrapped_names
+    ):
         np.save(staging / "class_names.npy", source.class_names)
     staging.rename(directory)
 
