@@ -17,6 +17,8 @@ A value counts only if it changed in both series of passes and not while idle. A
 
 A list that grows had no entry that changed twice, so it was missed beside a thread. A new entry now counts as a change of its attribute.
 
+The check ignores only the queues that a thread can reach. At first it ignored every queue beside a thread, and an independent test of models ended with exit 0 although a layer counted its steps in one.
+
 Judging results alone was rejected: a counter that first acts at step 1,000 changes no result in the check, and a worker that runs fewer steps would never show it.
 
 `plan` on tests/scenarios/tiny.toml, with the architecture of DINOv2-small (22 million parameters, random weights, 28x28 inputs, transformers 5.27.1), on a busy machine:

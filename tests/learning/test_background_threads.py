@@ -45,3 +45,9 @@ def test_state_beside_a_thread_is_refused(tmp_path, factor):
 def test_growing_list_beside_a_thread_is_refused(tmp_path):
     with pytest.raises(InputError, match="depends on earlier steps"):
         build_model_learner(tmp_path, f"{HEADER}calls = []\n", "(calls.append(1) or 1)")
+
+
+def test_queue_that_no_thread_uses_is_state(tmp_path):
+    header = f"{HEADER}import queue\ncalls, worker = queue.Queue(), threading.Thread()\n"
+    with pytest.raises(InputError, match="depends on earlier steps"):
+        build_model_learner(tmp_path, header, "(calls.put(1) or int(bool(worker)))")

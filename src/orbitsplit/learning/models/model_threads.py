@@ -37,11 +37,7 @@ class ModelThreads:
         for condition in self._conditions:  # A lost thread may hold it, or be the first to wait.
             condition._at_fork_reinit()  # type: ignore[attr-defined]
         for thread in threads:
-            if (state := vars(thread)).keys() >= {
-                "_target",
-                "_args",
-                "_kwargs",
-            }:  # It had not ended.
+            if "_kwargs" in (state := vars(thread)):  # A thread deletes it when it ends.
                 arguments = None, state["_target"], thread.name, state["_args"], state["_kwargs"]
                 threading.Thread.__init__(thread, *arguments, daemon=True)
                 thread.start()

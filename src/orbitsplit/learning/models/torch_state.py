@@ -79,11 +79,12 @@ def describe_object(
 ) -> dict[tuple[object, ...], object]:
     """Return comparable values of all that `root` holds, without the objects of `boundary`.
 
-    If it holds a thread, what its queues and a library's thread contain depends on the scheduling.
+    What a library's thread and any thread's queues contain depends on the scheduling.
     """
     objects = list(iterate_objects(root, boundary, {} if visited is None else visited))
-    if any(issubclass(type(value), threading.Thread) for _, value in objects):
-        prefixes = [path for path, value in objects if _is_scheduled(value)]
+    if threads := [value for _, value in objects if issubclass(type(value), threading.Thread)]:
+        shared = {id(each): each for _, each in iterate_objects(threads, boundary, {})}
+        prefixes = [path for path, each in objects if id(each) in shared and _is_scheduled(each)]
         objects = [
             (path, value)
             for path, value in objects
