@@ -30,4 +30,20 @@ Its file has no class names.
 | Refuse each file without an origin | That refuses all foreign weights. |
 | Evaluate the file | Chosen. It is refused if an output has an F1 score of 0.7 for another class, and at most 0.2 for its own, on up to 12 test clips of each of the first 64 classes. |
 
-Only predictions with a probability above 0.7 count, because an untrained head can separate distinct classes by chance. For the same reason two classes must be detected, and a job with `model.initial_weights_exclude` is not tested. So barely trained weights, and weights from another domain, are still loaded by index.
+Only predictions with a probability above 0.7 count, because an untrained head can separate distinct classes by chance. A job with `model.initial_weights_exclude` is not tested. So barely trained weights, and weights from another domain, are still loaded by index.
+
+The assumption that an untrained head is not confident was wrong: on pretrained features it is. No threshold on predictions can tell it from a trained head in another order, because with two classes a quarter of all random heads swap them.
+But a new head's values are exchangeable, and a trained head's are not. So the head must also put the classes' mean logits 1.5 times as far apart as each of 24 shuffles of its values does, and most classes must be detected.
+The shuffles run only if the job would otherwise be refused. A frozen or local head cannot be replaced in that pass, so it is no longer refused.
+
+Refusals of small convolutional networks with 32 to 288 features, on 2, 4, 10 and 30 well separated classes:
+
+| Initial weights | Count | Predictions alone | With the shuffles |
+|---|---|---|---|
+| Pretrained backbone, new head (PyTorch's default, or Xavier) | 960 | 74 | 0 |
+| Untrained, Kaiming | 480 | 4 | 0 |
+| 5 to 15 steps, or fully trained, in the right order | 192 | 0 | 0 |
+| Trained on unrelated classes of the same count | 480 | 10 | 4, all with two classes |
+| Trained, in another order (must be refused) | 48 | 48 | 44 |
+
+The four with unrelated classes detect both classes, swapped, so nothing tells them from the last row. Such a file is also refused if it has its class names.

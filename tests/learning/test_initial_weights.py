@@ -47,6 +47,12 @@ class Gated(ModuleList):
     def forward(self, logits):
         return logits + self.training * torch.cat([each(logits[:, :1]) for each in self], 1)
 
+class Auxiliary(Sequential):
+    def __init__(self, count):
+        super().__init__(Linear(4, 2 * count), ReLU(), Linear(2 * count, count))
+    def forward(self, features):
+        return features + self.training * super().forward(features).mean(1, True)
+
 def create(shape, count):
     return Sequential(Conv2d(1, 4, 3), {head})
 """
@@ -287,6 +293,54 @@ def test_file_whose_outputs_detect_other_classes_is_refused(
     message = "detects the test clips"
     with pytest.raises(InputError, match=message) if is_refused else contextlib.nullcontext():
         create_learner(settings)
+
+
+def test_new_head_on_pretrained_features_is_accepted(create_learner, write_model, tmp_path):
+    layers = "Flatten(), Linear(240, 30), ReLU(), Linear(30, 5)"
+    settings = {"model.factory": write_model(f"Sequential({layers})")}
+    dataset = create_learner(settings).dataset
+    means = [dataset.train_images[dataset.train_labels == label].mean(0) for label in range(5)]
+    detectors = np.tile(np.linalg.pinv(np.reshape(means, (5, 240))).T, (6, 1))
+    tensors = {"1.weight": detectors.copy("C"), "1.bias": np.full(30, -0.2), "3.bias": np.zeros(5)}
+    for seed in range(20):
+        tensors["3.weight"] = np.random.default_rng(seed).normal(0, 10, (5, 30))
+        safetensors.numpy.save_file(tensors, path := tmp_path / f"{seed}.safetensors")
+        create_learner(settings | {"model.initial_weights_path": str(path)})
+
+
+def load_reversed_classes(create_world, tmp_path, head):
+    """Return the job's initial tensors, and the file's."""
+    (tmp_path / "model.py").write_text(code := MODEL.format(head=f"{POOLING}, {head}"))
+    exec(code, namespace := {})
+    trained = {
+        name: each.numpy() for name, each in namespace["create"](None, 4).state_dict().items()
+    }
+    safetensors.numpy.save_file(trained, path := tmp_path / "weights.safetensors")
+    overrides = {
+        "model.factory": f"{tmp_path}/model.py:create",
+        "model.initial_origin.class_names": SPECIES[::-1],
+    }
+    return create_world(overrides=overrides, path=path).learner.parse_initial_tensors(), trained
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other class count shows them")
+def test_closed_submodules_of_a_constant_class_count_follow_the_names(create_world, tmp_path):
+    with contextlib.suppress(InputError):
+        tensors, trained = load_reversed_classes(create_world, tmp_path, "Linear(4, 4), Gated(4)")
+        assert np.array_equal(tensors["4.0.weight"], trained["4.3.weight"])
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="its features are taken for classes")
+@pytest.mark.parametrize(
+    "head",
+    [
+        "Auxiliary(count), Linear(4, count)",
+        "Sequential(*(Linear(4, 4) for _ in range(count // 5 + 1))), Linear(4, count)",
+    ],
+)
+def test_hidden_layers_may_depend_on_the_class_count(create_world, tmp_path, head):
+    tensors, trained = load_reversed_classes(create_world, tmp_path, head)
+    assert np.array_equal(tensors["4.weight"], trained["4.weight"][::-1])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no class names")

@@ -611,11 +611,7 @@ def build_learner(
         relay_count = build_relays(scenario).count
     with use_reader_rules(scenario.runtime.get_reader_rules()):
         learner = Learner(scenario, dataset, partition, relay_count, initial_tensors)
-    check_output_order(
-        scenario,
-        dataset,
-        lambda images: learner.compute_logits(learner.parse_initial_tensors(), images),
-    )
+    check_output_order(scenario, dataset, learner.parse_initial_tensors, learner.compute_logits)
     # In the later rounds, each witness has what another round or node left in it.
     keys = [key for key in list_factories(scenario) if key in _ROUND_FACTORY_KEYS]
     for _ in range(TRIAL_ROUND_COUNT - 1 if keys else 0):
