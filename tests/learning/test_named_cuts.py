@@ -389,3 +389,25 @@ def test_stored_tensor_with_the_name_of_a_loaded_attribute_does_not_cross(
 ):
     learner = create_learner(describe_model("Inspecting", "first"))
     check_round(learner, train_version, module_models.Inspecting(SHAPE, CLASS_COUNT), "first")
+
+
+TIMED_MODEL = """
+import time
+from torch import nn
+
+class Timed(nn.Sequential):
+    def __init__(self, shape, count):
+        super().__init__(nn.Flatten(), nn.Linear(240, count))
+
+    def forward(self, clips):
+        start = time.perf_counter()
+        logits = self[1](self[0](clips))
+        print(logits.tolist(), time.perf_counter() - start)
+        return logits
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the start time differs in each pass")
+def test_timer_beside_a_read_after_the_cut_does_not_cross(create_learner, tmp_path):
+    (path := tmp_path / "model.py").write_text(TIMED_MODEL)
+    create_learner({"model.factory": f"{path}:Timed", "model.cut": "0"})
