@@ -43,6 +43,18 @@ def test_each_job_has_one_holder_among_simultaneous_commands(tmp_path):
     assert claims == {name: journal.state.list_jobs(name) for name in claims}
 
 
+def test_command_appends_nothing_to_another_journal_at_its_path(tmp_path):
+    for name in ("out", "other"):
+        (tmp_path / name).mkdir()
+    former, other = join_sweep(tmp_path / "out", "former"), join_sweep(tmp_path / "other", "other")
+    epoch, _ = claim_job(former, "former"), claim_job(other, "other")
+    (tmp_path / "out").rename(tmp_path / "moved")
+    (tmp_path / "other").rename(tmp_path / "out")
+    assert not former.append_entry(Published("former", "job", epoch))
+    assert not former.append_entry(Left("former", "failed"))
+    assert former.state.list_jobs("other") == ["job"]
+
+
 @pytest.mark.parametrize("entry_type", [Published, Released])
 def test_holder_that_pauses_before_its_link_is_fenced(tmp_path, monkeypatch, entry_type):
     former, successor = join_sweep(tmp_path, "former"), join_sweep(tmp_path, "successor")

@@ -153,8 +153,8 @@ class Journal:
     def __init__(self, sweep_directory: Path) -> None:
         self.sweep_directory = sweep_directory
         self._directory = sweep_directory / JOURNAL_DIRECTORY
-        self.state = SweepState()
-        self.entry_count = 0
+        self._first_entry: Entry | None = None  # Its command's id is random.
+        self.forget_entries()
 
     def forget_entries(self) -> None:
         self.state, self.entry_count = SweepState(), 0
@@ -167,8 +167,14 @@ class Journal:
     def read_entries(self) -> None:
         # Opening the directory makes an NFS client forget the names that it has cached as absent.
         os.scandir(self._directory).close()
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            first_entry = msgspec.json.decode(self._get_path(0).read_bytes(), type=Entry)
+            if self._first_entry not in (None, first_entry):  # Another sweep has taken the path.
+                self.forget_entries()
+            self._first_entry = first_entry
         while (entry := self._read_entry(self.entry_count)) is not None:
             self.state.apply_entry(self.entry_count, entry)
+            self._first_entry = self._first_entry or entry
             self.entry_count += 1
 
     def append_entry(self, entry: Entry, expected_count: int | None = None) -> bool:
