@@ -67,11 +67,7 @@ def _find_defect(
             raise
         return f"lacks an intact {layout.SUMMARY_FILE}", {}
     kept_names = _list_stored_files(stored, kept_numbers)
-    required_names = [
-        name
-        for name in list_entries(stored.path, layout.PAYLOAD_DIRECTORY).own
-        if not name.startswith(f"{layout.PAYLOAD_DIRECTORY}/state-")  # A rewind discards these.
-    ]
+    required_names = _list_required_payloads(stored.path, staged.path)
     if is_complete or (stored.path / layout.RUN_FILE).exists():
         required_names.append(layout.RUN_FILE)
     version_count = max(max(kept_numbers, default=-1) + 1, copied_version_count * (not is_complete))
@@ -89,6 +85,20 @@ def _find_defect(
         if is_fixed and stored_checker.hash_record(name) not in (digests[name], DAMAGED):
             return f"has another {name} than the committed one", digests
     return None, digests
+
+
+def _list_required_payloads(stored_directory: Path, staged_directory: Path) -> list[str]:
+    """Return the stored job's, except those that a new start or a rewind removes.
+
+    A new start moves them to `superseded/N`, or deletes them if the job has no trained version.
+    """
+    if not (stored_directory / list_version_names(1)[0]).exists():
+        return []
+    names = set(list_entries(stored_directory, layout.PAYLOAD_DIRECTORY).own)
+    for path in staged_directory.glob(f"{layout.SUPERSEDED_DIRECTORY}/[0-9]*/"):
+        if not (stored_directory / path.relative_to(staged_directory)).exists():
+            names -= set(list_entries(path, layout.PAYLOAD_DIRECTORY).own)
+    return [name for name in names if not name.startswith(f"{layout.PAYLOAD_DIRECTORY}/state-")]
 
 
 def _find_lost_log(directory: Path) -> str | None:
