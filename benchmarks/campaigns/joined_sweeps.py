@@ -334,15 +334,20 @@ class Schedule:
             is_due = self._create_timeout(self._random.uniform(0, LEASE_TIMEOUT_S))
             self._timers.append((is_due, partial(self._start_command, machine)))
 
+    def _read_summary(self, name: str) -> tuple[int, bytes] | None:
+        path = self.output / "jobs" / name / "summary.json"
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as stream:
+            return os.fstat(stream.fileno()).st_ino, stream.read()
+        return None
+
     def _compare_summaries(self) -> None:
         for name in (f"seed-{index + 1}" for index in range(JOB_COUNT)):
-            summary = None
-            with contextlib.suppress(FileNotFoundError):
-                path = self.output / "jobs" / name / "summary.json"
-                with path.open("rb") as stream:
-                    summary = os.fstat(stream.fileno()).st_ino, stream.read()
+            summary = self._read_summary(name)
             if self._arguments.storage:  # Each machine's paths to the study relabel a complete job.
-                summary = (0, summary[1]) if summary else self._summaries.get(name)
+                if summary is None and any(self.output.glob(f"installing.{name}.*/.job")):
+                    continue
+                summary = summary or self._read_summary(name)  # That replacement may have ended.
+                summary = summary and (0, summary[1])
             if summary and json.loads(summary[1]).get("version_count") == VERSION_COUNT:
                 self._summaries.setdefault(name, summary)
             if self._summaries.get(name, summary) != summary:
