@@ -5,6 +5,7 @@ import os
 import signal
 
 import pytest
+from tests.cluster.loopback import patch_environment
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_files
 from tests.joining.test_restarts import SHORT_LEASE, fail_once
 
@@ -114,6 +115,40 @@ def test_expired_command_replaces_no_report(tmp_path, join_members, monkeypatch,
 
     publish_final_report(stale, b"stale", write_stale_page)
     assert {(tmp_path / name).read_text() for name in (*names, "results.csv")} == {"current"}
+
+
+# The process that writes the sweep's figures waits at the first, wherever that is written.
+BLOCKED_FIGURE = """
+import pathlib, sys, time
+
+def wait_at_figure(event, arguments):
+    if event == "open" and "/figures/" in (path := str(arguments[0])) and "/jobs/" not in path:
+        pathlib.Path({directory!r}, "blocked").touch()
+        while not pathlib.Path({directory!r}, "released").exists():
+            time.sleep(0.05)
+
+sys.addaudithook(wait_at_figure)
+"""
+
+
+def test_command_that_is_paused_while_it_draws_changes_no_later_report(study, tmp_path):
+    def read_report_files():
+        paths = [study.output / "report.html", study.output / "results.csv"]
+        return {path: path.read_bytes() for path in (*paths, *study.output.glob("figures/*"))}
+
+    study.write_sweep([1], 1, SHORT_LEASE)
+    source = BLOCKED_FIGURE.format(directory=str(tmp_path))
+    paused = study.start_command(
+        "--report", environment=patch_environment(tmp_path / "patch", source)
+    )
+    paused.wait_until((tmp_path / "blocked").exists)
+    paused.process.send_signal(signal.SIGSTOP)
+    study.start_command("--report", "--set=stop.max_versions=3").expect_exit(0)
+    files = read_report_files()
+    (tmp_path / "released").touch()
+    paused.process.send_signal(signal.SIGCONT)
+    paused.expect_exit(2)
+    assert len(files) > 2 and read_report_files() == files
 
 
 def test_command_that_joins_again_keeps_its_snapshot(study):

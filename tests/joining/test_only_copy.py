@@ -4,6 +4,7 @@ import errno
 import hashlib
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -28,6 +29,7 @@ from orbitsplit import InputError, load_run
 from orbitsplit.experiment.joining import checkpoints, held_job, results, scheduler
 from orbitsplit.records.checksums import RecordChecker
 
+UNPRIVILEGED = "exec setpriv --bounding-set=-dac_override" if os.geteuid() == 0 else "exec"
 FAILING_STRATEGY = format_strategy(
     """
     import os
@@ -53,11 +55,35 @@ def test_extension_keeps_read_only_directories(study):
     directory = write_files(study.output / "jobs/seed-1", files)
     for name in ("submitted", "versions", "audit"):
         (directory / name).chmod(0o555)
-    prefix = "exec setpriv --bounding-set=-dac_override" if os.geteuid() == 0 else "exec"
-    study.start_command("--set=stop.max_versions=3", shell_prefix=prefix).expect_exit(0)
+    study.start_command("--set=stop.max_versions=3", shell_prefix=UNPRIVILEGED).expect_exit(0)
     assert load_run(directory).summary["version_count"] == 3
     assert {name: (directory / name).read_text() for name in files} == files
     assert (directory / "submitted").stat().st_mode & 0o777 == 0o555
+
+
+def test_extension_replaces_a_read_only_job(study):
+    study.write_sweep([1], 1)
+    study.run_sweep()
+    directory = write_files(study.output / "jobs/seed-1", {"notes.txt": "mine"})
+    write_files(directory, {"checkpoints/blobs/nested/blob": ""})
+    subprocess.run(["chmod", "-R", "a-w", directory], check=True)
+    study.start_command("--set=stop.max_versions=3", shell_prefix=UNPRIVILEGED).expect_exit(0)
+    assert load_run(directory).summary["version_count"] == 3
+    assert (directory / "notes.txt").read_text() == "mine"
+    assert not list(study.output.glob("installing.*"))
+
+
+@pytest.mark.parametrize("failing_version", [1, 2])
+def test_changed_job_need_not_have_its_former_payloads(study, failing_version):
+    write_files(study.directory, {"strategy.py": FAILING_STRATEGY})
+    study.write_sweep([1], 3, f"record.payloads = true\n{STRATEGY_SETTINGS}")
+    study.start_command(environment={"FAILING_VERSION": str(failing_version)}).expect_exit(1)
+    directory = study.output / "jobs/seed-1"
+    names = set(os.listdir(directory / "payloads/by-digest"))
+    study.run_sweep(overrides=["training.batch_size=3"])
+    assert names and load_run(directory).summary["version_count"] == 3
+    kept_names = {path.name for path in directory.glob("superseded/1/payloads/by-digest/*")}
+    assert kept_names == (names if failing_version > 1 else set())
 
 
 def test_refused_sweep_adopts_no_checkpoint(study):
@@ -110,6 +136,20 @@ def test_checkpoint_does_not_revert_an_artifact(tmp_path, monkeypatch):
     directory = write_files(tmp_path / "job", {names[0]: "1 2"})
     checkpoints.copy_checkpoint(source, directory)
     assert [(directory / name).read_text() for name in names] == ["1 2", "1"]
+
+
+def test_retry_keeps_the_rows_that_follow_a_failed_jobs_checkpoint(study):
+    write_files(study.directory, {"strategy.py": FAILING_STRATEGY})
+    study.write_sweep([1], 8, STRATEGY_SETTINGS + FREQUENT_CHECKPOINTS)
+    study.start_command(environment={"FAILING_VERSION": "6"}).expect_exit(1)
+    texts = {path: path.read_text() for path in list_artifacts(study.output, "versions.log")}
+    assert texts and all(text.endswith("6\n") for text in texts.values())
+    # Without a failure that follows, the published copy is as old as its checkpoint.
+    for path in list(study.output.glob(".orbitsplit-leases/jobs/**/versions.log")):
+        path.unlink()
+        path.write_text("1\n")
+    assert study.run_sweep().verdict.passed
+    assert {path: path.read_text() for path in texts} == texts
 
 
 def test_result_waits_for_its_data_file(study):

@@ -172,3 +172,19 @@ def test_extension_keeps_the_users_edit_of_an_earlier_artifact(tmp_path):
     results.stage_result(tmp_path / "local", directory)
     finish_installation(tmp_path, Published("a", "job", 1))
     assert read_files(job_directory) == dict.fromkeys(names, "edited")
+
+
+@pytest.mark.parametrize("name", ["versions", "artifacts", "artifacts/1"])
+@pytest.mark.parametrize("is_link", [False, True])
+def test_no_entry_displaces_a_directory_of_the_result(tmp_path, name, is_link):
+    """The link's target is on a disk that the installer has not mounted."""
+    (tmp_path / ".orbitsplit-leases").mkdir()
+    job_directory = write_files(tmp_path / "jobs/job", {name: "mine"})
+    if is_link:
+        (job_directory / name).unlink()
+        (job_directory / name).symlink_to(tmp_path / "unmounted")
+    result, files = stage_result(tmp_path, 1, "new")
+    finish_installation(tmp_path, result)
+    (renamed_path,) = job_directory.glob(f"{name}.*")
+    write_files(tmp_path, {"unmounted": "mine"})
+    assert read_files(job_directory) == files | {f"{name}{renamed_path.suffix}": "mine"}

@@ -70,12 +70,22 @@ def rename_once(source: Path, target: Path) -> None:
 def merge_tree(source: Path, target: Path, replaces_older: bool = False) -> None:
     """Move the entries that `target` lacks. It may have the user's edit of one that was fetched."""
     with contextlib.suppress(FileNotFoundError):  # Another command has moved it.
+        if source.is_dir() and not target.is_dir():
+            _rename_non_directory(target)
         if source.is_dir() and target.is_dir():
             for name in os.listdir(source):
                 merge_tree(source / name, target / name, replaces_older)
         elif not os.path.lexists(target) or (replaces_older and _is_newer_file(source, target)):
             _make_writable(target.parent)
             move_entry(source, target)
+
+
+def _rename_non_directory(path: Path) -> None:
+    """All commands choose the same name, so one that was paused cannot rename a directory to it."""
+    with contextlib.suppress(FileNotFoundError):
+        if not stat.S_ISDIR((status := path.lstat()).st_mode):
+            _make_writable(path.parent)
+            rename_once(path, path.with_name(f"{path.name}.{status.st_ino}"))
 
 
 def _is_newer_file(path: Path, other: Path) -> bool:
@@ -97,6 +107,7 @@ def _finish_replacement(path: Path) -> None:
     clearing, filling = Path(f"{path}{_CLEARING_SUFFIX}"), Path(f"{path}{_FILLING_SUFFIX}")
     target = path.parent / layout.JOB_DIRECTORY / _get_job_name(path)
     if has_entry(clearing):
+        _make_writable(target)  # A directory's move changes its entry `..`.
         rename_once(target, job_directory := clearing / _JOB_NAME)
         with contextlib.suppress(FileNotFoundError):  # Another command has ended the phase.
             if job_directory.is_symlink():  # Its target is on another disk, and stays as it is.
@@ -119,6 +130,10 @@ def _finish_replacement(path: Path) -> None:
         if has_entry(job_directory):
             raise OSError(errno.EEXIST, f"cannot replace it by {job_directory}", str(target))
     sync_paths([target.parent, path.parent])
+    for parent, names, _ in os.walk(filling / _TRASH_NAME):
+        for name in names:
+            with contextlib.suppress(PermissionError):
+                _make_writable(Path(parent, name))
     shutil.rmtree(filling, ignore_errors=True)  # On NFS, a file that is open stays for a while.
 
 
