@@ -175,9 +175,7 @@ def _write_onnx(
         verbose=False,
     )
     try:
-        with (
-            _ReplacementMode() as mode
-        ):  # This pass also fills the layers' caches with real tensors.
+        with _ReplacementMode() as mode:  # This pass also fills caches with real tensors.
             compute_outputs(module.eval(), inputs)
         if mode.has_replacement:
             module.requires_grad_(False)

@@ -19,7 +19,13 @@ from torch.overrides import TorchFunctionMode
 from orbitsplit.learning.executor.purity import CallWatcher
 from orbitsplit.learning.executor.views import Shape
 from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT
-from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode, set_compiler_stance
+from orbitsplit.learning.models.torch_dispatch import (
+    DYNAMIC_TAGS,
+    EagerDispatchMode,
+    identify_storage,
+    set_compiler_stance,
+)
+from orbitsplit.learning.models.torch_statistics import iterate_nodes
 from orbitsplit.learning.seeding import digest_generators, save_generators
 
 aten = torch.ops.aten
@@ -39,7 +45,6 @@ _SHAPE_READERS = (
 )
 _ROW_ARGUMENT_INDICES = {aten.convolution.default: 0, aten.mm.default: 0, aten.addmm.default: 1}
 _STORAGE_READER_PREFIXES = ("as_strided", "set_", "resize")
-_DYNAMIC_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
 
 
 class NotStaticError(BaseException):
@@ -142,7 +147,7 @@ def record_pass(
     output_value = recorder.find_value(output)
     has_separate_output = (
         output.is_contiguous()
-        and _get_storage_key(output) != _get_storage_key(inputs)
+        and identify_storage(output) != identify_storage(inputs)
         and not recorder.is_written(inputs)
     )
     nodes = _select_nodes(recorder.nodes, [output_value])
@@ -151,17 +156,6 @@ def record_pass(
 
 def _has_hook(tensor: Tensor) -> bool:
     return bool(tensor._backward_hooks or tensor._post_accumulate_grad_hooks)
-
-
-def _list_graph_nodes(output: Tensor) -> set[Any]:
-    """Return the nodes of autograd's graph that a backward pass from `output` calls."""
-    found: set[Any] = set()
-    pending: list[Any] = [output.grad_fn]
-    while pending:
-        if (node := pending.pop()) is not None and node not in found:
-            found.add(node)
-            pending += [each for each, _ in node.next_functions]
-    return found
 
 
 def _select_nodes(nodes: list[Node], outputs: list[Value]) -> list[Node]:
@@ -189,10 +183,6 @@ def _describe_tensor(tensor: Tensor, **fields: Any) -> Value:
     if tensor.layout != torch.strided or not tensor.is_cpu or tensor.is_quantized:
         raise NotStaticError("a tensor is not dense")
     return Value(tuple(tensor.shape), tensor.stride(), tensor.dtype, **fields)
-
-
-def _get_storage_key(tensor: Tensor) -> int:
-    return int(tensor.untyped_storage()._cdata)
 
 
 def _share_memory(first: Tensor, second: Tensor) -> bool:
@@ -238,17 +228,17 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             self._track_tensor(tensor, _describe_tensor(tensor, name=name))
 
     def add_input(self, tensor: Tensor) -> Value:
-        self._new_storages[_get_storage_key(tensor)] = tensor
+        self._new_storages[identify_storage(tensor)] = tensor
         return self._track_tensor(tensor, _describe_tensor(tensor))
 
     def is_variable(self, item: Any) -> bool:
         """Return whether `item` is a tensor that may differ between passes."""
         if type(item) not in (Tensor, nn.Parameter) or item.layout != torch.strided:
             return False
-        return _get_storage_key(item) in self._variable_storages
+        return identify_storage(item) in self._variable_storages
 
     def is_written(self, tensor: Tensor) -> bool:
-        return bool(self._writes.get(_get_storage_key(tensor)))
+        return bool(self._writes.get(identify_storage(tensor)))
 
     def find_value(self, tensor: Tensor) -> Value:
         _, value, write_count = self._values.get(id(tensor), (None, None, 0))
@@ -260,7 +250,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             )
         if value is None:
             return _describe_tensor(tensor, constant=tensor.detach().clone())
-        for written in self._writes[_get_storage_key(tensor)][write_count:]:
+        for written in self._writes[identify_storage(tensor)][write_count:]:
             if _share_memory(written, tensor):
                 raise NotStaticError("a tensor is modified through a view")
         return value
@@ -293,7 +283,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         """Record the `backward` of each custom autograd function, after the forward pass."""
         nodes, self._is_backward = self.nodes, True
         with torch._C.DisableTorchFunction():
-            called = _list_graph_nodes(output) if self._functions else set()
+            called = set(iterate_nodes([output.grad_fn] if self._functions else []))
         for index, context, sources in reversed(self._functions):
             self.nodes, self._new_storages = [], {}  # It may modify no saved tensor.
             gradient = torch.ones(nodes[index].outputs[0].shape)
@@ -337,7 +327,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             and any(map(self.is_variable, iterate_leaves(arguments.values())))
         )
         for tensor in modified:
-            if _get_storage_key(tensor) not in self._new_storages and not self._get_name(tensor):
+            if identify_storage(tensor) not in self._new_storages and not self._get_name(tensor):
                 raise NotStaticError("it modifies a tensor that outlasts the pass")
         if operator.namespace not in ("aten", "profiler") or arguments.get("generator") is not None:
             raise NotStaticError("it is not PyTorch's own, or has its own generator")
@@ -360,7 +350,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         values = list(map(_describe_tensor, outputs))
         self.nodes.append(Node(operator, arguments, values, torch.is_grad_enabled()))
         if len(modified) == 1 and not self._get_name(modified[0]):
-            if list(map(_get_storage_key, outputs)) != list(map(_get_storage_key, modified)):
+            if list(map(identify_storage, outputs)) != list(map(identify_storage, modified)):
                 raise NotStaticError("it modifies another tensor than its result")
             outputs = modified
             if torch.Tag.inplace_view not in operator.tags:
@@ -379,7 +369,7 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
 
     def _record_write(self, tensor: Tensor, value: Value, base_value: Value | None) -> None:
         """The base of a slice gets a new value too. Any other view of it can no longer be read."""
-        self._writes[_get_storage_key(tensor)].append(tensor)
+        self._writes[identify_storage(tensor)].append(tensor)
         if (base := tensor._base) is not None and base_value:
             arguments: dict[str, Any] = {
                 "self": base_value,
@@ -406,11 +396,11 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
             operator.is_view or operator._schema.is_mutable
         ):
             tensors = [output for output in iterate_leaves([result]) if type(output) is Tensor]
-            self._new_storages.update(zip(map(_get_storage_key, tensors), tensors, strict=True))
+            self._new_storages.update(zip(map(identify_storage, tensors), tensors, strict=True))
         return result
 
     def _check_call(self, operator: Any, arguments: dict[str, Any], modified: list[Tensor]) -> None:
-        is_dynamic = not _DYNAMIC_TAGS.isdisjoint(operator.tags)
+        is_dynamic = not DYNAMIC_TAGS.isdisjoint(operator.tags)
         if operator is aten.index.Tensor:  # Only a mask selects a number of elements.
             masks = [each for each in arguments["indices"] if self.is_variable(each)]
             is_dynamic = any(each.dtype in (torch.bool, torch.uint8) for each in masks)
@@ -442,15 +432,15 @@ class _Recorder(EagerDispatchMode):  # type: ignore[no-untyped-call]
         for operand in iterate_leaves(arguments.values()):
             if (
                 self.is_variable(operand)
-                and _get_storage_key(operand) == _get_storage_key(target)
+                and identify_storage(operand) == identify_storage(target)
                 and not operand.is_set_to(target)
                 and _share_memory(operand, target)
             ):
                 raise NotStaticError("an operand overlaps the tensor that it modifies")
 
     def _track_tensor(self, tensor: Tensor, value: Value) -> Value:
-        self._variable_storages.add(_get_storage_key(tensor))
-        self._values[id(tensor)] = tensor, value, len(self._writes[_get_storage_key(tensor)])
+        self._variable_storages.add(identify_storage(tensor))
+        self._values[id(tensor)] = tensor, value, len(self._writes[identify_storage(tensor)])
         return value
 
     def _get_name(self, tensor: Tensor) -> str | None:

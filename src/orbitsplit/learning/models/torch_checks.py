@@ -6,6 +6,7 @@ a job's numbers run once for each seed, weights and data, so that no job depends
 
 import contextlib
 import dataclasses
+import functools
 import gc
 from collections.abc import Callable, Iterator
 
@@ -34,7 +35,7 @@ from orbitsplit.learning.models.torch_freezing import check_frozen_buffers, sele
 from orbitsplit.learning.models.torch_model import TracedModel, create_user_module
 from orbitsplit.learning.models.torch_reference import Reference, is_close
 from orbitsplit.learning.models.torch_state import describe_state
-from orbitsplit.learning.models.value_reads import ValueReadWatcher
+from orbitsplit.learning.models.value_reads import has_value_read
 from orbitsplit.learning.seeding import digest_generators, seed_generators
 from orbitsplit.scenario.sections.learning import Model, Training
 
@@ -233,14 +234,14 @@ class _ModelCheck:
 
     def _has_front_read(self, clips: FloatArray) -> bool:
         """Return whether Python code reads a value of the clips, as `numpy` does without an operator."""
-        module, inputs = self._traced.module, torch.tensor(clips)
-        front, watcher = self._traced.divide_module(module).front, ValueReadWatcher([inputs])
+        front = self._traced.divide_module(module := self._traced.module).front
         with preserve_state(module), torch.no_grad():
             for is_training in (False, True):
                 module.train(is_training)
-                with watcher.watch_reads():
-                    call_modules(front, inputs.copy_(torch.tensor(clips)))
-        return watcher.has_read
+                inputs = torch.tensor(clips)
+                if has_value_read(functools.partial(call_modules, front, inputs), [inputs]):
+                    return True
+        return False
 
     def _select_division(self, reference: Reference) -> Division:
         names = select_frozen_names(self._traced.module, self._settings.frozen or ())

@@ -8,6 +8,8 @@ from typing import Any
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
+DYNAMIC_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
+
 
 class EagerDispatchMode(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """A `TorchDispatchMode` whose first call does not import TorchDynamo, which takes seconds."""
@@ -30,8 +32,7 @@ def is_value_read(operator: Any, arguments: Any) -> bool:
     if operator is torch.ops.aten.index.Tensor:  # Only a mask selects a number of elements.
         indices = (index for index in arguments[1] if index is not None)
         return any(index.dtype in (torch.bool, torch.uint8) for index in indices)
-    tags = getattr(operator, "tags", ())
-    return torch.Tag.data_dependent_output in tags or torch.Tag.dynamic_output_shape in tags
+    return not DYNAMIC_TAGS.isdisjoint(getattr(operator, "tags", ()))
 
 
 def identify_storage(tensor: torch.Tensor) -> int:

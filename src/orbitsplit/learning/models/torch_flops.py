@@ -18,7 +18,11 @@ from torch.utils._pytree import tree_leaves
 from torch.utils.flop_counter import conv_flop_count
 
 from orbitsplit.learning.models.flops import FlopCount
-from orbitsplit.learning.models.torch_dispatch import EagerDispatchMode, set_compiler_stance
+from orbitsplit.learning.models.torch_dispatch import (
+    DYNAMIC_TAGS,
+    EagerDispatchMode,
+    set_compiler_stance,
+)
 
 NORMALIZATION_FLOPS_PER_VALUE = 5
 # The operators that only create, convert, copy or select values. Views are known by their schema.
@@ -32,7 +36,6 @@ _COPYING_NAMES = re.compile(
 )
 _NORMALIZATION_NAMES = re.compile(r".*((batch|layer|group|rms)_norm|softmax).*")
 _POOLING_NAMES = re.compile(r"(?:max|avg)_pool(\d)d(?:_with_indices)?")
-_DYNAMIC_TAGS = {torch.Tag.data_dependent_output, torch.Tag.dynamic_output_shape}
 _COMPOSITE_KEY = torch.DispatchKey.CompositeImplicitAutograd
 # The bias is the first argument.
 _BIASED_PRODUCT_NAMES = ("addmm", "baddbmm", "addbmm", "addmv", "_sparse_addmm")
@@ -81,7 +84,7 @@ class FlopCounter(EagerDispatchMode):  # type: ignore[no-untyped-call]
             with self:  # `torch.inference_mode` skips the decomposition of `conv2d` or `linear`.
                 return function._op_dk(_COMPOSITE_KEY, *arguments, **keywords)
         output = function(*arguments, **keywords)
-        self.has_branch |= not _DYNAMIC_TAGS.isdisjoint(function.tags)
+        self.has_branch |= not DYNAMIC_TAGS.isdisjoint(function.tags)
         name = function.overloadpacket.__name__.removesuffix("_")
         if function.is_view or torch.Tag.inplace_view in function.tags:
             return output

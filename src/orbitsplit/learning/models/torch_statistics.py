@@ -35,7 +35,7 @@ def find_parameter_roles(
         output_node = compute_logits().grad_fn
     batch_norm_nodes = [
         node
-        for node in _iterate_nodes([output_node])
+        for node in iterate_nodes([output_node])
         if getattr(node, "_saved_training", False)
         and getattr(node, "_saved_running_mean", None) is not None
     ]
@@ -100,7 +100,7 @@ def measure_momenta(
     return momenta
 
 
-def _iterate_nodes(roots: Iterable[Any]) -> Iterator[Any]:
+def iterate_nodes(roots: Iterable[Any]) -> Iterator[Any]:
     """Yield the autograd nodes that `roots` depend on, in breadth-first order."""
     pending, visited = deque(roots), {None}
     while pending:
@@ -111,7 +111,7 @@ def _iterate_nodes(roots: Iterable[Any]) -> Iterator[Any]:
 
 
 def _list_leaves(roots: Iterable[Any]) -> list[torch.Tensor]:
-    return [node.variable for node in _iterate_nodes(roots) if hasattr(node, "variable")]
+    return [node.variable for node in iterate_nodes(roots) if hasattr(node, "variable")]
 
 
 def _list_names(module: nn.Module, parameters: Iterable[torch.Tensor | None]) -> list[str]:

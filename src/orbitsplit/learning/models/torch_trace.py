@@ -28,7 +28,7 @@ from orbitsplit.learning.models.torch_dispatch import (
 )
 from orbitsplit.learning.models.torch_placeholders import Placeholder, reads_only_metadata
 from orbitsplit.learning.models.torch_state import SCALAR_TYPES
-from orbitsplit.learning.models.value_reads import ValueReadWatcher
+from orbitsplit.learning.models.value_reads import has_value_read
 from orbitsplit.learning.seeding import digest_generators, save_generators, seed_generators
 
 _CLIP_COUNTS = (PROBE_CLIP_COUNT, PROBE_CLIP_COUNT + 1)  # of each mode's two passes
@@ -205,7 +205,9 @@ class ModelTrace:
                     self._passes[is_training] = [
                         _Pass(model, torch.rand(count, *input_shape)) for count in _CLIP_COUNTS
                     ]
-                    has_read = has_read or _has_value_read(model, input_shape)
+                    clips = torch.rand(PROBE_CLIP_COUNT, *input_shape)
+                    tensors = clips, *model.parameters(), *model.buffers()
+                    has_read = has_read or has_value_read(functools.partial(model, clips), tensors)
             # Whether a Python value in `forward` can differ between two passes
             self.has_variable_scalars = has_read or digest != digest_generators(False)
         except (Exception, SystemExit) as error:
@@ -300,14 +302,6 @@ class ModelTrace:
 
     def _list_passes(self) -> list[_Pass]:
         return self._passes[False] + self._passes[True]
-
-
-def _has_value_read(model: nn.Module, input_shape: tuple[int, ...]) -> bool:
-    clips = torch.rand(PROBE_CLIP_COUNT, *input_shape)
-    watcher = ValueReadWatcher([clips, *model.parameters(), *model.buffers()])
-    with watcher.watch_reads():
-        model(clips)
-    return watcher.has_read
 
 
 def describe_pass_failure(error: BaseException, input_shape: tuple[int, ...]) -> InputError:

@@ -1,7 +1,6 @@
 """Finds whether Python code obtains a value of a tensor, on which it can then branch."""
 
-import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import torch
@@ -22,21 +21,21 @@ _MEMORY_METHODS = {
 }
 
 
-class ValueReadWatcher(EagerDispatchMode):  # type: ignore[no-untyped-call]
-    """Follows `tensors`, the random ones, and all that operators compute from them."""
+def has_value_read(run_pass: Callable[[], object], tensors: Iterable[torch.Tensor]) -> bool:
+    """Follow `tensors`, the random ones, and all that operators compute from them."""
+    watcher = _ReadWatcher(tensors)
+    with set_compiler_stance(stance="force_eager"), watcher, _MethodWatcher(watcher):
+        run_pass()
+    return watcher.has_read
 
+
+class _ReadWatcher(EagerDispatchMode):  # type: ignore[no-untyped-call]
     supports_higher_order_operators = True
 
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.has_read = False
         self._tensors = {identify_storage(tensor): tensor for tensor in tensors}
-
-    @contextlib.contextmanager
-    def watch_reads(self) -> Iterator[None]:
-        """PyTorch's fused attention layers call their submodules within this context."""
-        with set_compiler_stance(stance="force_eager"), self, _MethodWatcher(self):
-            yield
 
     def has_variable(self, values: Any) -> bool:
         return any(identify_storage(each) in self._tensors for each in list_tensors(values))
@@ -54,7 +53,7 @@ class ValueReadWatcher(EagerDispatchMode):  # type: ignore[no-untyped-call]
 
 
 class _MethodWatcher(TorchFunctionMode):
-    def __init__(self, watcher: ValueReadWatcher) -> None:
+    def __init__(self, watcher: _ReadWatcher) -> None:
         self._watcher = watcher
 
     def __torch_function__(
