@@ -20,7 +20,8 @@ Each was an allowance for what the default protocol does not control. The promis
 ## Fix
 
 In both checkers, every policy has the bound, and `strict_inputs` has no effect on it. A wait also ends after eight attempts of any length. An invalid result only starts the wait again.
-So a baseline that starves relays now ends with a violation.
+So a baseline that starves relays beyond the bound now ends with a violation.
+That alone did not change the study's verdict, as an independent review found: its jobs stop after 17 versions, and the bound is at least 48. Under any policy but the default, a relay in no version now makes F2 `partial`, as it does with carriers.
 
 ## Test
 

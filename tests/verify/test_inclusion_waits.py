@@ -120,3 +120,13 @@ def test_attempt_can_start_between_the_steps_of_the_grid(starved):
     starved.settings["round"] = {"max_staleness_versions": 0}
     (violation,) = list_late_waits(starved)
     assert violation.endswith("ended at 1000 s")
+
+
+@pytest.mark.parametrize(("is_left_out", "result"), [(True, "partial"), (False, "kept")])
+def test_baseline_that_stops_before_a_left_out_relays_bound_is_partial(
+    builder, is_left_out, result
+):
+    builder.settings["admission"] = {"policy": "first_come"}
+    for manifest in builder.manifests if is_left_out else ():
+        manifest["contributions"] = manifest["contributions"][:1]
+    assert builder.verify_files().get_check("F2").result == result

@@ -28,6 +28,7 @@ from orbitsplit.verify.inclusion_bound import (
     ATTEMPT_COUNT,
     InclusionBound,
     count_attempt_versions,
+    has_inclusion_bound,
 )
 from orbitsplit.verify.intervals import (
     Interval,
@@ -66,6 +67,19 @@ def check_inclusion_waits(records: RunRecords, check: Check) -> None:
     periods = itertools.pairwise([0, *edges_us, records.stop_us])
     for phase, period in zip(scenario.list_phases(), periods, strict=True):
         _WaitChecker(records, contacts, phase).check_period(period, check)
+    # Only the default policy ensures that a relay which is still waiting gets its turn.
+    is_default = all(map(has_inclusion_bound, scenario.list_phases()))
+    if records.is_finished and check.passed and not is_default:
+        unmerged = np.flatnonzero(records.count_inclusions(records.final_version) == 0).tolist()
+        report_unjudged_relays(sorted(set(unmerged).difference(idle_relays)), check)
+
+
+def report_unjudged_relays(relays: list[int], check: Check) -> None:
+    if relays:
+        check.omissions.append(
+            f"the inclusion of {len(relays):,} relays that are in no version, such as "
+            f"relay-{relays[0]}, because training stopped before their bound"
+        )
 
 
 def iterate_wait_edges_us(records: RunRecords, period: Interval) -> Iterator[IntArray]:

@@ -9,6 +9,7 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US
 from orbitsplit.verify.carriers.bounds import DeliveryBounds
 from orbitsplit.verify.inclusion_bound import ATTEMPT_COUNT, count_attempt_versions
+from orbitsplit.verify.inclusion_waits import report_unjudged_relays
 from orbitsplit.verify.messages import format_time
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
@@ -43,11 +44,7 @@ def check_left_out_relays(
                 "extend [stop], raise round.max_staleness_versions, or add stations or crosslinks"
             )
         relays = sorted(set(relays).difference(left_out))
-    if relays:
-        check.omissions.append(
-            f"the inclusion of {len(relays):,} relays that are in no version, such as "
-            f"relay-{relays[0]}, because training stopped before their bound"
-        )
+    report_unjudged_relays(relays, check)
 
 
 def _has_cycles(records: RunRecords, bounds: DeliveryBounds, relay: int, start_us: int) -> bool:
