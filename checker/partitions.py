@@ -72,7 +72,7 @@ def find_quorum_group(run, groups, time_s):
 
     for group in groups:
         counts = [
-            sum(can_vote(*voter, group) for voter in voters.items())
+            REPLICA_COUNT - sum(not can_vote(*voter, group) for voter in voters.items())
             for voters in list_voter_sets(run, time_s)
         ]
         if min(len(group), *counts) >= QUORUM_SIZE:

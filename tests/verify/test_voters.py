@@ -97,3 +97,11 @@ def test_carried_stall_before_format_6_is_reported_unless_faults_can_explain_it(
     monkeypatch.setattr(FormatHistory, "get_start_us", lambda _, number: NEVER_US * (number > 5))
     check = judge_records(records, False).get_check("P4")
     assert check.result == result
+
+
+@pytest.mark.parametrize(("voters", "victims"), [((0, 1), []), ((0, 1, 2), [2])])
+def test_logged_set_of_too_few_voters_exempts_nothing(create_builder, voters, victims):
+    builder = create_builder(round_starts_s=(0, 200, 400, 900))
+    add_voters(builder, 0, voters)
+    builder.add_fault("pause", victims or [5], 420, 880)
+    assert list_violated_rules(builder) == [1, 3]

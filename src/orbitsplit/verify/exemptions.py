@@ -186,7 +186,7 @@ def find_quorum_side(
                     voters.add(loss.satellite)
                 else:
                     voters.discard(loss.satellite)
-        return len(voters)
+        return len(voters) + REPLICA_COUNT - len(boots_us)  # No fault removed an unlisted voter.
 
     for component in components:
         if all(count_voters(component, boots_us) >= QUORUM_SIZE for boots_us in voter_sets):
