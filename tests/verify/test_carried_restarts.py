@@ -2,18 +2,22 @@
 
 import contextlib
 
+import numpy as np
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ground_scenario, create_trial
+from tests.protocol.test_split_core import create_split_scenario
 from tests.seeded.agreement import list_checker_violations
 from tests.seeded.promises import ViolationError
+from tests.seeded.split_scenarios import format_crosslink
 from tests.seeded.trial import Trial
 from tests.verify.test_carriers import postpone_method, run_trial
 
 from orbitsplit import load_run
 from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.protocol.custody.relay import CarriedRelay
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import NEVER_US, SECOND_US
 from orbitsplit.verify import verify_run
+from orbitsplit.verify.carriers import route_table
 from orbitsplit.verify.carriers.attempts import Attempts
 from orbitsplit.verify.run_records import RunRecords
 
@@ -151,3 +155,40 @@ def test_satellite_that_got_no_message_holds_no_header(tmp_path):
     attempts = Attempts(records, records.contacts.select_all())
     found = attempts.disturbances.list_route_disturbances(attempts.create_attempt(0, 0), True)
     assert 1 not in {cause for _, cause in found}
+
+
+def run_split_trial(directory, rows=()):
+    """Satellite 2 is always a replica, and `rows` are added to the contact plan."""
+    scenario = create_split_scenario(directory, "crosslinks")
+    with (directory / "plan.csv").open("a") as stream:
+        stream.writelines(f"\n{row}" for row in rows)
+    create_trial(scenario, 4 * WINDOW_S).run(directory / "run")
+    return RunRecords(load_run(directory / "run"))
+
+
+def compute_first_upload_s(records, sinks=()):
+    """Return U(0) of relay 1, whose first carrier is satellite 7."""
+    attempts = Attempts(records, records.contacts.select_all())
+    attempts.core.sinks += sinks
+    return attempts.bounds.compute_upload_us(1, np.zeros(1))[0] / SECOND_US
+
+
+LONG_JOB = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a long job's grid skips a hop that barely fits"
+)
+
+
+@pytest.mark.parametrize("is_long", [False, pytest.param(True, marks=LONG_JOB)])
+def test_upload_takes_a_second_hop_that_barely_fits(tmp_path, monkeypatch, is_long):
+    """Each hop takes about 8 s, and satellite 7 meets the aggregator until 16.5 s."""
+    records = run_split_trial(tmp_path, format_crosslink(0, 7, 0, 16.5, 2000))
+    if is_long:  # As in a week of 80 carriers, the table has no room for a finer grid.
+        monkeypatch.setattr(route_table, "MAX_FINE_CELL_COUNT", 0)
+    assert compute_first_upload_s(records) < WINDOW_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U leads to the aggregator")
+def test_upload_reaches_the_core_at_its_nearest_replica(tmp_path):
+    records = run_split_trial(tmp_path, format_crosslink(2, 7, 0, 60, 2000))
+    expected_s = compute_first_upload_s(records, [(2, 0, NEVER_US)])
+    assert compute_first_upload_s(records) == expected_s
