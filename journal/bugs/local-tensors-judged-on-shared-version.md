@@ -14,7 +14,7 @@ Only two means existed for the relays' models. Their evaluation regrouped the cl
 
 ## Fix
 
-`local_recall_K` has each species, and `local_loss` serves a plateau. The stop rule, the summary and the reports use the local columns. A probe finds a model whose clips depend on their batch, which is then evaluated as `evaluate` does, at the cost of one pass over the split for each relay. Redefining `macro_recall` itself was rejected, because a row would then mix two models and stored rows would change their meaning.
+`local_recall_K` has each species, and the loss, the average precision and the AUROC have [local columns](../relay-areas.md) too. The stop rule, the summary and the reports use the local columns. A probe finds a model whose clips depend on their batch, which is then evaluated as `evaluate` does, at the cost of one pass over the split for each relay. Redefining `macro_recall` itself was rejected, because a row would then mix two models and stored rows would change their meaning.
 
 ## Test
 

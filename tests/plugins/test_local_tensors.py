@@ -12,12 +12,14 @@ import torch
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
 
 import orbitsplit
+from orbitsplit.cli.formatting import describe_outcome
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.measures import list_class_recalls
 from orbitsplit.experiment.report import write_report
 from orbitsplit.experiment.report.targets import Target, read_target, select_common_target
 from orbitsplit.learning import relay_models
+from orbitsplit.learning.metrics import compute_own_metrics
 from orbitsplit.records.layout import DIVERGENCE_FILE
 from orbitsplit.verify import verify_run
 
@@ -454,10 +456,48 @@ def test_plateau_is_that_of_the_relays_models(run_tiny, skewed, metric, sign):
     assert verify_run(run.path).passed
 
 
-@pytest.mark.xfail(strict=True, reason="average precision has no column for the relays' models")
-def test_target_of_average_precision_is_that_of_the_relays_models(run_tiny, skewed):
-    overrides = {"stop.target_metric": "macro_average_precision", "stop.target_value": 0.9}
-    assert read_target(run_tiny("run", skewed | HEAD | overrides)).column.startswith("local_")
+def compute_own_areas(run, version):
+    """Return by class the mean average precision and AUROC of its relays, from their definitions."""
+    dataset, areas = load_dataset(orbitsplit.load_scenario(run.path / "scenario.toml")), {}
+    for relay, classes in enumerate(RELAY_CLASSES):
+        is_own = np.isin(dataset.test_labels, classes)
+        model, labels = run.load_model(version, relay=relay), dataset.test_labels[is_own]
+        logits = model(torch.tensor(dataset.test_images[is_own])).detach()
+        for label in classes:
+            scores = logits.double().log_softmax(1)[:, label].numpy()
+            positives, negatives = scores[labels == label], scores[labels != label]
+            precisions = [np.mean(labels[scores >= score] == label) for score in positives]
+            auroc = np.mean(np.sign(positives[:, None] - negatives) + 1) / 2
+            areas.setdefault(label, []).append((np.mean(precisions), auroc))
+    return np.array([np.mean(areas[label], axis=0) for label in range(4)])
+
+
+@pytest.mark.parametrize("metric", ["macro_average_precision", "auroc_3"])
+def test_target_of_an_area_is_that_of_the_relays_models(run_tiny, skewed, monkeypatch, metric):
+    if metric == "auroc_3":  # The features are then computed in several parts.
+        monkeypatch.setattr(relay_models, "MAX_FEATURE_BYTE_COUNT", 1)
+        monkeypatch.setattr(relay_models, "EVALUATION_BATCH_SIZE", 7)
+    overrides = {"stop.target_metric": metric, "stop.target_value": 0.75, "stop.max_versions": 12}
+    run = run_tiny("run", skewed | HEAD | overrides)
+    assert read_target(run).column == f"local_{metric}"
+    is_met = [row[f"local_{metric}"] >= 0.75 for row in run.metrics]
+    version = run.summary["target_version"]
+    assert version == next(index for index in range(2, 13) if all(is_met[index - 1 : index + 1]))
+    assert run.metrics[version][metric] < 0.75
+    for row in run.metrics[0], run.metrics[1], run.metrics[version]:
+        expected = compute_own_areas(run, row["version"])
+        for name, values in zip(("average_precision", "auroc"), expected.T, strict=True):
+            actual = [row[f"local_{name}_{label}"] for label in range(4)]
+            assert actual == pytest.approx(values, abs=1e-3)
+            assert row[f"local_macro_{name}"] == pytest.approx(values.mean(), abs=1e-3)
+    precision = run.metrics[version]["local_macro_average_precision"]
+    assert f"macro average precision {precision:.3f}" in describe_outcome(run.summary)
+
+
+def test_areas_need_a_negative_clip_and_a_class_needs_a_clip():
+    logits, labels = np.array([[2, 0, 0], [0, 1, 0]], np.float32), np.array([0, 0])
+    own = compute_own_metrics(logits, labels, np.array([0, 2]))
+    assert own[0, 0] == 0.5 and np.isnan(own[0, 2:]).all() and np.isnan(own[1]).all()
 
 
 COUPLED_MODEL = """

@@ -100,18 +100,20 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome = "did not reach the target"
     if summary.get("reason") == "plateau":
         outcome += f"; stopped on a plateau at version {summary['version_count']}"
+    # With local tensors, a summary of an earlier format has only the relays' macro recall.
+    prefix = "final_local_" if "final_local_macro_auroc" in summary else "final_"
     if (
         summary.get("has_local_tensors")
         and (recall := summary.get("final_local_macro_recall")) is not None
     ):
         outcome += f"; macro recall of the relays' own models {recall:.3f}"
-    if (recall := summary.get("final_macro_recall")) is not None:
+    if prefix == "final_" and (recall := summary.get("final_macro_recall")) is not None:
         outcome += f"; final macro recall {recall:.3f}"
     if (recall := summary.get("final_min_class_recall")) is not None:
         outcome += f", worst species {recall:.3f}"
-    if (precision := summary.get("final_macro_average_precision")) is not None:
+    if (precision := summary.get(f"{prefix}macro_average_precision")) is not None:
         outcome += f", macro average precision {precision:.3f}"
-    if (recall := summary.get("final_validation_macro_recall")) is not None:
+    if (recall := summary.get(f"{prefix}validation_macro_recall")) is not None:
         outcome += f", validation macro recall {recall:.3f}"
     if summary.get("digests_may_differ"):
         differences = summary.get("machine_differences") or "mixed CPUs or builds"

@@ -28,7 +28,8 @@ from orbitsplit.learning.metrics import (
     Evaluation,
     add_holder_metrics,
     compute_evaluation,
-    sum_class_results,
+    compute_own_metrics,
+    find_own_clips,
 )
 from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
 from orbitsplit.learning.models.portability import pickle_model
@@ -447,13 +448,12 @@ class Learner:
             evaluation = compute_evaluation(logits, labels, dataset.is_multilabel)
             if holdings is None:
                 return evaluation
-            if not self.local_names:
-                recalls = np.array(evaluation.recalls)[holdings.classes]
-                return add_holder_metrics(evaluation, holdings, recalls)
-            sums, split = sum_class_results(logits, labels)[holdings.classes], Split(images, labels)
-            if local_tensors:
-                self._replace_sums(sums, holdings, tensors, local_tensors, split, map_batches)
-            return add_holder_metrics(evaluation, holdings, *(sums[:, 1:] / sums[:, :1]).T)
+            own, split = None, Split(images, labels)
+            if self.local_names:
+                own = self._evaluate_relays(
+                    logits, holdings, tensors, local_tensors, split, map_batches
+                )
+            return add_holder_metrics(evaluation, holdings, own)
 
         evaluation = evaluate_split(dataset.test_images, dataset.test_labels)
         validation = evaluate_split(*dataset.validation) if dataset.validation else None
@@ -462,36 +462,42 @@ class Learner:
             probe_logits = self.compute_logits(tensors, self.select_probe_clips()).tobytes()
         return dataclasses.replace(evaluation, validation=validation, probe_logits=probe_logits)
 
-    def _replace_sums(
+    def _evaluate_relays(
         self,
-        sums: Array,
+        shared_logits: FloatArray,
         holdings: Holdings,
         tensors: Tensors,
         local_tensors: Mapping[int, Tensors],
         split: Split,
         map_batches: BatchMapper,
-    ) -> None:
-        """Set the rows of `sum_class_results`, one for each of `holdings`, whose relay has `local_tensors`."""
-        shared = self.version_format.omit_frozen(tensors) | self.local_tensors.initial_tensors
-        models = RelayModels(
-            self._model,
-            self._convert_tensors(shared),
-            {relay: self._convert_tensors(own) for relay, own in local_tensors.items()},
-        )
+    ) -> Array:
+        """Return the row of `compute_own_metrics` for each of `holdings`."""
+        relays, starts = np.unique(holdings.relays, return_index=True)
+        classes = dict(zip(relays.tolist(), np.split(holdings.classes, starts[1:]), strict=True))
+        # A relay without a clip of its classes in the split has no defined metric.
+        local_tensors = {
+            relay: local_tensors[relay]
+            for relay in sorted(local_tensors.keys() & classes.keys())
+            if len(find_own_clips(split.labels, classes[relay]))
+        }
+        results = {}
 
         def get_images(batch: slice) -> FloatArray:
             return self._order_images(split.images[batch])
 
-        first_batch = list_batches(len(split.labels), EVALUATION_BATCH_SIZE)[0]
-        if not self._scenario.model.factory or models.has_independent_clips(
-            get_images(first_batch)
-        ):
-            models.replace_sums(sums, holdings, get_images, split.labels, map_batches)
-            return
-        for relay, own in local_tensors.items():
-            logits = self.compute_logits(tensors, split.images, map_batches, own)
-            is_own = holdings.relays == relay
-            sums[is_own] = sum_class_results(logits, split.labels)[holdings.classes[is_own]]
+        if local_tensors:
+            shared = self.version_format.omit_frozen(tensors) | self.local_tensors.initial_tensors
+            local = {relay: self._convert_tensors(own) for relay, own in local_tensors.items()}
+            models = RelayModels(self._model, self._convert_tensors(shared), local)
+            batch = list_batches(len(split.labels), EVALUATION_BATCH_SIZE)[0]
+            if not self._scenario.model.factory or models.has_independent_clips(get_images(batch)):
+                results = models.compute_metrics(classes, get_images, split.labels, map_batches)
+        for relay in sorted(classes.keys() - results.keys()):
+            logits, rows = shared_logits, find_own_clips(split.labels, classes[relay])
+            if own := local_tensors.get(relay):
+                logits = self.compute_logits(tensors, split.images, map_batches, own)
+            results[relay] = compute_own_metrics(logits[rows], split.labels[rows], classes[relay])
+        return np.concatenate([results[relay] for relay in classes])
 
     def _convert_tensors(self, tensors: Tensors) -> Tensors:
         """Return `tensors` as a node holds them."""

@@ -28,13 +28,12 @@ class Evaluation:
     # a macro recall and an accuracy.
     local_metrics: tuple[float, float] | None = None
     region_metrics: list[tuple[float, float]] = field(default_factory=list)
-    # Only with local tensors: each class's mean over the relays that have it, or NaN without one.
-    local_recalls: list[float] = field(default_factory=list)
-    local_loss: float | None = None  # likewise, with the weights of the local accuracy
+    # Only with local tensors: a class's value is the mean over the relays that have it, or NaN.
+    local: "Evaluation | None" = None
 
     def get_own_recalls(self) -> list[float]:
         """Return those of the models that the relays use."""
-        return self.local_recalls or self.recalls
+        return (self.local or self).recalls
 
     def get_summary_columns(self) -> dict[str, float]:
         return {
@@ -59,9 +58,8 @@ class Evaluation:
             columns |= {f"{name}_{label}": value for label, value in enumerate(values)}
         if self.local_metrics:
             columns["local_macro_recall"], columns["local_accuracy"] = self.local_metrics
-        if self.local_loss is not None:
-            columns["local_loss"] = self.local_loss
-        columns |= {f"local_recall_{label}": item for label, item in enumerate(self.local_recalls)}
+        if self.local:
+            columns |= {f"local_{name}": value for name, value in self.local.get_columns().items()}
         for region, pair in zip(region_names, self.region_metrics, strict=False):
             columns.update(zip(list_region_columns(region), pair, strict=True))
         if self.validation:
@@ -121,26 +119,34 @@ def find_hits(logits: FloatArray, labels: Array) -> tuple[Array, Array]:
     return is_positive, is_positive & is_predicted & np.isfinite(logits).all(axis=1, keepdims=True)
 
 
-@np.errstate(all="ignore")
-def sum_class_results(logits: FloatArray, labels: Array) -> Array:
-    """Return a row for each class: the count of its clips, of its hits, and their summed loss."""
-    is_positive, is_hit = find_hits(logits, labels)
-    others = compute_log_scores(-logits, True) if labels.ndim == 2 else 0
-    losses = -np.where(is_positive, compute_log_scores(logits, labels.ndim == 2), others).sum(
-        axis=1
-    )
-    parts = is_positive, is_hit, np.where(is_positive, losses[:, None], 0)
-    return np.stack([part.sum(axis=0) for part in parts], axis=1)
+def find_own_clips(labels: Array, classes: Array) -> Array:
+    """Return the indices of the clips that have one of `classes`."""
+    is_own = labels[:, classes].any(axis=1) if labels.ndim == 2 else np.isin(labels, classes)
+    return np.flatnonzero(is_own)
 
 
 @np.errstate(all="ignore")
-def add_holder_metrics(
-    evaluation: Evaluation, holdings: Holdings, recalls: Array, losses: Array | None = None
-) -> Evaluation:
-    """`recalls` has an item for each of `holdings`, which is NaN for a class without clips.
+def compute_own_metrics(logits: FloatArray, labels: Array, classes: Array) -> Array:
+    """Return a row for each of `classes`: its recall, mean loss, average precision and AUROC.
 
-    So has `losses`, which only a job with local tensors gives.
+    The clips are those of `find_own_clips`. Neither area is defined without a negative one.
     """
+    is_positive, is_hit = find_hits(logits, labels)
+    log_scores = compute_log_scores(logits, labels.ndim == 2)
+    others = compute_log_scores(-logits, True) if labels.ndim == 2 else 0
+    losses = -np.where(is_positive, log_scores, others).sum(axis=1, keepdims=True)
+    scores = np.where(np.isfinite(logits).all(axis=1), log_scores.T[classes], -np.inf)
+    is_positive = is_positive[:, classes]
+    sums = np.stack([is_hit[:, classes], np.where(is_positive, losses, 0)]).sum(axis=1)
+    areas = np.reshape(list(map(_compute_areas, scores, is_positive.T)), (-1, 2))
+    areas[is_positive.all(axis=0)] = np.nan
+    return np.hstack([(sums / is_positive.sum(axis=0)).T, areas])
+
+
+@np.errstate(all="ignore")
+def add_holder_metrics(evaluation: Evaluation, holdings: Holdings, own: Array | None) -> Evaluation:
+    """With local tensors, `own` has the row of `compute_own_metrics` for each of `holdings`."""
+    recalls = np.array(evaluation.recalls)[holdings.classes] if own is None else own[:, 0]
     is_known, class_count = ~np.isnan(recalls), len(evaluation.recalls)
     classes, weights, recalls = (
         holdings.classes[is_known],
@@ -160,15 +166,19 @@ def add_holder_metrics(
         )
         return list(zip(macro_recalls.tolist(), accuracies.tolist(), strict=True))
 
-    means = np.bincount(classes, recalls, class_count) / np.bincount(classes, None, class_count)
+    def average_classes(values: Array) -> list[float]:
+        labels, values = holdings.classes[~np.isnan(values)], values[~np.isnan(values)]
+        means = np.bincount(labels, values, class_count) / np.bincount(labels, None, class_count)
+        return list(map(float, means))
+
+    (macro_recall, accuracy), local = average_groups(np.zeros_like(classes), 1)[0], None
+    if own is not None:
+        class_recalls, _, precisions, aurocs = map(average_classes, own.T)
+        loss = float(np.sum(weights * own[is_known, 1]) / weights.sum())
+        local = Evaluation(accuracy, macro_recall, class_recalls, loss, precisions, aurocs)
+    regions = average_groups(holdings.regions[is_known], holdings.region_count)
     return replace(
-        evaluation,
-        local_recalls=[] if losses is None else means.tolist(),
-        local_loss=None
-        if losses is None
-        else float(np.sum(weights * losses[is_known]) / weights.sum()),
-        local_metrics=average_groups(np.zeros_like(classes), 1)[0],
-        region_metrics=average_groups(holdings.regions[is_known], holdings.region_count),
+        evaluation, local=local, local_metrics=(macro_recall, accuracy), region_metrics=regions
     )
 
 

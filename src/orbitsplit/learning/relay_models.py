@@ -1,16 +1,17 @@
 """Evaluates each relay's own model on the clips of its own classes."""
 
+import itertools
 from collections.abc import Callable, Iterable, Mapping
+from typing import Any
 
 import numpy as np
 
 from orbitsplit.data.clip_array import list_batches
-from orbitsplit.data.holdings import Holdings
 from orbitsplit.learning.layout import Array, FloatArray, Tensors, list_slices
-from orbitsplit.learning.metrics import sum_class_results
+from orbitsplit.learning.metrics import compute_own_metrics, find_own_clips
 from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
 
-BatchMapper = Callable[[Callable[[slice], FloatArray], list[slice]], Iterable[FloatArray]]
+BatchMapper = Callable[[Callable[[slice], Any], list[slice]], Iterable[Any]]
 MAX_FEATURE_BYTE_COUNT = 2**27
 RELAYS_PER_BATCH = 8
 INDEPENDENCE_TOLERANCE = 1e-5  # of the largest logit
@@ -31,7 +32,7 @@ class RelayModels:
     def has_independent_clips(self, images: FloatArray) -> bool:
         """Return whether a clip's logits depend neither on its batch nor on earlier batches.
 
-        Only then may `replace_sums` regroup the clips. `images` are one batch.
+        Only then may `compute_metrics` regroup the clips. `images` are one batch.
         """
         tensors = self._shared | next(iter(self._local.values()))
         state = {name: value.copy() for name, value in tensors.items()}
@@ -45,57 +46,49 @@ class RelayModels:
             state[name].tobytes() == value.tobytes() for name, value in tensors.items()
         )
 
-    def replace_sums(
+    def compute_metrics(
         self,
-        sums: Array,
-        holdings: Holdings,
+        classes: Mapping[int, Array],
         get_images: Callable[[slice], FloatArray],
         labels: Array,
         map_batches: BatchMapper,
-    ) -> None:
-        """Set the rows of `sum_class_results`, one for each of `holdings`, whose relay has local tensors."""
+    ) -> dict[int, Array]:
+        """Return `compute_own_metrics` of each relay that has local tensors, on its `classes`."""
         relays = sorted(self._local)
-        entries = [slice(*np.searchsorted(holdings.relays, [item, item + 1])) for item in relays]
-        sums[(is_replaced := np.isin(holdings.relays, relays))] = 0
+        # By relay: the logits of its own clips so far, and after the last batch its metrics.
+        results: dict[int, Any] = {relay: [] for relay in relays}
         parts, first = list[FloatArray](), 0
+
+        def continue_relay(relay: int) -> list[FloatArray] | Array:
+            own = find_own_clips(labels[first : batch.stop], classes[relay])
+            logits = results[relay] + self._compute_logits(relay, features, own)
+            if batch != batches[-1]:
+                return list(logits)
+            own_labels = labels[find_own_clips(labels, classes[relay])]
+            return compute_own_metrics(np.concatenate(logits), own_labels, classes[relay])
+
         for batch in (batches := list_batches(len(labels), EVALUATION_BATCH_SIZE)):
             features = self._run_stages(get_images(batch), self._shared, is_shared=True)
             parts.append(features.reshape(batch.stop - batch.start, -1))
             if batch != batches[-1] and len(parts) * features.nbytes < MAX_FEATURE_BYTE_COUNT:
                 continue
-            clips = (
-                np.concatenate(parts).reshape(-1, *features.shape[1:]),
-                labels[first : batch.stop],
+            features, parts = np.concatenate(parts).reshape(-1, *features.shape[1:]), []
+            groups = map_batches(
+                lambda group: list(map(continue_relay, relays[group])),
+                list_slices(len(relays), RELAYS_PER_BATCH),
             )
-            parts, first = [], batch.stop
+            results, first = dict(zip(relays, itertools.chain(*groups), strict=True)), batch.stop
+        return results
 
-            def sum_results(group: slice, clips: tuple[FloatArray, Array] = clips) -> FloatArray:
-                pairs = zip(relays[group], entries[group], strict=True)
-                return np.concatenate(
-                    [
-                        self._sum_results(relay, holdings.classes[own], *clips)
-                        for relay, own in pairs
-                    ]
-                )
-
-            groups = list_slices(len(relays), RELAYS_PER_BATCH)
-            sums[is_replaced] += np.concatenate(list(map_batches(sum_results, groups)))
-
-    def _sum_results(
-        self, relay: int, classes: Array, features: FloatArray, labels: Array
-    ) -> Array:
-        is_own = labels[:, classes].any(axis=1) if labels.ndim == 2 else np.isin(labels, classes)
-        if not len(rows := np.flatnonzero(is_own)):
-            return np.zeros((len(classes), 3))
+    def _compute_logits(self, relay: int, features: FloatArray, rows: Array) -> list[FloatArray]:
         tensors = self._shared | self._local[relay]
         # One batch size, because a user's model is compiled for each.
         size = min(EVALUATION_BATCH_SIZE, len(features))
-        batches = np.resize(rows, (-(-len(rows) // size), size))
-        logits = np.concatenate(
-            [self._run_stages(features[batch], tensors, is_shared=False) for batch in batches]
-        )
-        sums: Array = sum_class_results(logits[: len(rows)], labels[rows])[classes]
-        return sums
+        logits = []
+        for part in list_slices(len(rows), size):
+            batch = features[np.resize(rows[part], size)]
+            logits.append(self._run_stages(batch, tensors, is_shared=False)[: len(rows[part])])
+        return logits
 
     def _run_stages(self, values: FloatArray, tensors: Tensors, is_shared: bool) -> FloatArray:
         """Each batch starts from `tensors`, even if the model modifies them."""

@@ -1,13 +1,11 @@
 """The columns of `metrics.csv` on which a job with local tensors stops (docs/reference/regions.md)."""
 
-import re
 from collections.abc import Mapping
 from typing import Any
 
 from orbitsplit.records.format_history import read_format_history
 
 LOCAL_PREFIX = "local_"
-_HAS_LOCAL_COLUMN = re.compile(r"loss|macro_recall|accuracy|recall_\d+")
 
 
 def stops_on_relay_models(info: Mapping[str, Any]) -> bool:
@@ -18,5 +16,4 @@ def stops_on_relay_models(info: Mapping[str, Any]) -> bool:
 
 def select_stop_column(metric: str, uses_relay_models: bool) -> str:
     """Return the column for a `metric` of `[stop]`, without the split's prefix."""
-    is_local = uses_relay_models and _HAS_LOCAL_COLUMN.fullmatch(metric)
-    return LOCAL_PREFIX + metric if is_local else metric
+    return LOCAL_PREFIX + metric.removeprefix(LOCAL_PREFIX) if uses_relay_models else metric

@@ -71,9 +71,9 @@ class StopRule:
 
     def _list_judged_recalls(self, evaluation: Evaluation) -> list[float]:
         """The floor applies to the target's models. A class that no relay has satisfies it there."""
-        if not (self._metric.startswith(LOCAL_PREFIX) and evaluation.local_recalls):
+        if not (self._metric.startswith(LOCAL_PREFIX) and evaluation.local):
             return evaluation.recalls
-        pairs = zip(evaluation.local_recalls, evaluation.recalls, strict=True)
+        pairs = zip(evaluation.local.recalls, evaluation.recalls, strict=True)
         return [1 if math.isnan(own) and not math.isnan(shared) else own for own, shared in pairs]
 
     def _select_split(self, evaluation: Evaluation) -> Evaluation:

@@ -275,7 +275,7 @@ def summarize_job(
         **{
             f"final_{name}": None if math.isnan(value) else value
             for name, value in columns.items()
-            if name.startswith(("local_macro_recall", "local_accuracy", "region_"))
+            if name.startswith(("local_macro_", "local_accuracy", "region_"))
         },
         **({"has_local_tensors": True} if world.learner.local_names else {}),
         "final_min_class_recall": float(np.nanmin(evaluation.get_own_recalls()))

@@ -6,8 +6,6 @@ from typing import Any, NamedTuple
 from orbitsplit.records.run import Run
 from orbitsplit.records.stop_columns import LOCAL_PREFIX, select_stop_column, stops_on_relay_models
 
-_METRIC_LABELS = {"auroc": "AUROC", "macro_auroc": "macro AUROC"}
-
 
 class Target(NamedTuple):
     column: str = "macro_recall"  # of metrics.csv
@@ -40,7 +38,7 @@ def select_target(
         return _LOCAL_DEFAULT if has_local_tensors else Target()
     name, _, index = metric.rpartition("_")
     name = name if index.isdecimal() else metric
-    label = _METRIC_LABELS.get(name, name.replace("_", " "))
+    label = name.replace("_", " ").replace("auroc", "AUROC")
     if index.isdecimal():
         label += f" of class {index}"
     if is_validated:
