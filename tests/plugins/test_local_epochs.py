@@ -140,6 +140,13 @@ def test_central_training_does_the_fleets_work(run_tiny, overrides):
     assert central.metrics[1]["clip_count"] == fleet.metrics[1]["clip_count"]
 
 
+def test_central_training_takes_the_mean_steps_of_each_relays_draw(run_tiny):
+    run = run_tiny("run", EPOCHS | {"training.scheme": "central"})
+    counts = list_step_counts(run)
+    batch_counts = [round(3 * sum(counts[first : first + 8]) / 8) for first in range(0, 48, 8)]
+    assert run.metrics[1]["clip_count"] == 4 * sum(batch_counts)
+
+
 def test_epochs_exclude_steps_and_have_a_limit(load_tiny):
     with pytest.raises(InputError, match=r"steps_per_round.*local_epochs"):
         load_tiny({"training.local_epochs": 1, "training.steps_per_round": 3})
