@@ -73,9 +73,7 @@ class Dataset:
     mean: float = 0.0  # with which the images were standardised
     standard_deviation: float = 1.0
     origin: ClipOrigin | None = None
-    moments: tuple[float, float] | None = (
-        None  # the stored values' mean and deviation: see `Scaling`
-    )
+    moments: tuple[float, float] | None = None  # of the stored values: see `Scaling`
 
     @property
     def is_multilabel(self) -> bool:

@@ -35,17 +35,14 @@ def aggregate_words(
     buffer_names: Sequence[str],
 ) -> Aggregate:
     """Apply `settings.aggregation` to the int32 `vectors`. `buffer_names` include the flags."""
-    count, rows = (
-        len(vectors),
-        [word_format.restore_tensors(item, buffer_names) for item in vectors],
-    )
+    rows = [word_format.restore_tensors(item, buffer_names) for item in vectors]
     buffer_changes = {name: np.stack([row[name] for row in rows]) for name in buffer_names}
+    outlier_count = count_outliers(settings, len(vectors))
     if settings.aggregation != "krum":
-        mean = compute_trimmed_mean(vectors, count_outliers(settings, count))
+        mean = compute_trimmed_mean(vectors, outlier_count)
         return Aggregate(word_format.restore_change(mean), buffer_changes, None)
-    outlier_count = count_outliers(settings, count)
     ranking = _rank_by_krum(_compute_squared_distances(vectors, parameter_slices), outlier_count)
-    selected = ranking[: min(settings.krum_count, count - outlier_count)].tolist()
+    selected = ranking[: min(settings.krum_count, len(vectors) - outlier_count)].tolist()
     total = sum((vectors[index] for index in selected), np.zeros(len(vectors[0]), np.int64))
     return Aggregate(word_format.restore_change(total / len(selected)), buffer_changes, selected)
 

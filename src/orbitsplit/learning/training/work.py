@@ -22,16 +22,13 @@ def count_relay_work(
     settings: Training, clip_counts: Array, home_relays: Array, relay_count: int
 ) -> RelayWork:
     """`clip_counts` and `home_relays` have an item for each sensor."""
-    homes, step_counts = (
-        home_relays[clip_counts > 0],
-        settings.count_steps(clip_counts[clip_counts > 0]),
-    )
+    has_clips = clip_counts > 0
+    homes, step_counts = home_relays[has_clips], settings.count_steps(clip_counts[has_clips])
     eligible_counts = np.bincount(homes, minlength=relay_count)
     sensor_counts = np.minimum(eligible_counts, settings.sensors_per_round)
     totals = sensor_counts * np.bincount(homes, step_counts, relay_count)
-    return RelayWork(
-        sensor_counts, np.rint(totals / np.maximum(eligible_counts, 1)).astype(np.int64)
-    )
+    batch_counts = np.rint(totals / np.maximum(eligible_counts, 1)).astype(np.int64)
+    return RelayWork(sensor_counts, batch_counts)
 
 
 def estimate_round_steps(settings: Training, step_counts: Array) -> int:

@@ -21,9 +21,7 @@ from orbitsplit.units import NEVER_US
 MAX_NAMED_SENSOR_COUNT = 5
 MAX_TRAINING_ROUND_COUNT = 11  # F2's bound allows an attempt at most 12.
 
-Durations = dict[
-    int, list[int]
-]  # by sensor: of each of its own steps, and then of its front layers' return
+Durations = dict[int, list[int]]  # by sensor: of its own steps, then of its front layers' return
 
 
 def list_planned_durations(phase: Environment, sensors: Iterable[int], now_us: int) -> Durations:
@@ -120,9 +118,8 @@ def plan_step_limits(invited: Durations, limit_us: int) -> dict[int, int]:
 def describe_stragglers(phase: Environment) -> str | None:
     """Return a message that names the sensors that the limit affects at their home relays."""
     sensors = np.flatnonzero(phase.partition.clip_counts)
-    if phase.scenario.training.scheme == "central" or not may_exceed_limit(
-        phase, sensors, NEVER_US
-    ):
+    is_central = phase.scenario.training.scheme == "central"
+    if is_central or not may_exceed_limit(phase, sensors, NEVER_US):
         return None
     excluded, limited = list[int](), list[int]()
     for group in np.split(sensors, np.flatnonzero(np.diff(phase.sensors.home_relay[sensors])) + 1):
