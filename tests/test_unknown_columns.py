@@ -3,11 +3,13 @@
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 from tests.experiment.studies import TINY_SCENARIO
 
 from orbitsplit import InputError, load_scenario
 from orbitsplit.contacts.readers import read_plan
+from orbitsplit.data.array_files import read_arrays
 from orbitsplit.data.index_file import read_index
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
@@ -45,15 +47,16 @@ def read_with_column(tmp_path, kind, column, reader_format=6):
     ("kind", "expected", "columns"),
     [
         ("stations", "min_elevation_deg", "elevation_min,min_el,minElev,cutoff_deg,limit (°),el_mask,min_angle"),
-        ("stations", "min_pass_s", "shortest_pass,pass_min,min_contact,threshold_s,min_duration"),
+        ("stations", "min_pass_s", "shortest_pass,pass_min,min_contact,threshold_s,min_duration,min_pass_length_s,minimum_duration_minutes"),
         ("stations", "antenna_count", "antennas,n_ant,num_dishes"),
-        ("stations", "altitude_m", "alt,gpsalt,above_sea_ft,site_height,h,Höhe"),
+        ("stations", "altitude_m", "alt,gpsalt,height-above-ellipsoid,above_sea_ft,site_height,h,Höhe"),
         ("sensors", "battery_wh", "battery_energy_wh,storage (mAh),energy,batt,cell_j,batterysize,Wh"),
         ("sensors", "sensor_kbit_s", "radio_kbps,uplink,data_rate,speed (Mbit/s),sensor_rate"),
-        ("sensors", "awake_fraction", "duty_cycle_pct,awake,active (%),on_fraction"),
+        ("sensors", "awake_fraction", "duty_cycle_pct,awake,active (%),on_fraction,sleep_pct"),
+        ("sensors", "duty_period_s", "period_length_s"),
         ("sensors", "wake_time_s", "wakeup,phase,first_wake_s"),
         ("relays", "sensor_count", "sensors,clients,count,nsensors,attached_sensors"),
-        ("relays", "relay_uplink_kbit_s", "up_kbps,upload"),
+        ("relays", "relay_uplink_kbit_s", "up_kbps,upload,uplink_kb,uplink_peak_kbit_s"),
         ("track", "landed", "on_ground,is_flying,landing"),
         ("plan", "delay_s", "OWLT,light_time,prop_ms,one_way_latency"),
         ("index", "start_s", "starttime,t_begin,from"),
@@ -70,10 +73,10 @@ def test_column_that_could_be_an_absent_one_is_refused(tmp_path, kind, expected,
 @pytest.mark.parametrize(
     ("kind", "columns"),
     [
-        ("stations", "country,operator,band,dish_diameter_m,antenna_gain_dbi,azimuth_deg,min_temperature,frequency_mhz,id"),
-        ("sensors", "battery_type,battery_v,battery_pct,sensor_model,sensor_id,humidity (%),sample_rate_hz,install_time,habitat,clips_per_day"),
-        ("relays", "name,sensor_type,sample_rate,species,heading_deg,gps_accuracy_m,relay_name,installed"),
-        ("track", "hdop,speed_m_s,heading_deg,satellites,pressure_hpa,temp_c,ground_speed,flight_id,distance_km"),
+        ("stations", "country,operator,band,dish_diameter_m,antenna_gain_dbi,azimuth_deg,min_temperature,beamwidth_deg,cost_per_pass,frequency_mhz,id"),
+        ("sensors", "battery_type,battery_v,battery_pct,sensor_model,sensor_id,humidity (%),sample_rate_hz,install_time,habitat,clips_per_day,sd_capacity,recording_duration_s,clip_length_s"),
+        ("relays", "name,sensor_type,sample_rate,species,heading_deg,gps_accuracy_m,relay_name,installed,x_m,utm_y_m,area_km2"),
+        ("track", "hdop,speed_m_s,heading_deg,satellites,pressure_hpa,temp_c,ground_speed,groundspeed,land_cover,dist_km,flight_id,distance_km"),
         ("plan", "duration_s,range_km,max_elevation_deg,lat,contact_id,flight"),
         ("index", "rec,recordist,rating,time,date,length,duration_s,latitude,author,recorder_model,dataset,sample_rate"),
     ],
@@ -111,6 +114,19 @@ def test_station_whose_name_starts_with_total_is_no_subtotal(tmp_path):
     assert len(read_file(tmp_path / "stations.csv", "stations", text.format("50,6"))) == 4
     with pytest.raises(InputError, match="line 4: 'Total Ridge' marks a summary row"):
         read_file(tmp_path / "stations.csv", "stations", text.format("4.5,6"))
+
+
+@pytest.mark.parametrize("summary", ["Average,all,11,21", "Sum,all,22,21", "Mean,alps,11,21"])
+def test_summary_with_a_region_is_no_relay(tmp_path, summary):
+    text = f"{FILES['relays'][0]}\na,alps,10,20\nb,alps,12,22\n{summary}\n"
+    assert read_file(tmp_path / "relays.csv", "relays", text).count == 2
+    with pytest.raises(InputError, match=r"line 4: .* marks a summary row"):
+        read_file(tmp_path / "relays.csv", "relays", f"{text}c,andes,-5,3\n")
+
+
+def test_number_of_classes_is_not_taken_for_their_names(tmp_path):
+    np.savez(tmp_path / "calls.npz", train_labels=[0], num_classes=1, n_labels=1)
+    assert list(read_arrays(tmp_path / "calls.npz", ["train_labels"], [])) == ["train_labels"]
 
 
 def test_note_about_a_total_is_no_summary(tmp_path):

@@ -284,17 +284,15 @@ class TableParser:
         return columns, np.array(line_numbers, dtype=np.uint32)
 
     def _classify_row(self, row: SummaryRow, cells: list[str]) -> SummaryRow:
-        """A complete row may be data if another cell identifies it, or its label may be a name."""
+        """A complete row may be data if its key column identifies it, or its label may be a name.
+
+        The key column is the first required one. A summary can have a region too, such as "all".
+        """
         if get_reader_rules().format_version < 6:
             return row
         cells = [cell.strip() for cell in cells]
         label_index = cells.index(row.label)
-        is_identified = any(
-            index < label_index
-            or (index > label_index and kind is str and cells[index][:1].isalpha())
-            for name, kind in self.required.items()
-            for index in [self.header.index(name)]
-        )
+        is_identified = label_index != self.header.index(next(iter(self.required)))
         is_note = is_identified and self.header[label_index] not in self.types
         if is_note or may_be_name(row.label, is_identified):
             with contextlib.suppress(InputError):

@@ -20,7 +20,7 @@ from orbitsplit.tables.reader_rules import get_reader_rules
 _UNITS = {
     "data rate": r"[kmg]?i?(bits?|b|bytes?) ?(per |p)?(s|sec|second)|[kmg](bits?|baud)|baud",
     "other": r"(k?m|ft|deg) (per )?(s2?|h)|[km]p[hs]|kts?|knots|[kmg]?hz|m?v|volts?|[mk]?w|ma|"
-    r"db[a-z]{0,3}|(deg )?[cf]|k?g|[hk]?pa|mbar|[kmg]b|usd|eur",
+    r"db[a-z]{0,3}|(deg )?[cf]|k?g|[hk]?pa|mbar|gb|usd|eur",
     "length": r"[kc]?m|(kilo)?met(er|re)s?|ft|feet|m? ?(a ?s ?l|a?msl|agl)",
     "time": r"[mu]?s|m?secs?|(milli)?seconds?|mins|minutes|h|hrs?|hours|days",
     "angle": r"deg|degrees?|rad|radians",
@@ -34,12 +34,12 @@ _IMPLIED_DIMENSIONS = {"time": "time", "owlt": "time", "rate": "data rate"}  # o
 _MEANINGS = (
     "altitude height elevation elev ele hgt höhe hoehe altura flightlevel hae | z h ht",
     "elevation mask horizon cutoff elev | el angle",
-    "pass duration | contact",
+    "pass | contact duration",
     "antenna dish",
     "battery capacity energy",
-    "step compute duration",
-    "awake duty uptime | active on",
-    "period interval duration | cycle",
+    "step compute | duration",
+    "awake duty uptime sleep | active on",
+    "period interval | cycle duration",
     "wake wakeup phase | offset",
     "kbit bandwidth throughput bitrate datarate uplink | rate data bit link tx rx",
     "rate bitrate datarate bandwidth throughput kbit",
@@ -58,17 +58,22 @@ _MEANINGS = (
 _COMMON_WORDS = {"min", "time", "count", "fraction", "class", "names", "relay"}
 _QUALIFIERS = "gps|gnss|baro|pos|minimum|min|max|msl|agl|asl|number|num|time|index|list"
 _FILLER_WORDS = {*_QUALIFIERS.split("|"), "n", "of", "per", "in", "is", "id", "name"}
-_AFFIX = re.compile(rf"^({_QUALIFIERS})(?=..)|(?<=...)({_QUALIFIERS}|[kmg]bps|k?wh|mah|id)$")
+_AFFIX = re.compile(
+    rf"^(?!minimum$|minutes$)({_QUALIFIERS})(?=..)|(?<=...)({_QUALIFIERS}|[kmg]bps|k?wh|mah|(?<!o)id)$"
+)
 # Quantities and attributes that no optional column holds. One that is missing here causes a refusal.
 _OTHER_SUBJECTS = frozenset(
     re.findall(
         r"\w+",
-        "accuracy acc error uncertainty std sigma precision distance range radius diameter length "
-        "width depth duration age easting northing latitude lat longitude lon azimuth heading "
-        "bearing course voltage temperature gain weights peak file files recordings type kind model make "
+        "accuracy acc error uncertainty std sigma precision resolution drift distance dist range "
+        "radius diameter width beamwidth depth spacing area coverage cover age x y easting northing "
+        "latitude lat longitude lon azimuth heading bearing course groundspeed voltage temperature "
+        "gain weights file files recordings card sd deployment cost price type kind model make "
         "vendor manufacturer owner serial firmware version status date utc",
     )
 )
+# These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
+_MEASURES = {"length", "duration", "peak"}
 
 # A hash table in shared memory, because the forked tasks of a sweep all read the same files.
 _reported_digests = mmap.mmap(-1, 256 * 32)
@@ -123,7 +128,7 @@ def _parse_name(name: str) -> tuple[list[str], str | None]:
         # Alone, a letter is rather a variable, such as `h` for a height.
         if len(text) > 1 and (match := re.search(rf"\b({pattern})$", text)):
             return text[: match.start()].split(), dimension
-    return text.split(), None
+    return text.split(), "count" if re.match("(n|num|number) ", text) else None
 
 
 def _find_dimension(column: str) -> str | None:
@@ -144,9 +149,10 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
             specific.update(set(specific_words) - _COMMON_WORDS)
             common.update(common_words)
     other_subjects = _OTHER_SUBJECTS | ({"id", "name"} if column_dimension else set())
-    if other_subjects.intersection(words) - specific:
+    if other_subjects.intersection(words) - specific - common:
         return 0
-    subject_words = [word for word in words if word not in _FILLER_WORDS]
+    measures = _MEASURES.intersection(words) - common
+    subject_words = [word for word in words if word not in _FILLER_WORDS | measures]
     score = sum(
         any(_is_form_of(word, other) for other in specific)
         + any(len(word) > 2 and other.startswith(word) for other in own_words)
@@ -159,7 +165,8 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
     ):
         score += 1
     score += "".join(words) in specific
-    score += bool(dimension and (dimension not in _DIMENSIONLESS or not words))
+    if dimension and not _MEASURES.intersection(words):
+        score += dimension not in _DIMENSIONLESS or not words
     return score and score + len(set(words).intersection(column_words))
 
 
