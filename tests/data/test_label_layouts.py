@@ -316,3 +316,26 @@ def test_ambiguous_layout_needs_annotations(tmp_path, directories):
         find_recordings(tmp_path)
     (tmp_path / names[0]).with_suffix(".txt").write_text("0\t1\tlark\n")
     assert list_usable(tmp_path, "species") == [("lark",)]
+
+
+@pytest.mark.parametrize(
+    ("directories", "expected"),
+    [
+        ("labeled/owl,labeled/wren,unlabeled", {"owl", "wren"}),
+        ("train/owl,train/wren,soundscapes", {"owl", "wren"}),
+        ("2026-05-01T0600Z/owl,2026-05-02T0600Z/wren", {"owl", "wren"}),
+        ("audio/fold1,audio/fold2", set()),
+        ("site_1,site_2", set()),
+        ("owl,wren,recordings/north,recordings/south", "'recordings' is no species"),
+        ("2026-05-01_north/owl,2026-05-02_south/wren", "'2026-05-01_north' may be a date"),
+        ("violet cuckoo,little bronze cuckoo,cuckoo,magpie,oriole,pigeon,plover", None),
+    ],
+)
+def test_only_species_become_classes(tmp_path, directories, expected):
+    create_files(tmp_path, [f"{name}/0.wav" for name in directories.split(",")])
+    if isinstance(expected, str):
+        with pytest.raises(InputError, match=expected):
+            find_recordings(tmp_path)
+    else:
+        names = {name for (name,) in list_usable(tmp_path, "species")}
+        assert names == (set(directories.split(",")) if expected is None else expected)

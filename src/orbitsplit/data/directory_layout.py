@@ -14,22 +14,28 @@ from orbitsplit.tables.names import normalize_column
 _CONTAINER = "(?:audio|clips|data|dataset|files|recordings|set|soundscapes?|split|wavs?)"
 _SPLIT_AFFIX = f"(?:(?:short|long|raw|labell?ed)?{_CONTAINER})?"
 _SPLIT = re.compile(f"{_SPLIT_AFFIX}({'|'.join(SPLIT_NAMES)}){_SPLIT_AFFIX}")
-_UNLABELLED = re.compile(f"{_SPLIT_AFFIX}un(labell?ed|annotated|sorted|classified){_SPLIT_AFFIX}")
+_LABELLED = "(labell?ed|annotated|sorted|classified)"
+_UNLABELLED = re.compile(f"{_SPLIT_AFFIX}un{_LABELLED}{_SPLIT_AFFIX}")
 _MONTH = (
     "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|"
     "oct(ober)?|nov(ember)?|dec(ember)?|spring|summer|autumn|fall|winter)"
 )
 # Unlike a bare number, none of these is a taxon's id.
 _DATE = re.compile(
-    r"(19|20)\d\d[-_. ](w?\d\d?([-_. ]\d\d?)?|(19|20)\d\d)([-_ t][\d:._-]+)?"
-    r"|(19|20)\d\d[01]\d[0-3]\d[-_ t][\d:._-]+"
+    r"(19|20)\d\d[-_. ](w?\d\d?([-_. ]\d\d?)?|(19|20)\d\d)([-_ t][\d:._-]+z?)?"
+    r"|(19|20)\d\d[01]\d[0-3]\d[-_ t][\d:._-]+z?"
     r"|\d\d?[-_. ](\d\d?[-_. ](19|20)?|19|20)\d\d"
     rf"|[\d_. -]+{_MONTH}[\d_., -]*|{_MONTH}[\d_., -]+",
     re.IGNORECASE,
 )
-_GROUP = re.compile(
+_EMBEDDED_DATE = re.compile(r"(?<!\d)(19|20)\d\d([-_.]?)(0[1-9]|1[0-2])\2[0-3]\d(?!\d)")
+_NUMBERED_GROUP = re.compile(
     r"(batch|day|fold|location|month|night|part|plot|recorder|season|sensor|session|site|station"
-    r"|week|year)(\d+|[ _-]\d+)"
+    r"|week|year)[ _-]?\d+",
+    re.IGNORECASE,
+)
+_GROUP = re.compile(
+    rf"{_NUMBERED_GROUP.pattern}"
     r"|(batch|day|fold|location|part|plot|recorder|sensor|site|station)[\W_].+"
     rf"|(19|20)\d\d([01]\d([0-3]\d)?)?|{_MONTH}|{_DATE.pattern}",
     re.IGNORECASE,
@@ -116,7 +122,7 @@ def _is_container(name: str) -> bool:
     """Return whether `name` is such as `audio` or `train_audio`."""
     key = normalize_column(name)
     return key not in ("", *SPLIT_NAMES) and bool(
-        _SPLIT.fullmatch(key) or re.fullmatch(_SPLIT_AFFIX, key)
+        _SPLIT.fullmatch(key) or re.fullmatch(f"{_SPLIT_AFFIX}|{_LABELLED}", key)
     )
 
 
@@ -137,7 +143,8 @@ def _find_species_depth(directories: list[_Parts]) -> tuple[int, _Parts]:
         is_grouping = are_date_parts or all(splits) or all(map(_GROUP.fullmatch, names))
         is_grouping |= len(names) == 1 and _is_container(*names)
         are_dates = all(map(_DATE.fullmatch, names))
-        if len(splits - {None}) > 1 or (is_grouping and has_next_level) or are_dates:
+        are_groups = are_dates or all(map(_NUMBERED_GROUP.fullmatch, names))
+        if len(splits - {None}) > 1 or (is_grouping and has_next_level) or are_groups:
             if all(map(str.isdecimal, names)):
                 _check_numeric_groups(directories, depth)
             species_depth = depth + 1
@@ -154,11 +161,14 @@ def _find_species_depth(directories: list[_Parts]) -> tuple[int, _Parts]:
 
 
 def _find_container(directories: list[_Parts], depth: int) -> _Parts | None:
-    """Return a directory such as `train_audio`, if only it has subdirectories at this level."""
-    parents = {parts[: depth + 1] for parts in directories if len(parts) > depth + 1}
+    """Return a directory such as `train_audio`, if it has all subdirectories and most names."""
+    children = {parts[: depth + 2] for parts in directories if len(parts) > depth + 1}
+    parents = {parts[:-1] for parts in children}
+    names = {parts[depth] for parts in directories if len(parts) > depth}
+    other_names = set(itertools.filterfalse(_is_container, names))
     for parent in sorted(parents):
-        if _is_container(parent[-1]):
-            if len(parents) == 1:
+        if _is_container(parent[-1]) or (_get_split(parent, depth) and len(other_names) == 1):
+            if len(parents) == 1 and len(children) > len(other_names - {parent[-1]}):
                 return parent
             raise InputError(
                 f"the directory {'/'.join(parent)!r} is no species, but others beside it may be; "
@@ -182,7 +192,8 @@ def _check_dates(directories: list[_Parts], depth: int, is_below_date: bool) -> 
     if are_padded and (is_below_date or len(children[0] & children[1]) > 1):
         dates = names
     else:
-        dates = list(filter(_DATE.fullmatch, names))
+        parents = {parts[depth] for parts in directories if len(parts) > depth + 1}
+        dates = [*filter(_DATE.fullmatch, names), *filter(_EMBEDDED_DATE.search, sorted(parents))]
     if dates:
         raise InputError(
             f"the directory {dates[0]!r} may be a date, but it is at the level of the species; "

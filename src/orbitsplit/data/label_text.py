@@ -100,7 +100,7 @@ class _Vocabulary:
         )
         # "cuckoo shrike" beside "cuckoo" has the form of codes too, but none of these signs.
         self._has_certain_codes = self.has_codes and any(
-            len(item_words) > 2
+            (len(item_words) > 2 and not _ADJECTIVE.fullmatch(item_words[0]))
             or any(_is_code(word) and word[-1].isdigit() for word in item_words)
             or (len(item_words) == 2 and all(map(self._is_known, item_words)))
             for item_words in map(str.split, items)
