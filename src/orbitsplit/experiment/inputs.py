@@ -86,7 +86,9 @@ def format_differences(recorded: Mapping[str, str], current: Mapping[str, str]) 
     """
     differences = []
     for key in sorted(key for key in {*recorded, *current} if not is_opened_key(key)):
-        file_key, _, module = key.removeprefix("sha256(").removesuffix(")").partition(":")
+        file_key, module = key, ""
+        if key.startswith("sha256("):  # An argument's name can have ")" and ":" too.
+            file_key, _, module = key.removeprefix("sha256(").removesuffix(")").partition(":")
         if _remove_path(recorded, file_key) != _remove_path(current, file_key):
             if file_key == key:
                 differences.append(
@@ -183,12 +185,22 @@ def describe_settings(scenario: Scenario) -> dict[str, str]:
 def _list_settings(table: dict[str, Any]) -> Iterator[tuple[str, str]]:
     """The values are those that scenario.toml returns."""
     table.pop("files", None)  # The hashes stand for it.
-    return flatten_table(tomllib.loads(tomli_w.dumps(table)))
+    yield from flatten_table(tomllib.loads(tomli_w.dumps(table)))
+    yield from _list_key_orders(table)
+
+
+def _list_key_orders(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
+    """A factory may use the order of a table among its arguments. Sorted keys need no entry."""
+    for key, value in table.items():
+        if isinstance(value, dict):
+            if "arguments." in prefix and list(value) != sorted(value):
+                yield f"{prefix}{key}.keys()", json.dumps(list(value))
+            yield from _list_key_orders(value, f"{prefix}{key}.")
 
 
 def flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
     for key, value in table.items():
-        if isinstance(value, dict):
+        if isinstance(value, dict) and (value or "arguments." not in prefix):
             yield from flatten_table(value, f"{prefix}{key}.")
         elif isinstance(value, list) and value and isinstance(value[0], dict):
             for index, element in enumerate(value):

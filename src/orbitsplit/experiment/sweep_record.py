@@ -116,7 +116,7 @@ def load_jobs(
         sweep = apply_sweep_overrides(sweep, overrides)
     else:
         sweep = read_sweep(
-            Path(sweep), overrides, record.list_former_inputs(), record.format_version
+            Path(sweep), overrides, record.list_former_inputs(), record.format_version, record.jobs
         )
     sweep_defaults, shared_inputs = (
         list_earlier_defaults(record.format_version),

@@ -2,10 +2,11 @@
 
 import hashlib
 import itertools
+import logging
 import math
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -39,6 +40,8 @@ MAX_JOB_NAME_LENGTH = 120
 VARIANT_KEY: Key = ("variant",)
 SEED_KEY: Key = ("seed",)
 SEED_KEYS = ("seed", "world_seed")
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -86,6 +89,7 @@ class _Definition:
     fixed_assignments: list[KeyAssignment]
     stored_inputs: StoredInputs
     initial: Scenario
+    stored_names: Collection[str]
     jobs: tuple[SweepJob, ...] = ()
 
 
@@ -102,8 +106,9 @@ def read_sweep(
     overrides: Overrides,
     stored_inputs: StoredInputs,
     format_version: int = FORMAT_VERSION,
+    stored_names: Collection[str] = (),
 ) -> Sweep:
-    """Like `load_sweep`, for a directory of `format_version` that has jobs with `stored_inputs`."""
+    """Like `load_sweep`, for a directory of `format_version` with jobs of those inputs and names."""
     table = read_toml(path)
     variants = _list_variant_choices(path, _pop_table(path, table, "variants"))
     axes = {
@@ -111,7 +116,8 @@ def read_sweep(
         for key, values in flatten_tables(_pop_table(path, table, "grid"))
     }
     initial = Scenario(runtime=Runtime(reader_format=max(format_version, 4)))
-    definition = _Definition(expand_bases(path, table), variants, axes, [], stored_inputs, initial)
+    bases = expand_bases(path, table)
+    definition = _Definition(bases, variants, axes, [], stored_inputs, initial, set(stored_names))
     return _expand_sweep(path, definition, overrides)
 
 
@@ -148,6 +154,7 @@ def _override_job(job: SweepJob, variants: list[_Choice], overrides: Overrides) 
 
 def _expand_sweep(path: Path, definition: _Definition, overrides: Overrides) -> Sweep:
     axes, variants = dict(definition.axes), definition.variants
+    is_earlier_format = definition.initial.runtime.reader_format < 6
     fixed_assignments = definition.fixed_assignments + _apply_grid_overrides(axes, overrides)
     for key, axis in axes.items():
         if not isinstance(axis.values, list) or not axis.values:
@@ -163,15 +170,19 @@ def _expand_sweep(path: Path, definition: _Definition, overrides: Overrides) -> 
         )
     dimensions = [variants] if variants else []
     dimensions += [_list_axis_choices(key, axis) for key, axis in axes.items()]
-    _check_collisions(dimensions, fixed_assignments)
     combinations = list(itertools.product(*dimensions))
+    names = _create_job_names(combinations)
+    is_stored = is_earlier_format and all(name in definition.stored_names for name in names)
+    _check_collisions(dimensions, fixed_assignments, is_stored)
     jobs = []
     scenarios: dict[tuple[int, ...], Scenario] = {}  # By the choices of all keys but `seed`.
     seeds: dict[int, int] = {}  # By the choice of `seed`.
-    for name, choices in zip(_create_job_names(combinations), combinations, strict=True):
+    for name, choices in zip(names, combinations, strict=True):
         assignments = [item for choice in choices for item in choice.assignments]
-        assignments = _order_assignments(assignments + fixed_assignments)
-        assignments = definition.base_assignments + assignments
+        assignments += fixed_assignments
+        if is_earlier_format:
+            assignments.sort(key=lambda item: len(item.key))
+        assignments = definition.base_assignments + _order_assignments(assignments)
         # No rule relates `seed` to another key, so each of the two parts is validated once.
         other_ids = tuple(id(choice) for choice in choices if choice.key != SEED_KEY)
         seed_id = next((id(choice) for choice in choices if choice.key == SEED_KEY), 0)
@@ -244,8 +255,14 @@ def _list_axis_choices(key: Key, axis: _Axis) -> list[_Choice]:
     ]
 
 
-def _check_collisions(dimensions: list[list[_Choice]], fixed: list[KeyAssignment]) -> None:
-    """Refuse a key that is set twice for one job, because the job's label would be wrong."""
+def _check_collisions(
+    dimensions: list[list[_Choice]], fixed: list[KeyAssignment], is_stored: bool
+) -> None:
+    """Refuse a key that is set twice for one job, because the job's label would be wrong.
+
+    Formats 1 to 5 refused only equal keys, so their stored jobs continue with a warning.
+    """
+    messages = []
     earlier = list(fixed)
     grid_keys = {choices[0].key for choices in dimensions}
     for choices in dimensions:
@@ -253,12 +270,16 @@ def _check_collisions(dimensions: list[list[_Choice]], fixed: list[KeyAssignment
         for assignment, other in itertools.product(assignments, earlier):
             if _is_overlapping(assignment, other, grid_keys):
                 cause = "the same key" if other.key == assignment.key else format_key(other.key)
-                raise InputError(
+                messages.append(
                     f"{assignment.source}: {format_key(assignment.key)} = "
                     f"{format_value(assignment.value)} conflicts with {other.source}, which sets "
                     f"{cause}"
                 )
+                if other.key == assignment.key or not is_stored:
+                    raise InputError(messages[-1])
         earlier += assignments
+    if messages:
+        _logger.warning("%s; the stored jobs ran with the longer key's value", messages[0])
 
 
 def _is_overlapping(first: KeyAssignment, second: KeyAssignment, grid_keys: set[Key]) -> bool:

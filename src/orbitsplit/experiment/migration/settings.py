@@ -3,9 +3,12 @@
 import contextlib
 import functools
 import json
+import tomllib
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
+
+import tomli_w
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.inputs import describe_settings, flatten_table
@@ -26,7 +29,7 @@ from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.exclusions import reset_ignored_keys
-from orbitsplit.scenario.keys import Key, SettingError
+from orbitsplit.scenario.keys import Key, SettingError, is_arguments_name
 from orbitsplit.scenario.schema import convert_to_toml
 
 
@@ -116,10 +119,25 @@ def apply_kept_defaults(
         is_default |= (name, key) == READER_FORMAT_KEY  # A sweep's job is read with the sweep's.
         if is_default and (name, key) not in assigned_keys:
             table[name][key] = value
+    if table["runtime"]["reader_format"] < 6:
+        for section in (section for section in table.values() if isinstance(section, dict)):
+            for name in filter(is_arguments_name, section):
+                section[name] = _convert_earlier_arguments(section[name])
     try:
         return reset_ignored_keys(convert_scenario(table))
     except SettingError as error:
         raise InputError(f"with the defaults that the stored job keeps: {error}") from None
+
+
+def _convert_earlier_arguments(arguments: dict[str, Any]) -> dict[str, Any]:
+    """Formats 1 to 5 passed no empty table, and put subtables last, as tomli_w does."""
+    tables = {
+        name: _convert_earlier_arguments(value)
+        for name, value in arguments.items()
+        if isinstance(value, dict)
+    }
+    items = {name: value for name, value in (arguments | tables).items() if value != {}}
+    return tomllib.loads(tomli_w.dumps(items))
 
 
 def read_recorded_inputs(directory: Path) -> dict[str, str]:
