@@ -56,7 +56,7 @@ class TrainedFrequencies:
         """Training recordings x bands, or None if the run's data set is gone or has no recordings."""
         try:
             path = Path(str(find_data_settings(self._run).path))
-            arrays = read_arrays(path, ("train_images", "train_recordings"), ())
+            arrays = read_arrays(path, ("train_images", "train_recordings"), (), is_strict=False)
         except InputError:
             return None
         images, recordings = arrays["train_images"], arrays["train_recordings"]

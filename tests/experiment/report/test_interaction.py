@@ -14,8 +14,7 @@ from orbitsplit.experiment.report.best_setting import describe_best_setting
 from orbitsplit.experiment.report.page import Curve, Curves, Page, write_page
 from orbitsplit.experiment.report.species_table import build_species_table
 from orbitsplit.experiment.report.sweep_jobs import group_jobs, load_jobs
-from orbitsplit.experiment.report.world_map import read_constellation
-from orbitsplit.orbits.constellation import build_orbits
+from orbitsplit.experiment.report.world_map import build_run_orbits
 from orbitsplit.records import events
 from orbitsplit.records.names import parse_ranges
 
@@ -55,9 +54,7 @@ def list_open_contacts(directory, time_s):
 def measure_position_error_deg(browser, run, time_s):
     move_slider(browser, time_s)
     negated_latitudes, longitudes = np.array(browser.evaluate(READ_MARKERS)).T
-    expected = np.squeeze(
-        build_orbits(read_constellation(run)).compute_ground_tracks(np.array([time_s]))
-    )
+    expected = np.squeeze(build_run_orbits(run).compute_ground_tracks(np.array([time_s])))
     east_deg = ((longitudes - expected[1] + 180) % 360 - 180) * np.cos(np.radians(expected[0]))
     return np.hypot(east_deg, negated_latitudes + expected[0]).max()
 

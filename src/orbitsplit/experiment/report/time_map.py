@@ -17,9 +17,9 @@ from sgp4.propagation import gstime
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.report.page import TimeMap
 from orbitsplit.experiment.report.timeline_entries import TimelineEntry
-from orbitsplit.experiment.report.world_map import MAX_LABELED_REGION_COUNT, read_constellation
+from orbitsplit.experiment.report.world_map import MAX_LABELED_REGION_COUNT, build_run_orbits
 from orbitsplit.fleet.geodesy import wrap_longitude
-from orbitsplit.orbits.constellation import EARTH_ROTATION_RAD_S, Orbits, build_orbits
+from orbitsplit.orbits.constellation import EARTH_ROTATION_RAD_S, Orbits
 from orbitsplit.orbits.elements import compute_julian_date
 from orbitsplit.records.events import FaultFired
 from orbitsplit.records.layout import CONTACTS_FILE
@@ -35,7 +35,7 @@ MIN_KNOT_INTERVAL_S = DAY_S / 2
 
 
 def build_time_map(run: Run, entries: Sequence[TimelineEntry], end_s: float) -> TimeMap:
-    info, settings = run.info, read_constellation(run)
+    info, kind = run.info, run.settings["constellation"]["kind"]
     names = [f"satellite-{index}" for index in range(run.node_table.satellite_count)]
     caption = (
         "Green marks the relays and satellites in contact, and red the aggregator and its handoff. "
@@ -43,12 +43,12 @@ def build_time_map(run: Run, entries: Sequence[TimelineEntry], end_s: float) -> 
     )
     orbits = None
     try:
-        if settings.kind == "contact_plan":
+        if kind == "contact_plan":
             caption += "A contact plan has no orbits, so its satellites are only listed. "
         else:
-            constellation = build_orbits(settings)
+            constellation = build_run_orbits(run)
             orbits = _describe_orbits(constellation, end_s)
-            if settings.kind == "tle":
+            if kind == "tle":
                 pairs = zip(names, constellation.elements, strict=False)
                 names = [f"{name} (NORAD {element.catalog_number})" for name, element in pairs]
     except InputError as error:

@@ -19,10 +19,10 @@ from orbitsplit.experiment.report.charts import (
 )
 from orbitsplit.experiment.report.legends import add_legend, list_region_colors, list_region_entries
 from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, FloatArray, IntArray, wrap_longitude
-from orbitsplit.orbits.constellation import build_orbits
+from orbitsplit.orbits.constellation import Orbits, build_orbits
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import SEED_KEYS, Scenario
-from orbitsplit.scenario.sections.world import Constellation
+from orbitsplit.tables.reader_rules import use_reader_rules
 from orbitsplit.units import DAY_S
 
 MAX_TRACK_COUNT = 12
@@ -81,9 +81,12 @@ def plot_map(run: Run, inclusion_counts: list[int]) -> Chart:
     return Chart("map", "Relays and ground tracks", caption, figure, rows)
 
 
-def read_constellation(run: Run) -> Constellation:
-    keys = [key for key in (*SEED_KEYS, "constellation") if key in run.settings]
-    return msgspec.convert({key: run.settings[key] for key in keys}, Scenario).get_constellation()
+def build_run_orbits(run: Run) -> Orbits:
+    """Read the elements under the job's rules."""
+    keys = [key for key in (*SEED_KEYS, "constellation", "runtime") if key in run.settings]
+    scenario = msgspec.convert({key: run.settings[key] for key in keys}, Scenario)
+    with use_reader_rules(scenario.runtime.get_reader_rules()):
+        return build_orbits(scenario.get_constellation())
 
 
 def _plot_onboard_map(run: Run) -> Chart:
@@ -103,12 +106,11 @@ def _draw_constellation(
     axes: Axes, run: Run, entries: list[tuple[Artist, str]], rows: list[dict[str, Any]]
 ) -> str:
     """Add the stations and the satellites to the legend `entries` and to `rows`. Return a caption."""
-    settings = read_constellation(run)
-    if settings.kind == "contact_plan":
+    if run.settings["constellation"]["kind"] == "contact_plan":
         return "A contact plan has no orbits, so there are no ground tracks."
     rows += _draw_stations(axes, run.info, entries)
     try:
-        rows += _draw_satellites(axes, settings, entries)
+        rows += _draw_satellites(axes, build_run_orbits(run), entries)
     except InputError as error:
         return f"There are no ground tracks: {error}"
     return f"Tracks are the first orbit of one satellite in each of up to {MAX_TRACK_COUNT} planes."
@@ -156,10 +158,9 @@ def _draw_stations(
 
 
 def _draw_satellites(
-    axes: Axes, settings: Constellation, entries: list[tuple[Artist, str]]
+    axes: Axes, orbits: Orbits, entries: list[tuple[Artist, str]]
 ) -> list[dict[str, Any]]:
     """Draw the satellites and some tracks, add them to the legend `entries`, and return rows."""
-    orbits = build_orbits(settings)
     period_s = DAY_S / np.median([element.revolutions_per_day for element in orbits.elements])
     times_s = np.linspace(0, period_s, TRACK_POINT_COUNT)
     latitudes, longitudes = orbits.compute_ground_tracks(times_s)
