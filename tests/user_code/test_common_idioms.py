@@ -24,6 +24,7 @@ from tests.experiment.studies import (
 from orbitsplit import InputError, verify_run
 from orbitsplit.records.files import hash_file
 from orbitsplit.user_code.selection import MAX_ENTRY_COUNT
+from orbitsplit.user_code.snapshot import read_snapshot
 
 OPTIONAL_FILE = """
 ROOT, NAME = Path(__file__).resolve().parents[1], "gain"
@@ -225,3 +226,28 @@ def test_changed_file_in_an_external_directory_is_noticed(tmp_path):
     write_files(directory, {"gain.txt": "2"})
     with pytest.raises(InputError, match="has changed"):
         extend_study(study)
+
+
+def test_name_of_an_ancestor_of_the_home_directory_is_no_input(tmp_path):
+    """Python is often installed below that directory, and every import would open its placeholder."""
+    header = f"OPTIONS = {{{Path.home().parts[1]!r}: '../data'}}"
+    run = run_study(write_header(tmp_path, header))
+    assert get_digest(run)
+    assert f"/{Path.home().parts[1]}/" not in read_snapshot(run.path).omitted
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no event reports its `stat`")
+def test_outside_file_does_not_seem_absent_to_a_subprocess(tmp_path):
+    header = (
+        f"import subprocess\nsubprocess.run(['test', '-e', Path.cwd().parent / ({COMPUTED_NAME})])"
+    )
+    with pytest.raises(InputError, match="q42, which is outside"):
+        run_study(write_header(write_files(tmp_path, {"q42": ""}), header))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only 100 names are recorded")
+def test_new_file_is_noticed_after_many_absent_ones(tmp_path):
+    study = write_header(tmp_path, "[Path(chr(113) + str(index)).exists() for index in range(101)]")
+    run_study(study)
+    with pytest.raises(InputError, match="q100, which a factory looks for, is new"):
+        extend_study(write_files(study, {"q100": ""}))

@@ -51,8 +51,9 @@ def find_quoted_placeholders(
     for name in map(os.path.normpath, names):
         names_by_component.setdefault(name.partition("/")[0], []).append(name)
     parents = {parent for directory in directories for parent in (directory, *directory.parents)}
-    pending = sorted(map(str, parents - {*Path(os.path.expanduser("~")).parents}), reverse=True)
-    visited = set(map(os.path.realpath, pending))
+    system_directories = set(Path(os.path.expanduser("~")).parents)
+    pending = sorted(map(str, parents - system_directories), reverse=True)
+    visited = set(map(os.path.realpath, parents | system_directories))  # Nor does `..` add one.
     placeholders: dict[str, str] = {}
     for directory in pending:
         entry_names = _list_names(directory)
