@@ -87,3 +87,20 @@ def test_failover_to_a_narrower_machine_is_recorded(cluster, version_gate, tmp_p
     assert (record["identity"], record["is_mixed"]) == (first_record["identity"], True)
     assert summary["digests_may_differ"]
     assert f"instruction_set {NARROW} instead of {WIDE}" in summary["machine_differences"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any worker may hold a disk")
+def test_resumed_spread_job_leaves_out_a_narrower_machine(
+    cluster, version_gate, scenario_path, tmp_path
+):
+    version_gate.allow_versions(1)
+    arguments = ["run", scenario_path, "--output", tmp_path / "run", "--processes=3"]
+    launcher = cluster.start_command(*arguments, placement="spread")
+    wait_until(lambda: read_json(tmp_path / "run/machine.json"))
+    wait_until(lambda: len(list(tmp_path.glob("run/versions/*.safetensors"))) > 1)
+    launcher.kill()
+    launcher.wait()
+    version_gate.allow_versions()
+    if cluster.start_command(*arguments, "--resume", placement="spread").wait(WAIT_TIMEOUT_S):
+        pytest.fail("the resumed job has failed")
+    assert not read_json(tmp_path / "run/summary.json")["machine_differences"]

@@ -26,6 +26,12 @@ def test_waypoints_without_a_fix_do_not_move_the_relay(tmp_path, caplog, missing
     assert f"{len(missing_indices)} waypoints" in caplog.text
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a relocation")
+def test_wrong_first_waypoint_of_a_short_track_is_refused(tmp_path):
+    with pytest.raises(InputError, match="jump away"):
+        build_motion(tmp_path, ["0,0,-35,20", "60,0,35,20", "120,0,35,20"])
+
+
 def test_waypoint_without_a_fix_can_land_the_relay(tmp_path):
     motion = build_motion(tmp_path, ["0,0,35,20,0", "60,0,0,0,1", "120,0,35,20,0"], ",landed")
     flights = np.stack(motion.list_flights(0, 200), axis=1).tolist()
