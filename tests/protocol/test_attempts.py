@@ -86,6 +86,16 @@ def test_restarted_relays_train_again_on_their_refused_base(tmp_path, topology, 
     assert any(FAULT_END_S < item.time_us / SECOND_US < 2500 for item in trial.versions)
 
 
+def test_attempts_before_and_after_a_restart_are_distinct_releases(tmp_path):
+    """Their payloads are all zeros, and the restart resets the attempt's number."""
+    crash = {"targets": RELAYS, "at_s": 1100, "duration_s": 5, "disk": "empty"}
+    trial = run_corrupt_job(tmp_path, "connected", [create_corruption(1e12), crash])
+    sent = select_rows(trial.read_history(), events.ContributionSent)
+    keys = [(row.base_version, row.attempt) for row in sent if row.relay == 0]
+    assert len(set(keys)) < len(keys)
+    assert count_releases(load_run(tmp_path / "run")) >= len(keys)
+
+
 def test_attempt_starts_from_the_local_tensors_of_the_last_acknowledged_one(tmp_path, monkeypatch):
     states, start_round = {}, Trainer.start_round
 

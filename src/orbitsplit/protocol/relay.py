@@ -184,7 +184,7 @@ class Relay:
             self._schedule_wake_attempt()
         else:
             check_invariant(self.upload is None, "a relay has two outstanding contributions")
-            contribution = create_contribution(self._relay, base, result)
+            contribution = create_contribution(self._relay, context.incarnation, base, result)
             if not result.is_stored:
                 store_contribution(context, contribution, result.update.payload)
             self.upload = Upload(context, contribution, result.update.payload)

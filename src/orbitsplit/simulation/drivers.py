@@ -400,12 +400,13 @@ class RelayDriver(Driver):
         ):
             return  # An earlier incarnation asked for it.
         trainer.plan = None
-        digest = compute_attempt_digest(digest, update.defect, self._training_base.attempt)
+        base, incarnation = self._training_base, self.context.incarnation
+        digest = compute_attempt_digest(digest, update.defect, base.attempt, incarnation)
         self._result = TrainingResult(
             update, trainer.clip_count, digest, not self._records_payloads
         )
         if self._result.is_stored:
-            contribution = create_contribution(self.cell.relay, self._training_base, self._result)
+            contribution = create_contribution(self.cell.relay, incarnation, base, self._result)
             stores = encode_contribution(contribution, update.payload)
             self._storage.commit(self.node, self.cell.result_us, stores, True)
 

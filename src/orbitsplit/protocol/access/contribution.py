@@ -30,18 +30,24 @@ class Contribution(Value, frozen=True):
     relay_state: bytes = b""
     loss: float | None = None  # for the observer alone
     attempt: int = 0
+    incarnation: int = 0  # that trained it
 
 
-def compute_attempt_digest(payload_digest: bytes, defect: str | None, attempt: int) -> bytes:
+def compute_attempt_digest(
+    payload_digest: bytes, defect: str | None, attempt: int, incarnation: int
+) -> bytes:
     """Return the digest that identifies a result in its header and in the history.
 
     A payload with a defect is never uploaded, and most hold only zeros. Its digest also covers the
-    defect and the attempt, so that no other result on that base has the same one.
+    defect, the attempt and the incarnation that numbered it, so no other result on that base has it.
     """
-    return compute_digest(encode((payload_digest, defect, attempt))) if defect else payload_digest
+    fields = payload_digest, defect, attempt, incarnation
+    return compute_digest(encode(fields)) if defect else payload_digest
 
 
-def create_contribution(relay: int, base: AdoptedVersion, result: TrainingResult) -> Contribution:
+def create_contribution(
+    relay: int, incarnation: int, base: AdoptedVersion, result: TrainingResult
+) -> Contribution:
     update = result.update
     header = ContributionHeader(
         relay,
@@ -52,7 +58,13 @@ def create_contribution(relay: int, base: AdoptedVersion, result: TrainingResult
         update.defect,
     )
     return Contribution(
-        header, update.checksums, base.info.closed_us, update.relay_state, update.loss, base.attempt
+        header,
+        update.checksums,
+        base.info.closed_us,
+        update.relay_state,
+        update.loss,
+        base.attempt,
+        incarnation,
     )
 
 
@@ -74,7 +86,9 @@ def read_contribution(read: Reader) -> tuple[Contribution | None, bytes]:
     contribution = msgspec.msgpack.decode(data, type=Contribution)
     payload = read(PAYLOAD_KEY) or b""
     header, digest = contribution.header, compute_digest(payload)
-    attempt_digest = compute_attempt_digest(digest, header.defect, contribution.attempt)
+    attempt_digest = compute_attempt_digest(
+        digest, header.defect, contribution.attempt, contribution.incarnation
+    )
     is_intact = header.payload_digest in (attempt_digest, digest)  # the latter before format 6
     return (contribution, payload) if is_intact else (None, b"")
 
