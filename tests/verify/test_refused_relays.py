@@ -98,6 +98,34 @@ def test_rule_5_requires_a_further_attempt(tmp_path, monkeypatch):
         assert any("relay-0" in text and "had no result" in text for text in texts)
 
 
+@pytest.mark.parametrize("attempt", [1, 2, None])
+@pytest.mark.parametrize("others_train", [False, True])
+def test_further_attempt_excuses_no_later_training(tmp_path, monkeypatch, attempt, others_train):
+    """Relay 0 is planted to stop after that further attempt, or else after its fault has ended."""
+    start_training, attempts = Relay._start_training, []
+
+    def start_until_stall(relay, base):
+        is_stalled = attempt in attempts if attempt else relay._context.now_us > 2200 * SECOND_US
+        if relay._relay == 0 and is_stalled:
+            relay._held = None
+            return
+        if relay._relay == 0:
+            attempts.append(relay._get_attempt(base.info.number))
+        start_training(relay, base)
+
+    monkeypatch.setattr(Relay, "_start_training", start_until_stall)
+    outage = OUTAGE | {"duration_s": (14 if others_train else 30) * WINDOW_S}
+    settings = {
+        "faults": [outage, CORRUPTION | {"duration_s": 2000}],
+        "strategy.max_update_norm": 20,
+    }
+    run_directory = run_planted_job(tmp_path, create_ground_scenario, settings, 4000)
+    assert max(attempts) >= (attempt or 1)
+    verified = verify_run(run_directory).get_check("P4").violations
+    for texts in (verified, list_checker_violations(run_directory)):
+        assert any("relay-0" in text and "had no result" in text for text in texts)
+
+
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_version_after_a_refusal_is_due_by_the_delivery_of_its_commit(
     tmp_path, monkeypatch, is_planted
