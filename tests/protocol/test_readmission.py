@@ -1,4 +1,4 @@
-"""A restart stops no split core, even if every planned quorum has the restarted replica."""
+"""A restart stops no core, even if every planned quorum has the restarted replica."""
 
 import itertools
 
@@ -18,12 +18,12 @@ from orbitsplit.units import SECOND_US
 END_S, MEETING_S, RESTART_S = 40_000, 2 * WINDOW_S, 1500
 
 
-def create_star_scenario(directory, faults):
+def create_star_scenario(directory, faults, meeting_s=MEETING_S):
     """Satellite 0 meets 1 and 2, and then 3 and 4, in turn. Those pairs never meet each other."""
     rows = []
-    for index, start_s in enumerate(range(0, END_S, MEETING_S)):
+    for index, start_s in enumerate(range(0, END_S, meeting_s)):
         for peer in (1, 2) if index % 2 else (3, 4):
-            period_s = start_s, start_s + MEETING_S
+            period_s = start_s, start_s + meeting_s
             rows += contact_plans.format_contact(
                 "satellite-0", f"satellite-{peer}", *period_s, 2000
             )
@@ -41,9 +41,9 @@ def create_restart(at_s, disk="intact", satellite=0):
     return {"targets": [f"satellite-{satellite}"], "at_s": at_s, "duration_s": 20, "disk": disk}
 
 
-def run_star_job(directory, faults):
+def run_star_job(directory, faults, meeting_s=MEETING_S):
     """Its quorum moves at each meeting, so only the promises without a deadline are required."""
-    trial = create_trial(create_star_scenario(directory, faults), 3500)
+    trial = create_trial(create_star_scenario(directory, faults, meeting_s), 3500)
     try:
         trial.run(directory / "run")
     except ViolationError as error:
@@ -73,6 +73,28 @@ def test_commits_continue_after_the_common_replica_restarts(tmp_path, disk, dela
         True,
     ]
     assert measure_longest_gap_s(trial) < 8 * MEETING_S
+
+
+@pytest.mark.parametrize("disk", ["intact", "empty", "old"])
+def test_commits_continue_if_the_meetings_are_too_brief_for_carriers(tmp_path, disk):
+    trial = run_star_job(tmp_path, [create_restart(RESTART_S, disk)], WINDOW_S // 2)
+    assert trial.world.plan.core_schedule is None
+    assert trial.world.branch_counts["readmission_completed"] == 1
+    assert any(RESTART_S + 20 < item.time_us / SECOND_US < 3000 for item in trial.versions)
+
+
+def test_readmission_and_election_never_share_a_term(tmp_path, monkeypatch):
+    """Each would count the other's votes, and both could write different records at one position."""
+    start_if_needed, terms = Readmission._start_if_needed, []
+
+    def compare_terms(readmission, source, message):
+        start_if_needed(readmission, source, message)
+        if campaign := readmission._campaign:
+            terms.append((campaign.prepare.term, readmission._election.reserve_term()))
+
+    monkeypatch.setattr(Readmission, "_start_if_needed", compare_terms)
+    run_star_job(tmp_path, [create_restart(RESTART_S)])
+    assert terms and all(own < next_term for own, next_term in terms)
 
 
 @pytest.mark.parametrize("delay_s", (150, 390, 510, 750))

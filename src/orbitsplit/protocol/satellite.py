@@ -10,6 +10,7 @@ from orbitsplit.protocol.aggregation.aggregator import Aggregator
 from orbitsplit.protocol.aggregation.version_sender import send_version
 from orbitsplit.protocol.archive.holder import ArchiveHolder
 from orbitsplit.protocol.consensus.election import Campaign, Election
+from orbitsplit.protocol.consensus.readmission import Readmission
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.succession import get_mechanism
 from orbitsplit.protocol.consensus.transfer import split_blobs
@@ -39,6 +40,7 @@ class Satellite:
         self._holder = ArchiveHolder(context, self._network, self._get_recorded_version)
         self._replica = Replica(context, self._holder.archived_digests, self._holder.store_version)
         self._election = Election(context, self._network, self._replica, self._become_aggregator)
+        self._readmission = Readmission(context, self._network, self._replica, self._election)
         self._submitter = Submitter(context, self._network)
         self._gateway = self._create_gateway()
         self._aggregator: Aggregator | None = None
@@ -150,6 +152,8 @@ class Satellite:
                 self._holder.handle_message(source, message)
             case _:
                 self._dispatch_replication(source, message)
+        if self._context.incarnation:
+            self._readmission.observe_message(source, message)
 
     def _dispatch_replication(self, source: int, message: m.SatelliteMessage) -> None:
         replica, network = self._replica, self._network

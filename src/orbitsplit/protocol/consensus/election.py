@@ -18,7 +18,14 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from orbitsplit.protocol.backoff import Backoff
-from orbitsplit.protocol.consensus.record import REPLICA_COUNT, Member, Position, Record, Term
+from orbitsplit.protocol.consensus.record import (
+    NO_TERM,
+    REPLICA_COUNT,
+    Member,
+    Position,
+    Record,
+    Term,
+)
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.stall import create_link_test, list_tested_neighbors
 from orbitsplit.protocol.consensus.succession import list_setting_satellites
@@ -170,12 +177,21 @@ class Election:
         replica, context = self._replica, self._context
         if replica.record is None:
             return
-        highest = max(self._highest_term, replica.current_term)
-        term = Term(highest.epoch, highest.counter + 1, *replica.member)
-        self._highest_term = highest if is_pre_vote else term
+        self._highest_term = max(self._highest_term, replica.current_term)
+        term = self._get_next_term() if is_pre_vote else self.reserve_term()
         prepare = Prepare(term, is_pre_vote, handoff is not None, replica.get_position())
         self._campaign = Campaign(prepare, cause, handoff, replica.record, [context.node], ignored)
         self._continue_campaign(self._campaign)
+
+    def reserve_term(self, known_term: Term = NO_TERM) -> Term:
+        """Return a term above `known_term` that no other campaign of this incarnation can have."""
+        self._highest_term = max(self._highest_term, self._replica.current_term, known_term)
+        self._highest_term = self._get_next_term()
+        return self._highest_term
+
+    def _get_next_term(self) -> Term:
+        highest = self._highest_term
+        return Term(highest.epoch, highest.counter + 1, *self._replica.member)
 
     def handle_vote(self, source: int, vote: Vote) -> None:
         self._highest_term = max(self._highest_term, vote.current_term)

@@ -1,4 +1,4 @@
-"""A restarted replica of a split core readmits itself, if the others cannot elect without it.
+"""A restarted replica readmits itself, if the others cannot elect without it.
 
 Its earlier incarnation's vote is gone, so its readmission needs three of the other replicas. The plan
 may never connect those at one time, while each of them meets this satellite. So it takes a term in
@@ -12,10 +12,11 @@ decides nothing else, and any later one ends it.
 from msgspec.structs import replace
 
 from orbitsplit.contacts.carrier_routes import MIN_HORIZON_US
+from orbitsplit.contacts.splits import SAMPLES_PER_PASS_WINDOW
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.consensus.election import Campaign, record_vote
+from orbitsplit.protocol.consensus.election import Campaign, Election, record_vote
 from orbitsplit.protocol.consensus.peers import PeerMonitor
-from orbitsplit.protocol.consensus.record import NO_TERM, Member, Record, Term
+from orbitsplit.protocol.consensus.record import NO_TERM, Member, Record
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
@@ -26,24 +27,27 @@ TERM_TIMEOUT_US = MIN_HORIZON_US // 2  # The only holder of the highest record m
 
 
 class Readmission:
-    def __init__(self, context: NodeContext, network: Network, replica: Replica) -> None:
+    def __init__(
+        self, context: NodeContext, network: Network, replica: Replica, election: Election
+    ) -> None:
         self._context = context
         self._network = network
         self._replica = replica
+        self._election = election
         self._campaign: Campaign | None = None
         self._replicator: Replicator | None = None  # once the campaign has the record's blobs
         self._started_us = self._retry_us = 0
-        self._highest_term = NO_TERM  # of its own terms and those that ended them
+        self._highest_term = NO_TERM  # that has ended one of its own
 
     def observe_message(self, source: int, message: m.SatelliteMessage) -> None:
-        """Take a message that this satellite's other roles have handled."""
+        """Take a message that this satellite's other roles have handled, after a restart."""
         context, campaign = self._context, self._campaign
         if campaign is None:
-            if not (context.incarnation and isinstance(message, m.Prepare | m.Vote)):
+            if not isinstance(message, m.Prepare | m.Vote):
                 return
             record = self._replica.record
             is_excluded = record is None or self._has_earlier_incarnation(record)
-            if is_excluded and context.now_us >= self._retry_us:
+            if is_excluded and context.now_us >= self._retry_us and self._is_core_partitioned():
                 self._start_if_needed(source, message)
         elif isinstance(message, m.BlobPart):
             campaign.progress_us = context.now_us
@@ -60,6 +64,13 @@ class Readmission:
                 record_vote(context, campaign, source, message)
             self._continue_term(campaign)
 
+    def _is_core_partitioned(self) -> bool:
+        environment = self._context.environment
+        return not (
+            environment.node_table.has_ground_core
+            or environment.plan.is_connected(self._context.now_us)
+        )
+
     def _start_if_needed(self, source: int, message: m.SatelliteMessage) -> None:
         """A pre-vote shows that its sender has no aggregator. Its own vote names the replicas."""
         if isinstance(message, m.Prepare) and message.is_pre_vote and message.term != NO_TERM:
@@ -71,10 +82,7 @@ class Readmission:
             and self._meets_quorum_first(message.record)
         ):
             self._context.count_branch("readmission_started")
-            highest = max(message.current_term, self._replica.current_term, self._highest_term)
-            term = self._highest_term = Term(
-                highest.epoch, highest.counter + 1, *self._replica.member
-            )
+            term = self._election.reserve_term(max(self._highest_term, message.current_term))
             # Only a real vote has the whole record, so any of those must replace this one.
             record = replace(message.record, term=NO_TERM, sequence=0)
             prepare = m.Prepare(term, False, False)
@@ -91,7 +99,11 @@ class Readmission:
         context, met = self._context, set[Member]()
         plan, window_us = context.environment.plan, context.timing.pass_window_us
         others = [item for item in record.list_voters() if item.satellite != context.node]
-        step_us = plan.core_schedule.step_us if plan.core_schedule else window_us
+        step_us = (
+            plan.core_schedule.step_us
+            if plan.core_schedule
+            else window_us // SAMPLES_PER_PASS_WINDOW
+        )
         for time_us in range(context.now_us, context.now_us + TERM_TIMEOUT_US, step_us):
             for component in plan.find_components(time_us):
                 connected = [item for item in others if item.satellite in component]

@@ -7,7 +7,6 @@ at other times. The aggregator's own carrier is the source of every status and v
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.submitter import Submitter
 from orbitsplit.protocol.consensus.election import Campaign
-from orbitsplit.protocol.consensus.readmission import Readmission
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.custody.carrier import SatelliteCarrier
 from orbitsplit.protocol.custody.sink import Sink
@@ -46,10 +45,6 @@ class SinkCarrier(SatelliteCarrier):
 class SplitSatellite(Satellite):
     _gateway: SinkCarrier
 
-    def __init__(self, context: NodeContext, installed: m.Write | None) -> None:
-        super().__init__(context, installed)
-        self._readmission = Readmission(context, self._network, self._replica)
-
     def _create_gateway(self) -> SinkCarrier:
         return SinkCarrier(self._context, self._submitter)
 
@@ -78,7 +73,6 @@ class SplitSatellite(Satellite):
             self._gateway.sink.handle_status(message)
         else:
             super()._dispatch_message(source, message)
-            self._readmission.observe_message(source, message)
 
     def _become_aggregator(self, campaign: Campaign) -> None:
         super()._become_aggregator(campaign)
