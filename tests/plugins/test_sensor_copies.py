@@ -96,3 +96,17 @@ class Plugin:
 """
     for value in compute_change({"training.algorithm_factory": write_plugin(source)}).values():
         assert (value == 5).all()
+
+
+@pytest.mark.parametrize(
+    ("scheme", "count"), [("splitfed_v1", "step_count"), ("merged", "step_counts['0.0.bias']")]
+)
+def test_mean_step_count_is_rounded_only_as_an_index(compute_change, write_plugin, scheme, count):
+    source = f"""
+class Plugin:
+    def correct_change(self, change, context):
+        result = len(range(context.{count})) + context.{count}
+        return {{name: 0 * value + result for name, value in change.items()}}
+"""
+    overrides = {"training.scheme": scheme, "training.algorithm_factory": write_plugin(source)}
+    np.testing.assert_allclose(compute_change(overrides)["3.bias"], 4 + 13 / 3, 1e-5)

@@ -237,12 +237,8 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
     warnings = []
     if world.scenario.training.scheme == "central":
         warnings.append('training.scheme = "central" uses no link, so contacts do not affect it')
-    if message := describe_round_limit(world.scenario, world.timing):
-        warnings.append(message)
-    if message := world.learner.privacy_note:
-        warnings.append(message)
-    if message := describe_stragglers(world):
-        warnings.append(message)
+    round_note = describe_round_limit(world.scenario, world.timing)
+    warnings += filter(None, (round_note, world.learner.privacy_note, describe_stragglers(world)))
     if not world.scenario.round.commit_deadline:
         warnings.append(
             "round.commit_deadline = false turns off P4's rules 1 to 3 and 5, and a round can "

@@ -6,6 +6,11 @@ from collections import Counter
 import msgspec
 
 
+class _MeanCount(float):
+    def __index__(self) -> int:  # An algorithm may pass a step count to `range`.
+        return round(self)
+
+
 class RoundPlan(msgspec.Struct, array_like=True, frozen=True):
     """A relay's timeline produces it, and any process of any machine can compute it."""
 
@@ -29,7 +34,7 @@ class RoundPlan(msgspec.Struct, array_like=True, frozen=True):
         counts = self.count_sensor_steps()
         total = sum(weight * counts[sensor] for sensor, weight in self.clip_counts.items())
         total_weight = sum(self.clip_counts.values())
-        return total / total_weight if total % total_weight else total // total_weight
+        return _MeanCount(total / total_weight) if total % total_weight else total // total_weight
 
     def list_returning_sensors(self, step_index: int) -> list[int]:
         """Return the sensors whose last step that is, and whose layers then reach the relay."""
