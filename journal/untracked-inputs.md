@@ -27,6 +27,7 @@ A subprocess that ignores a refused read cannot be observed without tracing it: 
 
 An earlier attempt measured where the power ends, which also flags a frog with no high sound. The import now uses the *background*: a fall of the median by 30 dB within two bands, after eight bands without one.
 In nine real recordings it found the low-pass of the three MP3 files (16 to 21 kHz) and one WAV file's at 21 kHz, and none below 16 kHz. It takes under 1 ms a file.
+The median of all lower bands must be 30 dB higher too, because a sustained tone in an MP3 file without noise was taken for a cutoff.
 `predict` still goes by the stated rate, since it would have to skip a denoised recording that it may well classify rightly.
 
 Altered samples that decode are another valid recording, so no reader can detect them.

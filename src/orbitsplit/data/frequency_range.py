@@ -64,8 +64,12 @@ class Survey:
         floor = np.median(density[:: len(density) // 256 + 1], axis=0)
         below = sliding_window_view(floor, CUTOFF_BAND_COUNT).min(axis=1)
         above = np.maximum.accumulate(floor[::-1])[::-1][CUTOFF_BAND_COUNT + 2 :]
-        edges = np.flatnonzero(below[: len(above)] > above * _to_ratio(CUTOFF_FALL_DB))
-        return float(self.centers_hz[edges[-1] + CUTOFF_BAND_COUNT - 1]) if len(edges) else math.inf
+        fall_ratio = _to_ratio(CUTOFF_FALL_DB)
+        edges = np.flatnonzero(below[: len(above)] > above * fall_ratio)
+        for edge in edges[::-1]:  # A sustained tone falls as steeply, but on both sides.
+            if np.median(floor[: edge + CUTOFF_BAND_COUNT]) > above[edge] * fall_ratio:
+                return float(self.centers_hz[edge + CUTOFF_BAND_COUNT - 1])
+        return math.inf
 
     def check_range(self, density: Floats) -> None:
         """Raise `InputError` if there is a distinct sound outside the range, and none inside."""
