@@ -23,7 +23,6 @@ from orbitsplit.records.node_table import SERVER_COUNT, NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.ground import MAX_STATION_COUNT, Station
 from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT
-from orbitsplit.tables.reader_rules import use_reader_rules
 
 _ABSENT_NODE = -1  # a server in the plan of a job that has none
 _logger = logging.getLogger(__name__)
@@ -35,7 +34,7 @@ def load_table_source(
     """Read the plan of a constellation whose kind is `contact_plan`."""
     settings = scenario.constellation
     path = Path(str(settings.path))
-    with use_reader_rules(scenario.runtime.get_reader_rules()):
+    with scenario.runtime.use_reader_rules():
         plan = read_plan(path, str(settings.format), settings.get_start_utc())
     if len({bool(node.tier) for node in plan.nodes}) > 1:
         raise InputError(

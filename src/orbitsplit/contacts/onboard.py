@@ -11,7 +11,6 @@ from orbitsplit.orbits.constellation import build_orbits
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.network import LOCAL_KBIT_S
-from orbitsplit.tables.reader_rules import use_reader_rules
 
 
 def resolve_relay_site(scenario: Scenario) -> Scenario:
@@ -46,7 +45,7 @@ def create_local_contacts(node_table: NodeTable) -> Rows:
 
 def _count_satellites(scenario: Scenario) -> int:
     settings = scenario.get_constellation()
-    with use_reader_rules(scenario.runtime.get_reader_rules()):
+    with scenario.runtime.use_reader_rules():
         if settings.kind == "tle":
             return build_orbits(settings).satellite_count
         if settings.kind != "contact_plan":

@@ -40,7 +40,6 @@ from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.ground import Station
 from orbitsplit.scenario.sections.world import Constellation
-from orbitsplit.tables.reader_rules import use_reader_rules
 from orbitsplit.units import DAY_S, SECOND_US
 
 LIGHT_SPEED_KM_US = 0.299792458
@@ -99,7 +98,7 @@ class OrbitSource:
                     'constellation; use "range" with constellation.kind = "tle"'
                 )
             self._pairs = list_grid_pairs(settings, links_planes=topology == "grid")
-        with use_reader_rules(scenario.runtime.get_reader_rules()):
+        with scenario.runtime.use_reader_rules():
             self._orbits = orbits = build_orbits(settings)
         self.node_table = relays.create_node_table(
             orbits.satellite_count, len(stations), scenario.round.aggregator_site == "ground"

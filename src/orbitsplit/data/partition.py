@@ -21,7 +21,6 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import MAX_CLIPS_PER_SENSOR, Data, LogNormalCount
-from orbitsplit.tables.reader_rules import use_reader_rules
 from orbitsplit.units import NEVER_US, SECOND_US
 
 MAX_HELD_CLIP_COUNT = 200_000_000
@@ -94,16 +93,16 @@ def build_partition(
     scenario: Scenario, dataset: Dataset, relays: Relays, sensors: Sensors
 ) -> Partition:
     """Read `data.partition_path` and `data.arrivals_path`, or generate them from the world seed."""
-    settings, parts, rules = scenario.data, [], scenario.runtime.get_reader_rules()
+    settings, parts = scenario.data, []
     if settings.arrivals_path is not None:
         path = Path(settings.arrivals_path)
-        with use_reader_rules(rules):
+        with scenario.runtime.use_reader_rules():
             parts.append(read_arrivals(path, sensors.count, len(dataset.train_labels)))
     if settings.partition_path is not None or not parts:
         if settings.partition_path is None:
             partition = _generate_partition(scenario, dataset, relays, sensors)
         else:
-            with use_reader_rules(rules):
+            with scenario.runtime.use_reader_rules():
                 partition = _read_partition(Path(settings.partition_path), dataset, sensors.count)
         if not settings.has_arrivals():
             return partition

@@ -16,7 +16,6 @@ from orbitsplit.fleet.neighbors import NO_RELAY, find_nearest_relays
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
 from orbitsplit.scenario import Scenario
-from orbitsplit.tables.reader_rules import use_reader_rules
 from orbitsplit.units import NEVER_US, round_up
 
 # By sensor: (time_us, relay, number of scheduled moves before it), in time order.
@@ -46,7 +45,7 @@ class Mobility:
         )
         source: MoveSource
         if settings.trace_path is not None:
-            with use_reader_rules(scenario.runtime.get_reader_rules()):
+            with scenario.runtime.use_reader_rules():
                 source = Trace(Path(settings.trace_path), sensors, relays.count, self._slot_us)
         else:
             source = RandomWalk(

@@ -21,7 +21,6 @@ from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.world import Region
 from orbitsplit.tables.names import normalize_name
-from orbitsplit.tables.reader_rules import use_reader_rules
 
 GOLDEN_ANGLE_DEG = 180 * (3 - math.sqrt(5))
 BALLOON_SPEED_SPREAD = 0.25
@@ -63,7 +62,7 @@ def build_relays(scenario: Scenario) -> Relays:
         region_index = np.repeat(np.arange(len(regions)), [r.relay_count for r in regions])
         columns = _generate_positions(regions, seed)
     else:
-        with use_reader_rules(scenario.runtime.get_reader_rules()):
+        with scenario.runtime.use_reader_rules():
             labels, names, columns = read_relays(Path(fleet.relays_path))
         index_by_name = {name: index for index, name in enumerate(dict.fromkeys(names))}
         regions = match_regions(scenario, list(index_by_name))
@@ -81,7 +80,7 @@ def build_relays(scenario: Scenario) -> Relays:
     trajectories: dict[int, Trajectory] = {}
     if fleet.trajectory_path is not None:
         relay_by_label = {normalize_name(label): relay for relay, label in enumerate(labels)}
-        with use_reader_rules(scenario.runtime.get_reader_rules()):
+        with scenario.runtime.use_reader_rules():
             trajectories = read_trajectories(
                 Path(fleet.trajectory_path), relay_by_label, altitude_m
             )

@@ -12,7 +12,7 @@ from orbitsplit.fleet.relays import Relays
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.energy import MAX_BATTERY_WH
 from orbitsplit.scenario.sections.sensors import MAX_DURATION_S
-from orbitsplit.tables.reader_rules import get_reader_rules, use_reader_rules
+from orbitsplit.tables.reader_rules import get_reader_rules
 from orbitsplit.units import NEVER_US, SECOND_US
 
 MAX_SENSOR_COUNT = 10_000_000
@@ -96,7 +96,7 @@ def build_sensors(scenario: Scenario, relays: Relays, derived_step_s: float = 0.
         "battery_wh": np.full(count, np.nan),
     }
     if settings.path is not None:
-        with use_reader_rules(scenario.runtime.get_reader_rules()):
+        with scenario.runtime.use_reader_rules():
             _apply_trait_file(Path(settings.path), traits, count)
     period_s, wake_time_s = traits["duty_period_s"], traits["wake_time_s"]
     wake_time_s = np.where(np.isnan(wake_time_s), generator.random(count) * period_s, wake_time_s)

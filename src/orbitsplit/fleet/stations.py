@@ -11,7 +11,6 @@ from orbitsplit.scenario.sections.ground import MAX_STATION_COUNT, Station
 from orbitsplit.tables.names import normalize_name
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
-from orbitsplit.tables.reader_rules import use_reader_rules
 
 _OPTIONAL_COLUMNS = ("altitude_m", "min_elevation_deg", "min_pass_s", "antenna_count")
 
@@ -19,7 +18,7 @@ _OPTIONAL_COLUMNS = ("altitude_m", "min_elevation_deg", "min_pass_s", "antenna_c
 def load_stations(scenario: Scenario) -> tuple[Station, ...]:
     if scenario.ground.stations_path is None:
         return scenario.ground.stations
-    with use_reader_rules(scenario.runtime.get_reader_rules()):
+    with scenario.runtime.use_reader_rules():
         return _read_stations(Path(scenario.ground.stations_path))
 
 

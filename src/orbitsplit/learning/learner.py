@@ -61,7 +61,6 @@ from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import list_factories
 from orbitsplit.scenario.sections.learning import Strategy
-from orbitsplit.tables.reader_rules import use_reader_rules
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
@@ -615,7 +614,7 @@ def build_learner(
     """
     if relay_count is None:
         relay_count = build_relays(scenario).count
-    with use_reader_rules(scenario.runtime.get_reader_rules()):
+    with scenario.runtime.use_reader_rules():
         learner = Learner(scenario, dataset, partition, relay_count, initial_tensors)
     check_output_order(scenario, dataset, learner.parse_initial_tensors, learner.compute_logits)
     # In the later rounds, each witness has what another round or node left in it.

@@ -22,7 +22,6 @@ from orbitsplit.fleet.geodesy import MEAN_RADIUS_KM, FloatArray, IntArray, wrap_
 from orbitsplit.orbits.constellation import Orbits, build_orbits
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import SEED_KEYS, Scenario
-from orbitsplit.tables.reader_rules import use_reader_rules
 from orbitsplit.units import DAY_S
 
 MAX_TRACK_COUNT = 12
@@ -85,7 +84,7 @@ def build_run_orbits(run: Run) -> Orbits:
     """Read the elements under the job's rules."""
     keys = [key for key in (*SEED_KEYS, "constellation", "runtime") if key in run.settings]
     scenario = msgspec.convert({key: run.settings[key] for key in keys}, Scenario)
-    with use_reader_rules(scenario.runtime.get_reader_rules()):
+    with scenario.runtime.use_reader_rules():
         return build_orbits(scenario.get_constellation())
 
 

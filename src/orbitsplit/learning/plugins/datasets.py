@@ -28,7 +28,7 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.data import Data
 from orbitsplit.system_limits import count_workers
 from orbitsplit.tables.names import normalize_name
-from orbitsplit.tables.reader_rules import get_reader_rules, use_reader_rules
+from orbitsplit.tables.reader_rules import get_reader_rules
 from orbitsplit.user_code.factories import Factory
 from orbitsplit.user_code.workspace import get_workspace, watch_call
 
@@ -42,7 +42,7 @@ def load_job_dataset(scenario: Scenario, cache_directory: Path | None) -> Datase
     if not scenario.data.factory:
         return load_dataset(scenario)
     with (
-        use_reader_rules(scenario.runtime.get_reader_rules()),
+        scenario.runtime.use_reader_rules(),
         convert_datasets(scenario.data, cache_directory) as directory,
     ):
         return load_dataset(scenario, directory)

@@ -1,6 +1,7 @@
 """The `[stop]`, `[record]`, `[runtime]` and `[[faults]]` tables."""
 
 import re
+from contextlib import AbstractContextManager
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -12,7 +13,7 @@ from orbitsplit.scenario.sections.base import (
     PositiveInteger,
     Section,
 )
-from orbitsplit.tables.reader_rules import ReaderRules
+from orbitsplit.tables.reader_rules import ReaderRules, use_reader_rules
 
 Trigger = Literal[
     "acknowledged",
@@ -212,6 +213,9 @@ class Runtime(Section):
 
     def get_reader_rules(self) -> ReaderRules:
         return ReaderRules(self.strict_inputs, self.reader_format)
+
+    def use_reader_rules(self) -> AbstractContextManager[None]:
+        return use_reader_rules(self.get_reader_rules())
 
 
 class Fault(Section):
