@@ -13,6 +13,7 @@ No event reports `stat`, so `Path.exists` took a file outside the snapshot as ab
 | Wrap it, and act only on a failed call from the user's code | Chosen |
 
 Landlock does not restrict `stat`, so the job can ask whether the machine has the original. Otherwise the absence is recorded as an input, for up to 100 names, since each costs a sync.
+A call that finds its path takes 0.2 to 0.3 µs longer, and one that fails 17 to 24 µs instead of 1 to 2. The first failure of each recorded name took 5 ms on a busy disk, so at most 0.5 s a process.
 A worker without the launcher's files cannot know, and a subprocess has no wrapper.
 
 ## External paths
@@ -26,7 +27,7 @@ A subprocess that ignores a refused read cannot be observed without tracing it: 
 ## Upsampled audio
 
 An earlier attempt measured where the power ends, which also flags a frog with no high sound. The import now uses the *background*: a fall of the median by 30 dB within two bands, after eight bands without one.
-In nine real recordings it found the low-pass of the three MP3 files (16 to 21 kHz) and one WAV file's at 21 kHz, and none below 16 kHz. It takes under 1 ms a file.
+In nine real recordings it found the low-pass of the three MP3 files (16 to 21 kHz), and none below 16 kHz. It takes under 1 ms a file.
 The median of all lower bands must be 30 dB higher too, because a sustained tone in an MP3 file without noise was taken for a cutoff.
 `predict` still goes by the stated rate, since it would have to skip a denoised recording that it may well classify rightly.
 

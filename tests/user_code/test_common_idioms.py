@@ -228,6 +228,11 @@ def test_changed_file_in_an_external_directory_is_noticed(tmp_path):
         extend_study(study)
 
 
+def test_stat_can_be_pickled(tmp_path):
+    header = "import os, pickle\nassert pickle.loads(pickle.dumps(os.stat)) is os.stat"
+    assert get_digest(run_study(write_header(tmp_path, header)))
+
+
 def test_name_of_an_ancestor_of_the_home_directory_is_no_input(tmp_path):
     """Python is often installed below that directory, and every import would open its placeholder."""
     header = f"OPTIONS = {{{Path.home().parts[1]!r}: '../data'}}"

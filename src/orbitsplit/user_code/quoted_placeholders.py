@@ -1,6 +1,6 @@
 """Finds the entries that strings name in directories of which a snapshot has no listing.
 
-No event reports a call such as `os.path.exists`. Without a placeholder, the code would take such an
+No event reports a library's call such as `os.path.exists`. Without a placeholder, the code would take such an
 entry as absent, and continue without it.
 """
 

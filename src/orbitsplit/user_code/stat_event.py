@@ -32,4 +32,5 @@ def wrap_stat() -> None:
 
     for functions in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
         functions.add(check_stat)
+    check_stat.__module__ = "os"  # where pickle looks it up
     os.stat = check_stat
