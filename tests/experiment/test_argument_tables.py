@@ -53,3 +53,12 @@ def test_changed_table_is_refused(study, groups):
     path.write_text(f"{header}groups = {groups}")
     with pytest.raises(InputError, match=r"strategy\.arguments\.groups\..* was absent"):
         resume_run(run.path, {LIMIT_KEY: 3}, path)
+
+
+def test_fork_keeps_the_order_of_its_sources_table(study):
+    source = run_job(study / "job.toml", study / "source", **OPTIONS)
+    options = {"fork": source.path, "at_version": 1, "overrides": {LIMIT_KEY: 2}} | OPTIONS
+    options["overrides"]["training.learning_rate"] = 0.01
+    run = run_job(study / "job.toml", study / "fork", **options)
+    groups = run.settings["before_fork"][0]["strategy"]["arguments"]["groups"]
+    assert list(groups) == ["table", "empty", "number"]

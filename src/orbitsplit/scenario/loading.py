@@ -74,7 +74,8 @@ def format_scenario(scenario: Scenario) -> str:
     table = convert_to_toml(scenario)
     # tomli_w puts a table's subtables last, but a factory may use the order of its arguments.
     inline_texts = {}
-    for section in (section for section in table.values() if isinstance(section, dict)):
+    sections = (item for phase in (table, *table["before_fork"]) for item in phase.values())
+    for section in (section for section in sections if isinstance(section, dict)):
         for name, value in section.items():
             if is_arguments_name(name) and _is_reordered(value):
                 section[name] = placeholder = uuid.uuid4().hex
