@@ -27,6 +27,8 @@ BROADBAND_LEAKAGE_DB = 20.0  # Of the power above the median.
 EDGE_FALL_DB = 20.0
 # A cutoff is a fall of the background within two bands. A call does not fill so many bands below it.
 CUTOFF_FALL_DB, CUTOFF_BAND_COUNT = 30.0, 8
+# No recorder samples below 8 kHz, but a lossy encoder empties the bands above a low call.
+MIN_CUTOFF_HZ = 3000.0
 
 
 def compute_mel_edges(low_hz: float, high_hz: float, edge_count: int) -> Floats:
@@ -66,6 +68,7 @@ class Survey:
         above = np.maximum.accumulate(floor[::-1])[::-1][CUTOFF_BAND_COUNT + 2 :]
         fall_ratio = _to_ratio(CUTOFF_FALL_DB)
         edges = np.flatnonzero(below[: len(above)] > above * fall_ratio)
+        edges = edges[self.centers_hz[edges + CUTOFF_BAND_COUNT - 1] >= MIN_CUTOFF_HZ]
         for edge in edges[::-1]:  # A sustained tone falls as steeply, but on both sides.
             if np.median(floor[: edge + CUTOFF_BAND_COUNT]) > above[edge] * fall_ratio:
                 return float(self.centers_hz[edge + CUTOFF_BAND_COUNT - 1])
