@@ -22,7 +22,7 @@ from harness import (
 )
 
 import orbitsplit
-from orbitsplit.backends.recovery import recover_versions
+from orbitsplit.backends.recovery import UNCONFIRMED_DIRECTORY, recover_versions
 
 
 def read_version_files(directory: Path) -> dict[str, bytes]:
@@ -30,8 +30,10 @@ def read_version_files(directory: Path) -> dict[str, bytes]:
     return {path.name: path.read_bytes() for path in paths}
 
 
-def recover_without(job: Job, lost_names: tuple[str, ...], uses_command: bool) -> dict[str, bytes]:
-    """Return the files recovered from a directory that holds only the other satellites' disks."""
+def recover_without(
+    job: Job, lost_names: tuple[str, ...], uses_command: bool
+) -> tuple[dict[str, bytes], dict[str, bytes]]:
+    """Return the committed and the unconfirmed files that only the other satellites' disks give."""
     with tempfile.TemporaryDirectory() as name:
         source, output = Path(name) / "run", Path(name) / "recovered"
         (source / "nodes").mkdir(parents=True)
@@ -44,7 +46,7 @@ def recover_without(job: Job, lost_names: tuple[str, ...], uses_command: bool) -
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         else:
             recover_versions(source, output)
-        return read_version_files(output)
+        return read_version_files(output), read_version_files(output / UNCONFIRMED_DIRECTORY)
 
 
 def check_pairs(campaign: Campaign, job: Job, skips_empty_disks: bool) -> None:
@@ -52,9 +54,13 @@ def check_pairs(campaign: Campaign, job: Job, skips_empty_disks: bool) -> None:
     disks = sorted(job.directory.glob("nodes/satellite-*"))
     names = [disk.name for disk in disks if not skips_empty_disks or any(disk.iterdir())]
     pairs = list(itertools.combinations(names, 2))
+    # After a kill and two losses, one disk may hold the last commit, which proves no quorum.
+    is_interrupted = not (job.directory / "summary.json").exists()
+    last_names = sorted(expected)[-2:] if is_interrupted else []
     for pair in pairs:
         try:
-            recovered = recover_without(job, pair, uses_command=pair == pairs[0])
+            recovered, unconfirmed = recover_without(job, pair, uses_command=pair == pairs[0])
+            recovered = {name: unconfirmed.get(name) for name in last_names} | recovered
             wrong = sorted(name for name in expected if recovered.get(name) != expected[name])
             campaign.expect(not wrong, f"without {pair}, {wrong} are missing or differ", job)
         except (orbitsplit.JobError, subprocess.CalledProcessError) as error:
