@@ -24,6 +24,7 @@ from tests.cluster.loopback import (
     wait_for_version,
     wait_until,
 )
+from tests.cluster.test_pools import assert_same_records, run_locally
 
 from orbitsplit.experiment.cluster.workers import WorkerTable
 
@@ -332,7 +333,7 @@ def test_summary_warns_of_mixed_cpu_types(start_cluster, scenario_path, tmp_path
 
 
 @pytest.mark.skipif(not kernels.is_available(), reason="needs the native module")
-def test_summary_warns_of_a_worker_without_kernels(start_cluster, scenario_path, tmp_path):
+def test_spread_job_leaves_out_a_worker_without_kernels(start_cluster, scenario_path, tmp_path):
     source = "import sys\nsys.modules['orbitsplit.learning.kernels._native'] = None\n"
     cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
     options = ["--processes=3", "--set=runtime.hang_timeout_s=1e12"]
@@ -345,9 +346,10 @@ def test_summary_warns_of_a_worker_without_kernels(start_cluster, scenario_path,
         placement="spread",
         stdout=subprocess.PIPE,
     )
-    assert b"digests may differ" in launcher.communicate(timeout=WAIT_TIMEOUT_S)[0]
+    assert b"digests may differ" not in launcher.communicate(timeout=WAIT_TIMEOUT_S)[0]
     summary = read_json(tmp_path / "run/summary.json")
-    assert (summary["digests_may_differ"], len(summary["cpu_types"])) == (True, 1)
+    assert (summary["digests_may_differ"], len(summary["cpu_types"])) == (False, 1)
+    assert_same_records(tmp_path / "run", run_locally(scenario_path, tmp_path / "local", []))
 
 
 @pytest.mark.parametrize("source", ["selector.py", "selector"])

@@ -44,8 +44,8 @@ class WorkerMatcher:
             machine_type = self._workers.profiles[worker].machine_type
             if not machine_type.supports_set(instruction_set):
                 _logger.warning(
-                    "worker %s has instruction set %s and the jobs use %s, so it computes only a "
-                    "spread job, or if no wider worker is left. To get equal results from all "
+                    "worker %s has instruction set %s and the jobs use %s, so it computes only "
+                    "if no wider worker is left. To get equal results from all "
                     "workers, set runtime.instruction_set for a new output directory.",
                     worker,
                     machine_type.platform.instruction_set,
