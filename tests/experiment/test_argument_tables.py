@@ -8,6 +8,7 @@ from tests.experiment.releases import OPTIONS, resume_run, unpack_directory
 from tests.experiment.studies import list_artifacts
 
 from orbitsplit import InputError, run_job, run_sweep
+from orbitsplit.scenario.sweep import read_sweep
 
 LIMIT_KEY = "stop.max_versions"
 
@@ -62,3 +63,11 @@ def test_fork_keeps_the_order_of_its_sources_table(study):
     run = run_job(study / "job.toml", study / "fork", **options)
     groups = run.settings["before_fork"][0]["strategy"]["arguments"]["groups"]
     assert list(groups) == ["table", "empty", "number"]
+
+
+def test_sweep_of_format_5_keeps_its_jobs_under_a_table_in_an_override(study):
+    (path := study / "grid.toml").write_text('grid."data.clips_per_sensor" = [4, 8]')
+    names = ["clips_per_sensor-4", "clips_per_sensor-8"]
+    sweep = read_sweep(path, ["data.clips_per_sensor={ median = 4, sigma = 0.5 }"], (), 5, names)
+    assert [job.name for job in sweep.jobs] == names
+    assert {job.scenario.data.clips_per_sensor.sigma for job in sweep.jobs} == {0.5}

@@ -155,7 +155,8 @@ def _override_job(job: SweepJob, variants: list[_Choice], overrides: Overrides) 
 def _expand_sweep(path: Path, definition: _Definition, overrides: Overrides) -> Sweep:
     axes, variants = dict(definition.axes), definition.variants
     is_earlier_format = definition.initial.runtime.reader_format < 6
-    fixed_assignments = definition.fixed_assignments + _apply_grid_overrides(axes, overrides)
+    added_assignments = _apply_grid_overrides(axes, overrides, is_earlier_format)
+    fixed_assignments = definition.fixed_assignments + added_assignments
     for key, axis in axes.items():
         if not isinstance(axis.values, list) or not axis.values:
             raise InputError(
@@ -213,13 +214,16 @@ def _pop_table(path: Path, table: dict[str, Any], name: str) -> dict[str, Any]:
     return value
 
 
-def _apply_grid_overrides(axes: dict[Key, _Axis], overrides: Overrides) -> list[KeyAssignment]:
+def _apply_grid_overrides(
+    axes: dict[Key, _Axis], overrides: Overrides, is_earlier_format: bool
+) -> list[KeyAssignment]:
     """Update `axes` from the overrides that concern the grid, and return the other overrides."""
     assignments = []
     for table in parse_overrides(overrides):
-        # A table is one value of a grid key.
+        # From format 6 on, a table is one value of a grid key.
         items = [(parse_key(name), value) for name, value in table.items()]
-        for key, value in items if items[0][0] in axes else flatten_tables(table):
+        is_axis = items[0][0] in axes and not is_earlier_format
+        for key, value in items if is_axis else flatten_tables(table):
             if key[0] == "grid" and len(key) > 1:
                 axis_key = (*parse_key(str(key[1])), *key[2:])  # as in a file's `"model.cut"`
                 axes[axis_key] = _Axis(OVERRIDE_SOURCE, Path.cwd(), convert_to_toml(value))
