@@ -68,4 +68,4 @@ A job whose local `inputs.json` was deleted stopped saving artifacts, but still 
 ## Random schedules
 
 `joined_sweeps.py --storage` and `cluster_sweeps.py` found the last three, and three more bugs: an unmount during the checks, a read-only scratch directory, and a false `interrupted`.
-After the last fix of each, 102 of 102 joined schedules and 23 of 24 Dask schedules ended like an undisturbed sweep. In the other, a worker's disk was read-only for seconds, and its job failed without a try elsewhere.
+After the last fix of each, 102 of 102 joined schedules and 23 of 24 Dask schedules ended like an undisturbed sweep. In the other, a worker's disk was read-only for seconds, and its job [failed without a try elsewhere](bugs/read-only-worker-fails-job.md).

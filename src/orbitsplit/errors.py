@@ -4,6 +4,7 @@ import contextlib
 import csv
 import errno
 import functools
+import os
 import sysconfig
 import traceback
 from pathlib import Path
@@ -101,6 +102,11 @@ def is_caused_by_storage(error: BaseException | None) -> bool:
         isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS
         for cause in _list_causes(error)
     )
+
+
+def names_disk_failure(message: str) -> bool:
+    """Return whether it has the text of EROFS or EIO. A job's other processes report only messages."""
+    return any(os.strerror(number) in message for number in (errno.EROFS, errno.EIO))
 
 
 def _list_causes(error: BaseException | None) -> list[BaseException]:

@@ -161,10 +161,15 @@ if "orbitsplit.experiment.fork_server" in sys.orig_argv:
 """
 
 
-@pytest.mark.xfail(strict=True, reason="only a full disk moves a failed job to another worker")
-def test_job_leaves_a_worker_whose_disk_is_briefly_read_only(start_sweep):
-    source = f"{BRIEFLY_READ_ONLY}\n{EVERY_STATUS}"
+@pytest.mark.parametrize("error_name", ["EROFS", "EIO"])
+def test_job_leaves_a_worker_whose_disk_is_briefly_read_only(start_sweep, error_name):
+    source = f"{BRIEFLY_READ_ONLY.replace('EROFS', error_name)}\n{EVERY_STATUS}"
     assert start_sweep(source, True).wait(WAIT_TIMEOUT_S) == 0
+
+
+def test_job_fails_if_the_only_workers_disk_is_read_only(start_sweep, tmp_path):
+    assert start_sweep(f"{BRIEFLY_READ_ONLY}\n{EVERY_STATUS}", False).wait(WAIT_TIMEOUT_S) == 1
+    assert "Read-only" in read_json(tmp_path / "sweep/jobs/seed-1/summary.json")["reason"]
 
 
 # Only the hosts of a spread job find this worker's disk full, once the marker exists.

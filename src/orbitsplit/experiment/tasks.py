@@ -28,6 +28,7 @@ from orbitsplit.errors import (
     OtherMachineError,
     RestartError,
     is_caused_by_full_disk,
+    names_disk_failure,
     restore_paths,
 )
 from orbitsplit.experiment.capacity import (
@@ -167,6 +168,7 @@ def _convert_error(task: Task, error: Exception, outcome: TaskOutcome = "failed"
     return msgspec.structs.replace(
         failure,
         is_disk_full=is_caused_by_full_disk(error),
+        is_system_error=task.kind == "job" and names_disk_failure(str(error)),
         is_job_changed=isinstance(error, ChangedJobError),
         is_infeasible=isinstance(error, InfeasibleError),
     )
@@ -211,6 +213,10 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             if summary.get("is_disk_full"):
                 return TaskResult(
                     task=task, outcome="completed", reason=summary["reason"], is_disk_full=True
+                )
+            if names_disk_failure(reason := summary.get("reason") or ""):
+                return TaskResult(
+                    task=task, outcome="completed", reason=reason, is_system_error=True
                 )
         case "verify":
             save_verdict(directory)
