@@ -21,7 +21,7 @@ from tests.experiment.studies import (
     write_study,
 )
 
-from orbitsplit import load_run
+from orbitsplit import InputError, load_run
 from orbitsplit.errors import JobError
 
 LOGGING_STRATEGY = format_strategy(
@@ -145,7 +145,9 @@ def run_during_traversals(tmp_path, version_gate, monkeypatch, strategy, command
     return load_run(study / "run").summary, job.returncode
 
 
-@pytest.mark.parametrize("command", ["du -s {}", "tar -cf - {} | cksum"])
+@pytest.mark.parametrize(
+    "command", ["du -s {}", "tar -cf - {} | cksum", "find {}/orbitsplit-workspace-*/root/*"]
+)
 def test_other_program_may_open_the_placeholders(tmp_path, version_gate, monkeypatch, command):
     summary, status = run_during_traversals(
         tmp_path, version_gate, monkeypatch, LOGGING_STRATEGY, command
@@ -164,6 +166,29 @@ def test_other_program_hides_no_read_of_a_placeholder(tmp_path, version_gate, mo
         tmp_path, version_gate, monkeypatch, strategy, "du -s {}"
     )
     assert status == 1 and f"reads {tmp_path}/study/.env" in summary["reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="no event has the reader's process id")
+def test_other_program_may_search_a_workspace_while_the_model_is_built(tmp_path):
+    (tmp_path / "requests").mkdir()
+    header = f"""
+        import os, time
+
+        with open("{tmp_path}/requests/next", "w") as stream:
+            stream.write(os.getcwd())
+        os.rename("{tmp_path}/requests/next", "{tmp_path}/requests/directory")
+        while os.listdir("{tmp_path}/requests") == ["directory"]:
+            time.sleep(0.05)
+        """
+    source = LOGGING_STRATEGY.replace("def log_version", f"{dedent(header)}\ndef log_version")
+    settings = f'{STRATEGY_SETTINGS}\n[files]\nexternal = ["{tmp_path}/requests"]\n'
+    study = write_study(tmp_path / "study", settings, {"strategy.py": source, ".git/HEAD": ""})
+    script = 'until [ -e directory ]; do sleep 0.05; done; find "$(cat directory)"; touch searched'
+    with subprocess.Popen(script, shell=True, cwd=tmp_path / "requests") as search:
+        try:
+            assert run_study(study).summary["status"] == "finished"
+        finally:
+            search.kill()
 
 
 def test_files_are_kept_if_the_identity_file_gets_another_inode(tmp_path):

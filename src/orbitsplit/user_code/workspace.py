@@ -42,7 +42,8 @@ from orbitsplit.user_code.snapshot import (
 )
 
 # In the message of a denial that only an attempt in a new workspace can confirm
-TRAVERSAL_NOTE = ", unless the reader was another program that has listed the workspace, such as du"
+_OTHER_READER_NOTE = ", unless the reader was another program"  # It restarts a job that has begun.
+TRAVERSAL_NOTE = f"{_OTHER_READER_NOTE} that has listed the workspace, such as du"  # or any task
 _CHANGE_REASON = "is absent or has changed since the job's snapshot, which has only its SHA-256"
 _MAX_DENIAL_BYTE_COUNT = 8192
 _MAX_ABSENT_NAME_COUNT = 100  # of a process. Each costs a sync.
@@ -199,10 +200,11 @@ class Workspace:
             names = [path[len(self.root) :] for path in self._watcher.take_opened_paths()]
             if self._watcher.has_lost_events:
                 names, self._watcher.has_lost_events = [*names, *self._stamps], False
+            note = TRAVERSAL_NOTE if self._watcher.is_traversed() else _OTHER_READER_NOTE
             for name in names:
                 reason = self._omitted.get(name) or self._omitted.get(f"{name}/")
                 if reason and not self._is_replaced_output(name):
-                    self._store_denial(name, reason + TRAVERSAL_NOTE * self._watcher.is_traversed())
+                    self._store_denial(name, reason + note)
             self.add_inputs(names)
 
     def read_input_rows(self, offset: int) -> bytes:
@@ -355,7 +357,7 @@ def use_workspace(workspace: Workspace | None) -> Iterator[None]:
 def restart_after_traversal(failure: str) -> None:
     """Raise RestartError if another program may have caused a denial, here or on the machine of `failure`."""
     for message in (workspace.denial if (workspace := get_workspace()) else "", failure):
-        if TRAVERSAL_NOTE in message:
+        if _OTHER_READER_NOTE in message:
             raise RestartError(message)
 
 
@@ -369,11 +371,15 @@ def save_current_artifacts() -> None:
 @contextlib.contextmanager
 def watch_call() -> Iterator[None]:
     """Enclose a call of the user's code. A refused access fails it, even if the code caught that."""
+    is_restarted = False  # by a denial, which must not also fail the job
     try:
         yield
     except FileNotFoundError as error:
         _current.absent_file = error.filename
         raise
+    except RestartError as error:
+        is_restarted = _OTHER_READER_NOTE in str(error)
+        raise
     finally:
-        if workspace := get_workspace():
+        if not is_restarted and (workspace := get_workspace()):
             workspace.check_accesses()
