@@ -69,6 +69,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Past figures of learning and of other models' speed](learning-figures.md)
 - [Robust aggregation of buffers with stale bases](robust-buffers.md)
 - [What privacy may share, and what it cannot carry](private-tensors.md)
+- [Average precision and AUROC of the relays' models](relay-areas.md)
 
 ## Users' models and code
 
@@ -105,6 +106,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [The baseline](baseline.md)
 - [The pool baseline and the built-in scenarios](pool-baseline.md)
 - [The roofline of a sweep](sweep-roofline.md)
+- [What format 6's checks cost the main job](format-6-cost.md)
 - [The kernels' roofline under AVX2, and what is left of a sweep](kernel-roofline.md)
 - [Rounds as futures](round-futures.md)
 - [A cheap round](cheap-round.md)

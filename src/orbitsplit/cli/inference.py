@@ -17,7 +17,7 @@ Version = Annotated[
 ]
 Factory = Annotated[
     str | None,
-    typer.Option(metavar="FILE.py:FUNCTION", help="Replaces a model.factory that has moved."),
+    typer.Option(metavar="FILE.py:FUNCTION", help="Replaces the run's model.factory."),
 ]
 Relay = Annotated[
     int | None, typer.Option(metavar="N", min=0, help="Use this relay's tensors of model.local.")
