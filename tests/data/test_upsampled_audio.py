@@ -13,6 +13,8 @@ RATE_HZ = 32000
     ("limits_hz", "gain", "has_warning"),
     [
         ((4000, 16000), 0, True),
+        ((2000, 16000), 0, True),
+        ((3000, 16000), 0, True),
         ((4000, 4000), 0, False),
         ((16000, 16000), 0, False),
         pytest.param(

@@ -27,8 +27,9 @@ BROADBAND_LEAKAGE_DB = 20.0  # Of the power above the median.
 EDGE_FALL_DB = 20.0
 # A cutoff is a fall of the background within two bands. A call does not fill so many bands below it.
 CUTOFF_FALL_DB, CUTOFF_BAND_COUNT = 30.0, 8
-# No recorder samples below 8 kHz, but a lossy encoder empties the bands above a low call.
-MIN_CUTOFF_HZ = 3000.0
+# A lossy encoder empties the bands above a low call, so this limit applies to all other suffixes.
+MIN_LOSSY_CUTOFF_HZ = 3000.0
+LOSSLESS_SUFFIXES = (".wav", ".flac", ".aif", ".aiff", ".wv")
 
 
 def compute_mel_edges(low_hz: float, high_hz: float, edge_count: int) -> Floats:
@@ -59,7 +60,7 @@ class Survey:
         density: Floats = np.add.reduceat(bin_power, self.start_bins, axis=1) / self.bin_counts
         return density
 
-    def find_cutoff_hz(self, density: Floats) -> float:
+    def find_cutoff_hz(self, density: Floats, suffix: str) -> float:
         """Return where the background falls off a filter's edge, as in upsampled audio, or infinity."""
         if density.shape[1] < CUTOFF_BAND_COUNT:
             return math.inf
@@ -68,7 +69,8 @@ class Survey:
         above = np.maximum.accumulate(floor[::-1])[::-1][CUTOFF_BAND_COUNT + 2 :]
         fall_ratio = _to_ratio(CUTOFF_FALL_DB)
         edges = np.flatnonzero(below[: len(above)] > above * fall_ratio)
-        edges = edges[self.centers_hz[edges + CUTOFF_BAND_COUNT - 1] >= MIN_CUTOFF_HZ]
+        if suffix.lower() not in LOSSLESS_SUFFIXES:
+            edges = edges[self.centers_hz[edges + CUTOFF_BAND_COUNT - 1] >= MIN_LOSSY_CUTOFF_HZ]
         for edge in edges[::-1]:  # A sustained tone falls as steeply, but on both sides.
             if np.median(floor[: edge + CUTOFF_BAND_COUNT]) > above[edge] * fall_ratio:
                 return float(self.centers_hz[edge + CUTOFF_BAND_COUNT - 1])

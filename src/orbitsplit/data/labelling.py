@@ -40,7 +40,7 @@ def decode_file(recordings: list[Recording], origin: ClipOrigin) -> list[Decoded
     calls_s = np.array([call.segment_s or whole_s for call in calls], np.float64).reshape(-1, 2)
     calls_s[:, 1] = np.clip(spectrogram.duration_s, calls_s[:, 0], calls_s[:, 1])
     warnings = spectrogram.timeline.list_warnings()
-    cutoff_hz = spectrogram.survey.find_cutoff_hz(spectrogram.survey_density)
+    cutoff_hz = spectrogram.survey.find_cutoff_hz(spectrogram.survey_density, path.suffix)
 
     def decode_recording(recording: Recording) -> Decoded | Skip:
         segment_s = recording.segment_s
