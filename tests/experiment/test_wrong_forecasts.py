@@ -1,0 +1,164 @@
+"""Open bugs: forecasts of `plan` that contradict the job.
+
+A violated precondition calls `pytest.fail`, which the xfail marks do not accept.
+"""
+
+from pathlib import Path
+
+import pytest
+
+from orbitsplit import load_run, plan_job, run_job
+from orbitsplit.errors import InfeasibleError
+from orbitsplit.records import events
+from orbitsplit.scenario import Scenario
+from orbitsplit.units import DAY_S
+
+TINY_SCENARIO_PATH = Path(__file__).parents[1] / "scenarios/tiny.toml"
+NON_STRICT_SETTINGS = {"runtime.strict_inputs": False}
+IGNORED_SEASONS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="forecast_timeline ignores data.seasons"
+)
+
+
+def create_carrier_settings(distant_relay_count):
+    """The only station is near relays 0 to 3. The others are on another continent."""
+    return {
+        "fleet.sensors_per_relay": 2,
+        "fleet.regions": [
+            {"name": "engadin", "latitude_deg": 46.5, "longitude_deg": 10.2, "relay_count": 4},
+            {
+                "name": "smokies",
+                "latitude_deg": 35.6,
+                "longitude_deg": -83.5,
+                "relay_count": distant_relay_count,
+            },
+        ],
+        "ground.stations": [{"name": "weilheim", "latitude_deg": 47.9, "longitude_deg": 11.1}],
+        "links.crosslink_topology": "none",
+        "round.aggregator_site": "ground",
+        "training.sensors_per_round": 1,
+        "training.steps_per_round": 2,
+        "training.batch_size": 1,
+        "model.conv_channels": [4, 4],
+        "stop.target_macro_recall": 0,
+        "data.clips_per_sensor": 4,
+        "data.synthetic.train_clips_per_class": 4,
+        "data.synthetic.test_clips_per_class": 1,
+        "data.synthetic.image_shape": [16, 16],
+    }
+
+
+def run_finished_job(scenario, output_directory, overrides):
+    options = {"process_limit": 1, "verify": False, "report": False}
+    summary = run_job(scenario, output_directory, overrides=overrides, **options).summary
+    if summary["status"] != "finished":
+        pytest.fail(f"the job has status {summary['status']}: {summary['reason']}")
+    return load_run(output_directory)
+
+
+def find_merged_relays(run):
+    return {
+        int(entry["relay"].removeprefix("relay-"))
+        for manifest in run.iterate_manifests()
+        for entry in manifest.get("contributions", ())
+    }
+
+
+def find_refused_relays(run):
+    rows = run.read_relay_history()
+    return {row.relay for row in rows if isinstance(row, events.ContributionRefused)}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason='forecast_regions ignores commit_rule = "buffer"'
+)
+def test_job_with_an_always_stale_region_is_refused(tmp_path):
+    settings = create_carrier_settings(distant_relay_count=2) | {
+        "training.sensor_step_s": 50,
+        "training.learning_rate": 0.005,
+        "round.commit_rule": "buffer",
+        "round.buffer_size": 1,
+        "round.max_staleness_versions": 100,
+        "stop.max_time_s": 13_000,
+        "stop.max_versions": 1000,
+    }
+    try:
+        run = run_finished_job(Scenario(), tmp_path / "run", settings)
+    except InfeasibleError as error:
+        if "smokies" not in str(error):
+            raise
+        return
+    merged_relays = find_merged_relays(run)
+    if not {4, 5} & (merged_relays | find_refused_relays(run)):
+        pytest.fail("no contribution of region smokies has an outcome")
+    assert {4, 5} & merged_relays, "the job was admitted, but merged nothing of region smokies"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InfeasibleError, reason='forecast_regions ignores commit_rule = "all"'
+)
+def test_job_that_merges_every_relay_is_admitted(tmp_path):
+    settings = create_carrier_settings(distant_relay_count=4) | {
+        "round.commit_rule": "all",
+        "round.commit_deadline": True,
+        "round.max_staleness_versions": 10,
+        "stop.max_time_s": 14_000,
+    }
+    try:
+        reference = run_finished_job(Scenario(), tmp_path / "run", settings | NON_STRICT_SETTINGS)
+    except InfeasibleError as error:
+        pytest.fail(f"the job is refused with runtime.strict_inputs = false: {error}")
+    assert find_merged_relays(reference) == set(range(8))
+    assert not find_refused_relays(reference)
+    regions = plan_job(Scenario(), overrides=settings)["ground"]["regions"]
+    assert [region["merges_per_relay_day"] > 0 for region in regions] == [True, True]
+
+
+@IGNORED_SEASONS
+def test_forecast_duration_is_that_of_a_job_that_waits_for_a_season(tmp_path):
+    season = {"start_utc": "2027-01-01T10:00:00Z", "end_utc": "2027-01-01T12:00:00Z"}
+    settings = {"data.seasons": [season]}
+    forecast_s = plan_job(TINY_SCENARIO_PATH, overrides=settings)["costs"]["simulated_time_s"]
+    run = run_finished_job(TINY_SCENARIO_PATH, tmp_path / "run", settings)
+    duration_s = run.summary["simulated_time_s"]
+    assert duration_s / 2 <= forecast_s <= 2 * duration_s
+
+
+@IGNORED_SEASONS
+def test_forecast_duration_includes_two_days_before_the_first_clip():
+    """Time 0 is 2027-01-01T00:00:00Z. The job takes 174,806 simulated seconds."""
+    season = {"start_utc": "2027-01-03T00:00:00Z", "end_utc": "2027-01-04T00:00:00Z"}
+    costs = plan_job(TINY_SCENARIO_PATH, overrides={"data.seasons": [season]})["costs"]
+    assert 2 * DAY_S <= costs["simulated_time_s"] <= 4 * DAY_S
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="simulate_protocol ends at empty batteries without a failure, and extrapolates its rates",
+)
+def test_simulated_plan_accounts_for_empty_batteries():
+    duration_s = 14_400
+    settings = {"energy.deplete_batteries": True, "energy.battery_wh": 0.0001}
+    preview = plan_job(TINY_SCENARIO_PATH, overrides=settings, simulate_s=duration_s)
+    simulation = preview["simulation"]
+    expected_rate = simulation["version_count"] * DAY_S / duration_s
+    assert simulation["failure"] or simulation["versions_per_day"] <= 1.1 * expected_rate
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="plan's epsilon assumes stop.max_versions releases"
+)
+def test_forecast_epsilon_respects_the_time_limit(tmp_path):
+    settings = {
+        "privacy.clip_norm": 0.01,
+        "privacy.noise_multiplier": 2,
+        "stop.max_time_s": 3000,
+        "stop.max_versions": 10_000,
+    }
+    forecast_epsilon = plan_job(TINY_SCENARIO_PATH, overrides=settings)["privacy"]["epsilon"]
+    run = run_finished_job(TINY_SCENARIO_PATH, tmp_path / "run", settings)
+    spent_epsilon = run.summary["epsilon"]
+    if not spent_epsilon:
+        pytest.fail("no relay has sent a contribution before stop.max_time_s")
+    assert spent_epsilon / 3 <= forecast_epsilon <= 3 * spent_epsilon
