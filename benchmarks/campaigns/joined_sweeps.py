@@ -344,7 +344,7 @@ class Schedule:
         for name in (f"seed-{index + 1}" for index in range(JOB_COUNT)):
             summary = self._read_summary(name)
             if self._arguments.storage:  # Each machine's paths to the study relabel a complete job.
-                if summary is None and any(self.output.glob(f"installing.{name}.*/.job")):
+                if summary is None and any(self.output.glob(f"installing.{name}.*")):
                     continue
                 summary = summary or self._read_summary(name)  # That replacement may have ended.
                 summary = summary and (0, summary[1])
