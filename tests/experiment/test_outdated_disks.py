@@ -7,13 +7,16 @@ import sys
 import time
 
 import pytest
+from msgspec.structs import replace
 from tests.disk_damage import find_offsets, flip_bit
 from tests.experiment.interruptions import read_versions
 
 from orbitsplit import load_run
 from orbitsplit.backends.discarded_versions import delete_discarded_versions
+from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import recover_versions
-from orbitsplit.protocol.stored import format_version_key
+from orbitsplit.protocol.consensus.record import RECORD_KEY, encode, prefix_digest
+from orbitsplit.protocol.stored import format_version_key, read_archived_info
 from orbitsplit.records.disk_reader import open_disk
 
 SCENARIO = """
@@ -108,6 +111,26 @@ def test_damaged_manifest_costs_no_disk_its_copy(finished_run, tmp_path):
     holders = list_holders(directory, 2)
     delete_discarded_versions(directory, [path.name for path in holders], None)
     assert list_holders(directory, 2) == holders
+
+
+@pytest.mark.parametrize("current_index", range(3))
+def test_discarded_version_with_the_same_weights_is_deleted(finished_run, tmp_path, current_index):
+    """An extension can merge its drain's contributions again, at another time."""
+    directory = shutil.copytree(finished_run, tmp_path / "run")
+    holders = list_holders(directory, 2)
+    current = holders[current_index]
+    with open_disk(current) as disk:
+        info = read_archived_info(disk.read, 2)
+    entry = prefix_digest(encode(replace(info, closed_us=info.closed_us + 1)))
+    for path in directory.glob("nodes/satellite-*"):
+        changes = {RECORD_KEY: None}  # A lagging replica's record would break the tie.
+        if path in holders and path != current:
+            changes[format_version_key(2)] = entry
+        node_disk = NodeDisk(path)
+        node_disk.commit(changes, needs_sync=True)
+        node_disk.release_descriptors()
+    delete_discarded_versions(directory, [path.name for path in holders], None)
+    assert list_holders(directory, 2) == [current]
 
 
 def test_versions_beyond_the_latest_are_deleted_with_their_record(finished_run, tmp_path):

@@ -18,6 +18,7 @@ from orbitsplit.protocol.stored import (
     format_version_key,
     list_archived_infos,
     parse_blob_keys,
+    read_archived_info,
     read_record,
 )
 from orbitsplit.records.disk_reader import DiskReader, open_disk
@@ -39,10 +40,19 @@ def delete_discarded_versions(
         if latest_number is not None and info.number > latest_number:
             return True
         try:
-            is_saved = read_manifest_file(files, info.number).info == info
+            saved = read_manifest_file(files, info.number).info
         except (JobError, OSError):
-            is_saved = False
-        return not (is_saved or get_chain().contains(info))  # The saved manifest may be damaged.
+            saved = None
+        if saved == info:
+            return False
+        # An extension can repeat a version's weights at another time, and the chain only has digests.
+        if saved and saved.digest == info.digest and is_archived(saved):
+            return True
+        return not get_chain().contains(info)  # The saved manifest may be damaged.
+
+    def is_archived(info: VersionInfo) -> bool:
+        disks = list_satellite_disks(run_directory)
+        return any(read_archived_info(disk, info.number) == info for disk in disks)
 
     for name in node_names:
         with open_disk(directory := run_directory / NODE_DIRECTORY / name) as disk:
