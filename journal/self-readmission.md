@@ -21,6 +21,18 @@ It starts only when a pre-vote shows that there is no aggregator, and the plan l
 
 The first version started whenever no quorum was connected. A restarted outer replica, which meets only two others, then took terms that it could never finish. Each ended the centre's term, and 3 of 14 pairs of restarts stalled for good.
 
+## Late pre-votes
+
+The first tests had meetings of 2W only. With shorter ones, [pre-votes from an earlier meeting](bugs/late-pre-votes-ended-each-readmission.md) let an outer replica end the readmission's term.
+Heartbeats from the centre would not help, because a replica that was out of reach has timed out before the first arrives. A nonce in each pre-vote would change the size of messages, and so every job's results. Neither was built.
+The chosen rule applies only after a restart, and only while the plan is partitioned. These are the longest commit gaps for six restart times each, with W = 120 s:
+
+| Meetings | Before | After |
+|---|---|---|
+| 30 s | 358 to 2,304 s | 358 s |
+| 60 s | 227 to 1,254 s | 227 to 248 s |
+| 120 s | 252 to 4,188 s, and one failed job | 252 to 346 s |
+
 ## Measurements and cost
 
 With meetings of 240 s in turn, a restart of the centre costs a commit gap of about 940 s, and a second restart during the readmission up to 1,450 s. The verdict reports those gaps under P4, and a lost disk's late repair under P3.

@@ -83,6 +83,14 @@ def test_commits_continue_if_the_meetings_are_too_brief_for_carriers(tmp_path, d
     assert any(RESTART_S + 20 < item.time_us / SECOND_US < 3000 for item in trial.versions)
 
 
+@pytest.mark.parametrize("delay_s", [0, 40, 100])
+@pytest.mark.parametrize("meeting_s", [WINDOW_S // 2, WINDOW_S])
+def test_pre_votes_of_an_earlier_meeting_end_no_readmission(tmp_path, meeting_s, delay_s):
+    trial = run_star_job(tmp_path, [create_restart(RESTART_S + delay_s)], meeting_s)
+    assert trial.world.branch_counts["readmission_completed"] == 1
+    assert measure_longest_gap_s(trial) < 8 * WINDOW_S
+
+
 def test_readmission_and_election_never_share_a_term(tmp_path, monkeypatch):
     """Each would count the other's votes, and both could write different records at one position."""
     start_if_needed, terms = Readmission._start_if_needed, []

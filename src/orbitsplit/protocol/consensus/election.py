@@ -116,6 +116,14 @@ def record_vote(context: NodeContext, campaign: Campaign, source: int, vote: Vot
         campaign.witnessed = vote.witnessed
 
 
+def is_core_partitioned(context: NodeContext) -> bool:
+    """Return whether the plan can separate replicas now. It never separates servers."""
+    environment = context.environment
+    return not (
+        environment.node_table.has_ground_core or environment.plan.is_connected(context.now_us)
+    )
+
+
 class Election:
     def __init__(
         self,
@@ -131,6 +139,7 @@ class Election:
         self._campaign: Campaign | None = None
         self._highest_term = replica.current_term
         self._retired_at: Position | None = None
+        self._incarnations: dict[int, int] = {}  # by satellite, the latest that has voted
         self._next_test_us = 0
         self._last_nomination: Nomination | None = None
         # Votes that cross a slow satellite arrive late, until a campaign changes the record.
@@ -195,6 +204,7 @@ class Election:
 
     def handle_vote(self, source: int, vote: Vote) -> None:
         self._highest_term = max(self._highest_term, vote.current_term)
+        self._incarnations[source] = max(self._incarnations.get(source, 0), vote.incarnation)
         campaign = self._campaign
         if campaign is None or source in campaign.ignored:
             return
@@ -263,11 +273,29 @@ class Election:
                 self._network.multicast(unasked, campaign.prepare, campaign.get_traffic_kind())
                 self._extend_campaign()
         elif campaign.prepare.is_pre_vote:
-            if not self._nominate_voter(campaign):
+            if not (self._must_await_readmission(campaign) or self._nominate_voter(campaign)):
                 self.start_campaign(campaign.cause)
         else:
             campaign.is_elected = True
             self._collect_blobs(campaign)
+
+    def _must_await_readmission(self, campaign: Campaign) -> bool:
+        """Return whether a replica has restarted, and the plan does not connect the pre-vote's quorum.
+
+        Votes wait for their crosslinks, so some can be from an earlier meeting. The term could not
+        be won, and would only end that replica's own (`readmission.py`).
+        """
+        context, record = self._context, campaign.record
+        has_restarted_voter = any(
+            self._incarnations.get(satellite, 0) > incarnation
+            for satellite, incarnation in record.list_voters()
+        )
+        if not (has_restarted_voter and is_core_partitioned(context)):
+            return False
+        component = context.environment.plan.find_component(context.node, context.now_us)
+        return not record.has_quorum(
+            [voter for voter in campaign.voters if voter.satellite in component]
+        )
 
     def _nominate_voter(self, campaign: Campaign) -> bool:
         """Return whether a voter campaigns instead. It may fail to, so a term has one nomination."""

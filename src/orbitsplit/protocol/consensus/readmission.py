@@ -14,7 +14,12 @@ from msgspec.structs import replace
 from orbitsplit.contacts.carrier_routes import MIN_HORIZON_US
 from orbitsplit.contacts.splits import SAMPLES_PER_PASS_WINDOW
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.consensus.election import Campaign, Election, record_vote
+from orbitsplit.protocol.consensus.election import (
+    Campaign,
+    Election,
+    is_core_partitioned,
+    record_vote,
+)
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.consensus.record import NO_TERM, Member, Record
 from orbitsplit.protocol.consensus.replica import Replica
@@ -47,7 +52,7 @@ class Readmission:
                 return
             record = self._replica.record
             is_excluded = record is None or self._has_earlier_incarnation(record)
-            if is_excluded and context.now_us >= self._retry_us and self._is_core_partitioned():
+            if is_excluded and context.now_us >= self._retry_us and is_core_partitioned(context):
                 self._start_if_needed(source, message)
         elif isinstance(message, m.BlobPart):
             campaign.progress_us = context.now_us
@@ -63,13 +68,6 @@ class Readmission:
             elif message.term == campaign.prepare.term and not message.is_pre_vote:
                 record_vote(context, campaign, source, message)
             self._continue_term(campaign)
-
-    def _is_core_partitioned(self) -> bool:
-        environment = self._context.environment
-        return not (
-            environment.node_table.has_ground_core
-            or environment.plan.is_connected(self._context.now_us)
-        )
 
     def _start_if_needed(self, source: int, message: m.SatelliteMessage) -> None:
         """A pre-vote shows that its sender has no aggregator. Its own vote names the replicas."""
