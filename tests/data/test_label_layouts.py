@@ -1,5 +1,6 @@
 """The layouts and labels of other tools' data sets give the species that their authors mean."""
 
+import contextlib
 import shutil
 
 import numpy as np
@@ -339,3 +340,18 @@ def test_only_species_become_classes(tmp_path, directories, expected):
     else:
         names = {name for (name,) in list_usable(tmp_path, "species")}
         assert names == (set(directories.split(",")) if expected is None else expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these names can also be species")
+@pytest.mark.parametrize(
+    "directories",
+    [
+        "train/owl,train/wren,extra",
+        "260501/owl,260501/wren,260502/owl,260502/wren",
+        "train_audio/owl,train_audio/wren,train_soundscapes/site1,train_soundscapes/site2",
+    ],
+)
+def test_unrecognised_grouping_gives_the_species_or_is_refused(tmp_path, directories):
+    create_files(tmp_path, [f"{name}/0.wav" for name in directories.split(",")])
+    with contextlib.suppress(InputError):
+        assert {name for (name,) in list_usable(tmp_path, "species")} == {"owl", "wren"}
