@@ -16,7 +16,7 @@ from orbitsplit.backends.discarded_versions import delete_discarded_versions
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.protocol.consensus.record import RECORD_KEY, encode, prefix_digest
-from orbitsplit.protocol.stored import format_version_key, read_archived_info
+from orbitsplit.protocol.stored import format_version_key, read_archived_info, read_record
 from orbitsplit.records.disk_reader import open_disk
 
 SCENARIO = """
@@ -123,7 +123,9 @@ def test_discarded_version_with_the_same_weights_is_deleted(finished_run, tmp_pa
         info = read_archived_info(disk.read, 2)
     entry = prefix_digest(encode(replace(info, closed_us=info.closed_us + 1)))
     for path in directory.glob("nodes/satellite-*"):
-        changes = {RECORD_KEY: None}  # A lagging replica's record would break the tie.
+        with open_disk(path) as disk:  # A lagging replica's record would break the tie.
+            is_lagging = (record := read_record(disk.read)) and info in record.round.versions
+        changes = {RECORD_KEY: None} if is_lagging else {}
         if path in holders and path != current:
             changes[format_version_key(2)] = entry
         node_disk = NodeDisk(path)
