@@ -2,6 +2,7 @@
 
 import ast
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ground_scenario, create_trial
@@ -83,3 +84,12 @@ def test_separate_check_imports_nothing_from_the_package():
     nodes = ast.walk(ast.parse(Path(covered_gaps.__file__).read_text()))
     imports = [ast.unparse(node) for node in nodes if isinstance(node, ast.Import | ast.ImportFrom)]
     assert imports and not any("orbitsplit" in text or "from ." in text for text in imports)
+
+
+def test_sensors_faults_are_left_out_of_the_measure_of_coverage(late, monkeypatch):
+    """Each victim costs that measure a pass over all relays."""
+    measure = Mock(wraps=covered_gaps.measure_covered_times_s)
+    monkeypatch.setattr(excused_gaps, "measure_covered_times_s", measure)
+    late.add_fault("pause", [7, 8, 9], 410, 420)
+    late.verify_files()
+    assert measure.call_args.args[2] == [("relay-1", 410, 420)]

@@ -34,6 +34,7 @@ def report_long_gaps(records: RunRecords, check: Check, causes: dict[Interval, s
             for row in (*records.faults.faults, *records.get_rows(events.TrainingFaultFired))
             if row.kind != "partition"
             for node in row.nodes
+            if node not in records.node_table.sensors
         ],
         records.node_table.relay_count,
     )
