@@ -23,3 +23,8 @@ For a period of format 5 or earlier with such a setting, F1 is `partial`.
 ## Test
 
 `tests/verify/test_planned_splits.py`
+
+## A later review
+
+A planted record showed that the pause of a satellite with no part in the round still stopped the takeover's clock, for up to 3W. Only a fault with an involved victim now counts (`test_only_an_involved_satellites_pause_stops_the_clock_of_a_takeover`).
+In 368 seeded trials with faults, that shortened 2 of 112 such deadlines, and none was missed because of it.

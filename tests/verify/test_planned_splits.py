@@ -128,3 +128,13 @@ def test_job_logs_each_failed_uplink_and_crosslink(tmp_path):
         for is_real in (False, True)
     )
     assert 0 < sum(row.end_us - row.start_us for row in rows) == planned_us - real_us
+
+
+@pytest.mark.parametrize(("victim", "is_kept"), [(4, True), (5, False)])
+def test_only_an_involved_satellites_pause_stops_the_clock_of_a_takeover(builder, victim, is_kept):
+    """Satellite 4 is a replica, and satellite 5 has no part in the round."""
+    del builder.events[1]
+    builder.events[1].time_us, builder.events[1].cause = 590 * SECOND_US, "takeover"
+    builder.add_fault("crash", [0], 240)
+    builder.add_fault("pause", [victim], 10, 2000)
+    assert builder.verify_files().get_check("F1").passed == is_kept

@@ -151,13 +151,17 @@ def _find_recovery_end_us(
     """Return `start_us` plus W/2 for each victim of a fault since W before it, as in P4's cycle.
 
     That clock stops during an exemption, a partition, and the pause or outage of a satellite.
+    A fault without an involved victim does not count.
     """
     faults, window_us = records.faults, records.pass_window_us
     stopped, victim_count = find_exemptions(records, contacts, start_us, end_us).periods, 0
     for fault in faults.faults:
         last_us = fault.time_us if fault.kind == "crash" else fault.end_us
+        if fault.time_us > end_us or last_us < start_us - window_us:
+            continue
+        first_us = max(fault.time_us, start_us - window_us)
         victims = faults.list_satellite_victims(fault)
-        if victims and fault.time_us <= end_us and start_us - window_us <= last_us:
+        if any(records.roles.is_involved(node, first_us, end_us) for node in victims):
             victim_count += len(victims)
             stopped.append((fault.time_us, last_us))
     duration_us = max(victim_count, 1) * window_us // 2
