@@ -226,3 +226,17 @@ Each of those 29 trials has faults of sensors. The release's own `verify` passes
 | 52000664 | F2 | A relay restarts twice, once with an old disk, and a tenth of all messages is dropped. Only `verify` reports it, because it lets the two turns run during an exemption. |
 
 That is the checkers' only disagreement. `checker/` does not judge F1's times.
+
+## The general rules against format 5
+
+A first campaign of 450 carrier seeds had 6 with a violation in format 5's release, and 11 with the general rules. An independent one used 450 other seeds, of which 100 are split.
+
+| Protocol | `verify` | Seeds that miss P4 or F2 | Seeds with two outcomes of a payload |
+|---|---|---|---|
+| Format 5 | Format 5 | 12 | Not reported |
+| Format 5 | Format 6 | The same 12 | 4 |
+| Format 6 | Format 6 | 13, of which 9 are among those | 0 |
+
+So the stricter checks added no miss, and the rules changed which seeds miss, but hardly how many. Nine of the 13 stop before F2's bound with a relay in no version.
+Without the immediate close of an overdue late round, the four new misses pass and one repaired seed fails again. But any change of timing repairs seeds that were selected for failing:
+removing the status before a departure also repaired three of them. So no rule was undone. That close is the first candidate for a campaign on unselected seeds.
