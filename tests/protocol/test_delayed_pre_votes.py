@@ -4,15 +4,10 @@ import pytest
 from tests.protocol.harness import WINDOW_S, create_trial
 from tests.protocol.test_readmission import create_restart, create_star_scenario
 
-from orbitsplit.errors import JobError
 from orbitsplit.scenario import apply_overrides
 
-ENDED_BY_PRE_VOTES = pytest.mark.xfail(
-    strict=True, raises=JobError, reason="the other pair wins a pre-vote just before each write"
-)
 
-
-@pytest.mark.parametrize("restart_s", [1500, pytest.param(1528, marks=ENDED_BY_PRE_VOTES)])
+@pytest.mark.parametrize("restart_s", [1500, 1528])
 def test_commits_continue_after_a_restart_between_brief_meetings(tmp_path, restart_s):
     scenario = create_star_scenario(tmp_path, [create_restart(restart_s)], WINDOW_S // 3)
     trial = create_trial(apply_overrides(scenario, {"stop.max_commit_gap_s": 1500}), 2000)
