@@ -82,3 +82,10 @@ The kernels are near their limit. The time is lost in three places:
 | The hosts | 26.5% of the machines' time | Machines were busy | Fewer wake-ups for a contribution |
 | The results' transfer | 504 s after the last verdict; 243 GB written for 72 kept | Tail | Send and write each byte once |
 | Moves and the last job | 97 moves of 45 s; 488 s from the median machine to the last | Tail and waiting | Count a move's cost, and move or repeat a slow machine's last job |
+
+## Questions for real machines
+
+1. Do the incremental copy and the planner of moves behave on machines of unequal speed, with a slow output volume, as they do in namespaces?
+   Four workers and ten jobs of a tenth of the week answer that, with the full size's 2.5 jobs for each machine.
+2. How long does all of week.toml then take on 16 workers, where does its time go, and do the launcher and the scheduler stay within 4 GiB and 1 GiB?
+   One machine cannot hold its 72 GB, or show 16 senders on one launcher.
