@@ -37,11 +37,11 @@ An extension discards its drain outside the simulation. The drain's versions wer
 | Each host compares its disk with `versions/` | During a replay that directory still has the drain, and a worker has none. |
 | Count the disks behind each branch, and let the coordinator clear a disk before its boot (chosen) | At most two disks are old, so three decide. With fewer, and without the reader's log, the rest is unconfirmed. |
 
-The coordinator deletes a version only if it is beyond the latest, or differs from both its manifest and the chain.
+The coordinator deletes a version only if it is beyond the latest, or differs from its manifest and has a [committed rival](bugs/copies-deleted-without-a-rival.md) in the chain.
 The manifest alone would let one flipped bit in `versions/` delete all three copies at a cold start.
 
-Two cases remain. The disks alone cannot expose a discarded version that has no rival yet, so `recover` reads
-`before-rewind/` for that. And a spread job's coordinator cannot reach the workers' disks before a boot.
+The disks' contents cannot expose a discarded version that has no rival yet, so a rewind [lists its digest](bugs/discarded-version-without-a-rival.md) beside them.
+One case remains: a spread job's coordinator cannot reach the workers' disks before a boot.
 
 ## The scrub
 

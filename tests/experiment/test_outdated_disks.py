@@ -9,12 +9,15 @@ import time
 import pytest
 from msgspec.structs import replace
 from tests.disk_damage import find_offsets, flip_bit
-from tests.experiment.interruptions import read_versions
+from tests.experiment.interruptions import read_versions, run_until_killed
 
-from orbitsplit import load_run
+from orbitsplit import load_run, load_scenario
 from orbitsplit.backends.discarded_versions import delete_discarded_versions
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import recover_versions
+from orbitsplit.experiment.continuation.decision import Continuation
+from orbitsplit.experiment.continuation.transaction import apply_continuation
+from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.protocol.consensus.record import RECORD_KEY, encode, prefix_digest
 from orbitsplit.protocol.stored import format_version_key, read_archived_info, read_record
 from orbitsplit.records.disk_reader import open_disk
@@ -111,6 +114,39 @@ def test_damaged_manifest_costs_no_disk_its_copy(finished_run, tmp_path):
     holders = list_holders(directory, 2)
     delete_discarded_versions(directory, [path.name for path in holders], None)
     assert list_holders(directory, 2) == holders
+
+
+@pytest.mark.parametrize("has_reader_log", [True, False])
+@pytest.mark.parametrize("absent_numbers", [(), (0,), (1,), (0, 1, 2)])
+def test_version_without_a_manifest_or_a_record_keeps_its_copies(
+    finished_run, tmp_path, absent_numbers, has_reader_log
+):
+    directory = shutil.copytree(finished_run, tmp_path / "run")
+    for path in directory.glob("nodes/satellite-*"):
+        node_disk = NodeDisk(path)
+        keys = [RECORD_KEY, *map(format_version_key, absent_numbers)]
+        node_disk.commit(dict.fromkeys(keys), needs_sync=True)
+        node_disk.release_descriptors()
+    shutil.rmtree(directory / "versions")
+    if not has_reader_log:
+        shutil.rmtree(directory / "history")
+    holders = [list_holders(directory, number) for number in range(6)]
+    delete_discarded_versions(directory, os.listdir(directory / "nodes"), None)
+    assert [list_holders(directory, number) for number in range(6)] == holders
+
+
+def test_disks_alone_expose_a_drain_that_an_extension_has_not_replaced(finished_run, tmp_path):
+    directory = shutil.copytree(finished_run, tmp_path / "run")
+    scenario = load_scenario(directory / "scenario.toml", {"stop.max_versions": 6})
+    apply_continuation(Continuation("extend"), directory, scenario, describe_inputs(scenario))
+    run_until_killed(directory, 9999, kill_pattern="before-rewind")
+    run_until_killed(directory, 9999, kill_pattern="nodes/*/discarded-digests")  # a further replay
+    copy = shutil.copytree(directory / "nodes", tmp_path / "copy/nodes")
+    for old in list_holders(finished_run, 5)[:2]:
+        shutil.rmtree(copy / old.name)
+        shutil.copytree(old, copy / old.name)
+    assert recover_versions(copy.parent, tmp_path / "out") == 5
+    assert (tmp_path / "out/unconfirmed/000005.json").exists()
 
 
 @pytest.mark.parametrize("current_index", range(3))

@@ -7,7 +7,12 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from orbitsplit.backends.recovery import list_satellite_disks, recover_versions
+from orbitsplit.backends.discarded_versions import delete_discarded_versions
+from orbitsplit.backends.recovery import (
+    list_satellite_disks,
+    recover_versions,
+    write_discarded_digests,
+)
 from orbitsplit.cli.main import app
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import (
@@ -147,13 +152,7 @@ def test_two_disks_with_a_longer_discarded_drain_change_nothing(tmp_path, old_sa
     assert find_adopted_file(tmp_path) == b"e"
 
 
-@pytest.mark.parametrize(
-    "has_drain_files",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no disk disproves it")),
-    ],
-)
+@pytest.mark.parametrize("has_drain_files", [True, False])
 def test_drain_that_an_interrupted_extension_has_not_replaced(tmp_path, has_drain_files):
     write_disk(tmp_path, 0, DISCARDED[:4])
     for satellite in range(1, 5):
@@ -161,7 +160,32 @@ def test_drain_that_an_interrupted_extension_has_not_replaced(tmp_path, has_drai
     if has_drain_files:
         (directory := tmp_path / "before-rewind/drain/versions").mkdir(parents=True)
         (directory / "000003.json").touch()
+    else:
+        write_discarded_digests(tmp_path, {DISCARDED[3].info.digest})
+        (tmp_path / "nodes/satellite-0/discarded-digests").unlink()
     assert recover_names(tmp_path) == ("abc", "W")
+
+
+@pytest.mark.parametrize("discarded", [CURRENT, DISCARDED])
+def test_list_of_discarded_digests_costs_no_version_after_two_losses(tmp_path, discarded):
+    """An extension can compute its drain's weights again."""
+    for satellite in range(3):
+        write_disk(tmp_path, satellite, CURRENT if satellite == 0 else (), CURRENT[-1:])
+    write_discarded_digests(tmp_path, {item.info.digest for item in discarded[3:]})
+    assert recover_names(tmp_path) == ("abcde", "")
+
+
+@pytest.mark.parametrize(("has_log", "expected"), [(True, [3, 3]), (False, [7, 7])])
+def test_only_a_committed_rival_deletes_a_branch(tmp_path, has_log, expected):
+    for satellite, versions in enumerate((DISCARDED, DISCARDED, CURRENT[:4])):
+        write_disk(tmp_path, satellite, versions)
+    write_reader_log(tmp_path, CURRENT[:4] if has_log else [])
+    delete_discarded_versions(tmp_path, [f"satellite-{index}" for index in range(3)], None)
+    counts = [
+        sum(bool(disk(format_version_key(number))) for number in range(7))
+        for disk in list_satellite_disks(tmp_path)
+    ]
+    assert counts == [*expected, 4]
 
 
 def test_discarded_version_does_not_replace_one_without_a_copy(tmp_path):

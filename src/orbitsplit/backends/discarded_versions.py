@@ -9,9 +9,9 @@ from pathlib import Path
 
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.node_disk import NodeDisk
-from orbitsplit.backends.recovery import list_satellite_disks, read_seen_digests
+from orbitsplit.backends.recovery import list_satellite_disks, read_chain, read_seen_digests
 from orbitsplit.errors import JobError
-from orbitsplit.protocol.archive.chain import Chain, find_chain, list_committed_infos
+from orbitsplit.protocol.archive.chain import Chain, list_committed_infos
 from orbitsplit.protocol.consensus.record import RECORD_KEY, VersionInfo
 from orbitsplit.protocol.stored import (
     format_blob_key,
@@ -34,7 +34,7 @@ def delete_discarded_versions(
 
     @functools.cache
     def get_chain() -> Chain:
-        return find_chain(list_satellite_disks(run_directory), read_seen_digests(run_directory))
+        return read_chain(run_directory, read_seen_digests(run_directory))
 
     def is_discarded(info: VersionInfo) -> bool:
         if latest_number is not None and info.number > latest_number:
@@ -48,7 +48,7 @@ def delete_discarded_versions(
         # An extension can repeat a version's weights at another time, and the chain only has digests.
         if saved and saved.digest == info.digest and is_archived(saved):
             return True
-        return not get_chain().contains(info)  # The saved manifest may be damaged.
+        return info in get_chain().displaced_infos  # The saved manifest may be damaged.
 
     def is_archived(info: VersionInfo) -> bool:
         disks = list_satellite_disks(run_directory)

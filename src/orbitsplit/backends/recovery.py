@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import tempfile
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from orbitsplit.errors import InputError, JobError
@@ -18,6 +18,7 @@ from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import (
     CHECKPOINT_DIRECTORY,
     CLUSTER_AGENTS_FILE,
+    DISCARDED_DIGESTS_FILE,
     DRAIN_DIRECTORY,
     FROZEN_PART_FILE,
     NODE_DIRECTORY,
@@ -76,6 +77,34 @@ def read_seen_digests(run_directory: Path) -> dict[int, bytes]:
             if isinstance(row, ReaderAdopted):
                 digests[row.version] = row.digest
     return digests
+
+
+def read_chain(
+    run_directory: Path, seen_digests: Mapping[int, bytes], disks: Sequence[ClosedDisk] = ()
+) -> Chain:
+    """Return the chain among all versions that the satellites' disks name. `disks` may have them open."""
+    disks = disks or _open_disks(run_directory)
+    end = max((number + 1 for disk in disks for number in parse_version_keys(disk.keys)), default=0)
+    discarded_digests = read_discarded_digests(run_directory)
+    return find_chain([disk.read for disk in disks], seen_digests, end, discarded_digests)
+
+
+def read_discarded_digests(run_directory: Path) -> set[bytes]:
+    """Return those of the versions that a rewind has discarded, from every satellite that lists some."""
+    digests: set[bytes] = set()
+    for directory in list_core_directories(run_directory):
+        with contextlib.suppress(OSError, ValueError):
+            digests.update(
+                map(bytes.fromhex, (directory / DISCARDED_DIGESTS_FILE).read_text().split())
+            )
+    return digests
+
+
+def write_discarded_digests(run_directory: Path, digests: set[bytes]) -> None:
+    content = "".join(f"{digest.hex()}\n" for digest in sorted(digests)).encode()
+    for directory in list_core_directories(run_directory)[:REPLICA_COUNT] if digests else ():
+        with contextlib.suppress(FileNotFoundError):  # A crash is erasing that directory.
+            write_atomically(directory / DISCARDED_DIGESTS_FILE, content, sync=True)
 
 
 def write_version(directory: Path, version: StoredVersion, frozen_part: Buffer = b"") -> None:
@@ -185,8 +214,7 @@ def _write_versions(
     run_directory: Path, output_directory: Path, seen_digests: Mapping[int, bytes]
 ) -> int:
     disks = _open_disks(run_directory)
-    end = max((number + 1 for disk in disks for number in parse_version_keys(disk.keys)), default=0)
-    chain = find_chain([disk.read for disk in disks], seen_digests, end)
+    chain = read_chain(run_directory, seen_digests, disks)
     # A live job moves a version from the records to the archives meanwhile.
     list_later_disks = functools.cache(functools.partial(list_satellite_disks, run_directory))
     version_count, frozen_part, missing = 0, b"", []

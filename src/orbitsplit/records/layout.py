@@ -47,6 +47,7 @@ TENSORBOARD_DIRECTORY = "tensorboard"
 
 NODE_DIRECTORY = "nodes"
 FROZEN_PART_FILE = "frozen.bin"  # in a satellite's directory
+DISCARDED_DIGESTS_FILE = "discarded-digests"  # likewise, after a rewind
 SNAPSHOT_DIRECTORY = "snapshots"
 HISTORY_DIRECTORY = "history"
 LINK_DIRECTORY = "links"

@@ -14,6 +14,7 @@ from typing import NoReturn
 
 import msgspec
 
+from orbitsplit.backends.recovery import read_discarded_digests, write_discarded_digests
 from orbitsplit.errors import InputError, JobError, ReplayDivergedError
 from orbitsplit.experiment.continuation.absent_versions import restore_absent_versions
 from orbitsplit.experiment.continuation.backup import (
@@ -82,11 +83,13 @@ class Replay:
         times_us = read_kept_commit_times_us(run, rewind)
         self.version_count = max(times_us, default=-1) + 1
         stored_numbers = {int(path.stem) for path in run.list_manifest_paths()}
+        digests = {number: row.digest for number, row in run.read_adoptions().items()}
         self._absent_digests = {  # of the versions that have no manifest to be compared with
-            number: row.digest
-            for number, row in run.read_adoptions().items()
-            if number in times_us and number not in stored_numbers
+            number: digests[number] for number in digests.keys() & times_us.keys() - stored_numbers
         }
+        self._discarded_digests = read_discarded_digests(run_directory)
+        if not (rewind and rewind.fork_source):  # A fork's disks never held the later ones.
+            self._discarded_digests |= {digests[number] for number in digests.keys() - times_us}
         outcomes = self._read_former_outcomes(run) if compares_outcomes else []
         self._outcomes = [row for row in outcomes if start_us < row.time_us < end_us]
         self._end_us = max(
@@ -133,6 +136,7 @@ class Replay:
         self._store.retain_checkpoints(
             [entry for entry in self._store.checkpoints if entry.time_us <= self._start_us]
         )
+        write_discarded_digests(self._directory, self._discarded_digests)
         commit_backup(self._directory, _list_version_files(self._directory, self.version_count))
         _delete_rewind(self._directory)
 

@@ -6,7 +6,7 @@ one that an extension has discarded. See journal/valid-copies.md.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from orbitsplit.protocol.archive.layout import is_archived
@@ -33,6 +33,7 @@ class Candidate:
     position: Position = NO_POSITION  # of the highest record that has it
     is_archived: bool = False
     is_committed: bool = False
+    is_displaced: bool = False  # It or an ancestor has a committed rival with another digest.
     proof_mask: int = 0  # a bit for each disk on which it, or a descendant, implies its commit
 
 
@@ -40,6 +41,7 @@ class Candidate:
 class Chain:
     versions: list[Candidate | None]  # by number; None where no disk names one
     records: list[tuple[Record, Reader]]  # those of this chain first, and then the highest first
+    displaced_infos: set[VersionInfo | None]
 
     def contains(self, info: VersionInfo) -> bool:
         return any(
@@ -67,16 +69,22 @@ def read_committed_info(read: Reader, number: int) -> VersionInfo | None:
 
 
 def find_chain(
-    disks: Sequence[Reader], seen_digests: Mapping[int, bytes], version_count: int = 0
+    disks: Sequence[Reader],
+    seen_digests: Mapping[int, bytes],
+    version_count: int = 1,
+    discarded_digests: Container[bytes] = (),
 ) -> Chain:
     """`seen_digests` has those that a client is known to have seen, by number, and can be empty.
 
     The archives are searched up to `version_count`, and then while they have the next number.
+    A version in `discarded_digests` needs the proof of one with a rival: the job may have repeated it.
     """
     records = [(record, disk) for disk in disks if (record := read_record(disk))]
     records.sort(key=lambda entry: entry[0].get_position(), reverse=True)
     candidates = _collect_candidates(disks, records, version_count)
-    chain = Chain(_select_versions(candidates, seen_digests), records)
+    versions = _select_versions(candidates, seen_digests, discarded_digests)
+    displaced_infos = {item.info for level in candidates for item in level if item.is_displaced}
+    chain = Chain(versions, records, displaced_infos)
     last_number = max(
         (number for number, item in enumerate(chain.versions) if item and item.is_committed),
         default=0,
@@ -149,11 +157,12 @@ def _is_quorum(records: list[Record]) -> bool:
 
 
 def _select_versions(
-    levels: list[list[Candidate]], seen_digests: Mapping[int, bytes]
+    levels: list[list[Candidate]], seen_digests: Mapping[int, bytes], discarded: Container[bytes]
 ) -> list[Candidate | None]:
     """Follow the parents upward from version 0, and choose where two histories part."""
     versions: list[Candidate | None] = []
     other_digests: set[bytes] = set()  # of the previous number
+    displaced_digests: set[bytes] = set()  # among those
     is_disputed = False
     for number, level in enumerate(levels):
         parent, seen = versions[-1] if versions else None, seen_digests.get(number)
@@ -181,11 +190,17 @@ def _select_versions(
         )
         if best:
             has_rival = any(item.proof_mask for item in children if item.digest != best.digest)
+            has_rival |= best.digest in discarded
             # Two disks can be outdated, so only a third decides between two committed versions.
             is_disputed |= has_rival and best.proof_mask.bit_count() < ARCHIVE_COPY_COUNT
             is_disputed = is_disputed if seen is None else best.digest != seen
             best.is_committed = not is_disputed and bool(best.proof_mask or seen)
         versions.append(best)
+        for item in level:
+            is_orphan = bool(item.info and item.info.parent_digest in displaced_digests)
+            is_rival = bool(best and best.is_committed and item.digest != best.digest)
+            item.is_displaced = is_orphan or is_rival
+        displaced_digests = {item.digest for item in level if item.is_displaced}
         other_digests = {item.digest for item in level if item is not best}
     while versions and not (versions[-1] and versions[-1].info):
         versions.pop()
