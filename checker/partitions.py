@@ -57,24 +57,26 @@ def list_voter_sets(run, time_s):
 def find_quorum_group(run, groups, time_s):
     """Return the group with a quorum of each set of voters, if any.
 
-    A voter that has crashed counts only once its replacement is overdue.
+    A voter that has crashed counts only once its replacement by a live satellite is overdue.
     """
     crashes = [row for row in run.fleet_events["fault_fired"] if row["kind"] == "crash"]
-    can_replace = sum(map(len, groups)) >= REPLICA_COUNT
 
-    def can_vote(node, boot_s, group):
-        ages_s = [
-            time_s - row["time_s"]
-            for row in crashes
+    def count_votes(voters, group):
+        ages_s = {
+            node: time_s - row["time_s"]
+            for row in reversed(crashes)
+            for node, boot_s in voters.items()
             if node in row["nodes"] and boot_s <= row["time_s"] <= time_s and boot_s != row["end_s"]
+        }
+        overdue = {node for node, age_s in ages_s.items() if age_s >= 3 * run.window_s}
+        spare = [
+            node for nodes in groups for node in nodes if node in overdue or node not in voters
         ]
-        return can_replace and max(ages_s) >= 3 * run.window_s if ages_s else node in group
+        absent = [node for node in voters if node in ages_s or node not in group]
+        return REPLICA_COUNT - len(absent) + min(len(overdue), len(spare))
 
     for group in groups:
-        counts = [
-            REPLICA_COUNT - sum(not can_vote(*voter, group) for voter in voters.items())
-            for voters in list_voter_sets(run, time_s)
-        ]
+        counts = [count_votes(voters, group) for voters in list_voter_sets(run, time_s)]
         if min(len(group), *counts) >= QUORUM_SIZE:
             return group
     return set()

@@ -105,3 +105,15 @@ def test_logged_set_of_too_few_voters_exempts_nothing(create_builder, voters, vi
     add_voters(builder, 0, voters)
     builder.add_fault("pause", victims or [5], 420, 880)
     assert list_violated_rules(builder) == [1, 3]
+
+
+@pytest.mark.parametrize(("victims", "rules"), [([2, 3], [1, 3]), ([1, 2, 3, 5], [])])
+def test_replica_that_is_overdue_in_a_small_constellation_exempts_nothing(
+    create_builder, victims, rules
+):
+    """Of six satellites, 4 has restarted long ago, and no term has admitted it again."""
+    builder = create_builder(round_starts_s=(0, 200, 400, 900))
+    add_voters(builder, 0, OLD)
+    builder.add_fault("crash", [4], 50, 51)
+    builder.add_fault("pause", victims, 420, 880)
+    assert list_violated_rules(builder) == rules

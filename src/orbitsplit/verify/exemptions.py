@@ -163,7 +163,7 @@ def find_quorum_side(
     records: RunRecords, components: list[set[int]], time_us: int, has_crashes: bool = True
 ) -> set[int]:
     """Return the component that holds a quorum of each set of voters, or the empty set."""
-    live_count = sum(map(len, components))
+    live = set().union(*components)
     components = sorted(
         (component for component in components if len(component) >= QUORUM_SIZE),
         key=len,
@@ -175,18 +175,17 @@ def find_quorum_side(
         components.sort(key=lambda component: aggregator not in component)
 
     def count_voters(component: set[int], boots_us: dict[int, int]) -> int:
-        voters = component.intersection(boots_us)
-        for loss in reversed(records.involved_losses if has_crashes else ()):
+        voters, overdue = component.intersection(boots_us), set()
+        for loss in records.involved_losses if has_crashes else ():
             # A restarted satellite is no voter until a later set admits its new incarnation.
             boot_us = boots_us.get(loss.satellite, NEVER_US)
             if loss.is_crash and boot_us <= loss.time_us <= time_us and boot_us < loss.end_us:
-                # A replica that should have been replaced by now exempts nothing.
-                is_overdue = loss.time_us <= time_us - 3 * records.pass_window_us
-                if is_overdue and live_count >= REPLICA_COUNT:
-                    voters.add(loss.satellite)
-                else:
-                    voters.discard(loss.satellite)
-        return len(voters) + REPLICA_COUNT - len(boots_us)  # No fault removed an unlisted voter.
+                voters.discard(loss.satellite)
+                if loss.time_us <= time_us - 3 * records.pass_window_us:
+                    overdue.add(loss.satellite)
+        # A replica that a live satellite should have replaced by now exempts nothing.
+        replaced_count = min(len(overdue), len(live - (boots_us.keys() - overdue)))
+        return len(voters) + replaced_count + REPLICA_COUNT - len(boots_us)  # and the unlisted
 
     for component in components:
         if all(count_voters(component, boots_us) >= QUORUM_SIZE for boots_us in voter_sets):
