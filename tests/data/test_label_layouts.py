@@ -1,6 +1,5 @@
 """The layouts and labels of other tools' data sets give the species that their authors mean."""
 
-import contextlib
 import shutil
 
 import numpy as np
@@ -329,6 +328,23 @@ def test_ambiguous_layout_needs_annotations(tmp_path, directories):
         ("site_1,site_2", set()),
         ("owl,wren,recordings/north,recordings/south", "'recordings' is no species"),
         ("2026-05-01_north/owl,2026-05-02_south/wren", "'2026-05-01_north' may be a date"),
+        ("train/owl,train/wren,extra", "'train' and 'extra' may be splits or species"),
+        ("train/owl,train/wren,extra/north,extra/south", "'train' and 'extra' may be"),
+        ("test/owl,test/wren,test/lark,new,old,spare", "'test' and 'new' may be"),
+        ("cat,dog,rain,train/diesel,train/steam", {"cat", "dog", "rain", "train"}),
+        ("dog,train/site1,train/site2", {"dog", "train"}),
+        ("260501/owl,260501/wren,260502/owl,260502/wren", {"owl", "wren"}),
+        ("310526_0600/owl,010626_0600/wren", {"owl", "wren"}),
+        ("260501/north,476538/south", {"260501", "476538"}),
+        ("260501,260502", None),
+        (
+            "train_audio/owl,train_audio/wren,train_soundscapes/site1,train_soundscapes/site2",
+            {"owl", "wren"},
+        ),
+        ("train_audio/owl,train_audio/wren,test_soundscapes/north", {"owl", "wren"}),
+        ("train_audio/owl,train_soundscapes/owl,train_soundscapes/wren", {"owl", "wren"}),
+        ("train_soundscapes/owl,test_soundscapes/wren", {"owl", "wren"}),
+        ("train/owl,train/wren,test/site1,test/site2", "'site1' may be a site or a batch"),
         ("violet cuckoo,little bronze cuckoo,cuckoo,magpie,oriole,pigeon,plover", None),
     ],
 )
@@ -340,18 +356,3 @@ def test_only_species_become_classes(tmp_path, directories, expected):
     else:
         names = {name for (name,) in list_usable(tmp_path, "species")}
         assert names == (set(directories.split(",")) if expected is None else expected)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these names can also be species")
-@pytest.mark.parametrize(
-    "directories",
-    [
-        "train/owl,train/wren,extra",
-        "260501/owl,260501/wren,260502/owl,260502/wren",
-        "train_audio/owl,train_audio/wren,train_soundscapes/site1,train_soundscapes/site2",
-    ],
-)
-def test_unrecognised_grouping_gives_the_species_or_is_refused(tmp_path, directories):
-    create_files(tmp_path, [f"{name}/0.wav" for name in directories.split(",")])
-    with contextlib.suppress(InputError):
-        assert {name for (name,) in list_usable(tmp_path, "species")} == {"owl", "wren"}

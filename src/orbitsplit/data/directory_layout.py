@@ -34,8 +34,9 @@ _NUMBERED_GROUP = re.compile(
     r"|week|year)[ _-]?\d+",
     re.IGNORECASE,
 )
+_MONTH_AND_DAY = "(0[1-9]|1[0-2])[0-3][0-9]|[0-3][0-9](0[1-9]|1[0-2])"
 _GROUP = re.compile(
-    rf"{_NUMBERED_GROUP.pattern}"
+    rf"{_NUMBERED_GROUP.pattern}|(\d\d({_MONTH_AND_DAY})|({_MONTH_AND_DAY})\d\d)([-_ t]\d+)?"
     r"|(batch|day|fold|location|part|plot|recorder|sensor|site|station)[\W_].+"
     rf"|(19|20)\d\d([01]\d([0-3]\d)?)?|{_MONTH}|{_DATE.pattern}",
     re.IGNORECASE,
@@ -58,18 +59,10 @@ def label_by_directory(source: Path) -> tuple[list[Recording], InputError | None
     """
     tree = _read_tree(source)
     audio_directories = [parts for parts, names in tree.items() if any(map(_is_audio, names))]
-    directories = audio_directories or list(tree)
     try:
-        (depth, root), layout_error = _find_species_depth(directories), None
+        species, layout_error = _find_species(audio_directories or list(tree), list(tree)), None
     except InputError as error:
-        depth, root, layout_error = max(map(len, tree)), (), error
-    species = {
-        parts: parts[depth]
-        for parts in tree
-        if len(parts) > depth
-        and parts[: len(root)] == root
-        and not _is_unlabelled(parts[: depth + 1])
-    }
+        species, layout_error = {}, error
     return [
         Recording(
             source.joinpath(*parts, name),
@@ -126,6 +119,26 @@ def _is_container(name: str) -> bool:
     )
 
 
+def _find_species(audio_directories: list[_Parts], directories: list[_Parts]) -> dict[_Parts, str]:
+    """Soundscapes are sorted by site, unless they share a species with the other recordings."""
+    depth, root = _find_species_depth(audio_directories)
+    species = {
+        parts: parts[depth]
+        for parts in directories
+        if parts[depth:] and parts[: len(root)] == root and not _is_unlabelled(parts[: depth + 1])
+    }
+    soundscapes = {parts for parts in species if "soundscape" in "".join(parts[:depth]).lower()}
+    names = {species[parts] for parts in species.keys() - soundscapes & {*audio_directories}}
+    if names and names.isdisjoint(species[parts] for parts in soundscapes):
+        species = {parts: name for parts, name in species.items() if parts not in soundscapes}
+    if name := min(filter(_NUMBERED_GROUP.fullmatch, names), default=None):
+        raise InputError(
+            f"the directory {name!r} may be a site or a batch, but it is at the level of the "
+            "species; move it, or import an index"
+        )
+    return species
+
+
 def _find_species_depth(directories: list[_Parts]) -> tuple[int, _Parts]:
     """Return the level below those of splits and groups, and the directory with all species.
 
@@ -150,11 +163,11 @@ def _find_species_depth(directories: list[_Parts]) -> tuple[int, _Parts]:
             species_depth = depth + 1
             is_below_date = are_dates or all(name[0].isdigit() for name in names)
         elif len(names) > 1:
-            _check_unknown_splits(directories, depth)
             if container := _find_container(directories, depth):
                 root, species_depth = container, depth + 1
                 directories = [parts for parts in directories if parts[: depth + 1] == root]
                 continue
+            _check_unknown_splits(directories, depth)
             _check_dates(directories, depth, is_below_date)
             break
     return species_depth, root
@@ -211,17 +224,20 @@ def _check_numeric_groups(directories: list[_Parts], depth: int) -> None:
 
 
 def _check_unknown_splits(directories: list[_Parts], depth: int) -> None:
-    """Refuse a sibling of a split's directory that has the same species in it."""
-    children: dict[str, set[str]] = {}
+    """Refuse a split's name that has a sibling's subdirectories, or as many as all siblings."""
+    children = {parts[depth]: set[str]() for parts in directories if len(parts) > depth}
     for parts in (parts for parts in directories if len(parts) > depth + 1):
         if not (_GROUP.fullmatch(parts[depth + 1]) or _get_split(parts, depth + 1)):
-            children.setdefault(parts[depth], set()).add(parts[depth + 1])
-    for name, sibling in itertools.permutations(children, 2) if len(children) <= 5 else ():
-        if _get_split((name,), 0) and len(children[name] & children[sibling]) > 1:
+            children[parts[depth]].add(parts[depth + 1])
+    total_count = sum(max(len(names), 1) for names in children.values())
+    splits = [name for name in children if _get_split((name,), 0) and len(children[name]) > 1]
+    for name, sibling in itertools.product(splits, children):
+        is_shared = len(children) <= 5 and len(children[name] & children[sibling]) > 1
+        if sibling != name and (is_shared or 2 * len(children[name]) >= total_count):
             raise InputError(
-                f"the directories {name!r} and {sibling!r} may be splits or species, because they "
-                "have the same subdirectories; name the splits train, validation and test, or "
-                "import an index"
+                f"the directories {name!r} and {sibling!r} may be splits or species, because the "
+                "subdirectories of the first may be species; name the splits train, validation "
+                "and test, or import an index"
             )
 
 
