@@ -69,9 +69,14 @@ _OTHER_SUBJECTS = frozenset(
         "radius diameter width beamwidth depth spacing area coverage cover age x y easting northing "
         "latitude lat longitude lon azimuth heading bearing course groundspeed voltage temperature "
         "gain weights file files recordings card sd deployment cost price type kind model make "
-        "vendor manufacturer owner serial firmware version status date utc",
+        "vendor manufacturer owner serial firmware version status date utc tether cable rope fiber "
+        "fibre fence road transect trip leg odometer displacement separation east north hacc vacc eph "
+        "epv volume wingspan aperture wavelength wave snow rain rainfall visibility slew tilt band "
+        "polarization freq frequency audio fft temp state health chemistry brand source cycles "
+        "changed replaced last service warranty clock zone",
     )
 )
+_CHARGE_WORDS = {"level", "soc", "charge", "remaining"}  # Without a unit, they are no capacity.
 # These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
 _MEASURES = {"length", "duration", "peak"}
 
@@ -149,6 +154,7 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
             specific.update(set(specific_words) - _COMMON_WORDS)
             common.update(common_words)
     other_subjects = _OTHER_SUBJECTS | ({"id", "name"} if column_dimension else set())
+    other_subjects |= _CHARGE_WORDS if column_dimension == "energy" and not dimension else set()
     if other_subjects.intersection(words) - specific - common:
         return 0
     measures = _MEASURES.intersection(words) - common
