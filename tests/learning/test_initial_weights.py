@@ -53,6 +53,10 @@ class Auxiliary(Sequential):
     def forward(self, features):
         return features + self.training * super().forward(features).mean(1, True)
 
+class Unused(Sequential):
+    def forward(self, features):
+        return features
+
 def create(shape, count):
     return Sequential(Conv2d(1, 4, 3), {head})
 """
@@ -330,7 +334,6 @@ def test_closed_submodules_of_a_constant_class_count_follow_the_names(create_wor
         assert np.array_equal(tensors["4.0.weight"], trained["4.3.weight"])
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="its features are taken for classes")
 @pytest.mark.parametrize(
     "head",
     [
@@ -341,6 +344,18 @@ def test_closed_submodules_of_a_constant_class_count_follow_the_names(create_wor
 def test_hidden_layers_may_depend_on_the_class_count(create_world, tmp_path, head):
     tensors, trained = load_reversed_classes(create_world, tmp_path, head)
     assert np.array_equal(tensors["4.weight"], trained["4.weight"][::-1])
+    assert np.array_equal(tensors["3.0.weight"], trained["3.0.weight"])
+    if "3.2.weight" in trained:
+        assert np.array_equal(tensors["3.2.weight"], trained["3.2.weight"][::-1])
+
+
+@pytest.mark.parametrize(
+    "inner",
+    ["Linear(4, 2 * count)", "Embedding(2 * count, 2 * count)", "Embedding(count, 2 * count)"],
+)
+def test_training_head_with_two_entries_for_each_class_is_refused(create_world, tmp_path, inner):
+    with pytest.raises(InputError, match="do not have one row for each class"):
+        load_reversed_classes(create_world, tmp_path, f"Unused({inner}), Linear(4, count)")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no class names")

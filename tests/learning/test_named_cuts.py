@@ -392,7 +392,7 @@ def test_stored_tensor_with_the_name_of_a_loaded_attribute_does_not_cross(
 
 
 TIMED_MODEL = """
-import time
+import time, torch
 from torch import nn
 
 class Timed(nn.Sequential):
@@ -400,14 +400,38 @@ class Timed(nn.Sequential):
         super().__init__(nn.Flatten(), nn.Linear(240, count))
 
     def forward(self, clips):
-        start = time.perf_counter()
+        start = {start}
         logits = self[1](self[0](clips))
-        print(logits.tolist(), time.perf_counter() - start)
+        print(logits.tolist(), time.perf_counter() - {stored})
         return logits
 """
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the start time differs in each pass")
-def test_timer_beside_a_read_after_the_cut_does_not_cross(create_learner, tmp_path):
-    (path := tmp_path / "model.py").write_text(TIMED_MODEL)
-    create_learner({"model.factory": f"{path}:Timed", "model.cut": "0"})
+def create_timed_learner(create_learner, tmp_path, start, stored="start"):
+    (path := tmp_path / "model.py").write_text(TIMED_MODEL.format(start=start, stored=stored))
+    return create_learner({"model.factory": f"{path}:Timed", "model.cut": "0"})
+
+
+@pytest.mark.parametrize(
+    ("start", "stored"),
+    [
+        ("time.perf_counter()", "start"),
+        ("time.time_ns()", "start"),
+        ("time.process_time()", "start"),
+        ("[time.time(), float(torch.rand(1)) > 2]", "start[0]"),
+    ],
+)
+def test_timer_beside_a_read_after_the_cut_does_not_cross(
+    create_learner, train_version, tmp_path, start, stored
+):
+    train_version(create_timed_learner(create_learner, tmp_path, start, stored))
+
+
+def test_time_that_a_rare_branch_changes_crosses(create_learner, tmp_path):
+    model = create_timed_learner(
+        create_learner, tmp_path, "time.time() - 9 * bool(clips.max() > 100)"
+    )
+    tensors, clips = model.parse_initial_tensors(), model.dataset.test_images[:4]
+    model.compute_logits(tensors, clips)
+    with pytest.raises(JobError, match=r"the variable 'start' .* crosses"):
+        model.compute_logits(tensors, clips * 1e4)

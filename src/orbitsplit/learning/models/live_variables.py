@@ -2,6 +2,7 @@
 
 import inspect
 import sys
+import time
 from collections.abc import Container
 from types import FrameType
 from typing import Any
@@ -15,6 +16,16 @@ from orbitsplit.learning.models.torch_placeholders import Placeholder
 from orbitsplit.learning.models.torch_state import SCALAR_TYPES, is_library
 
 Variables = dict[str, list[Any]]  # the leaves of each value, by its description
+
+_CLOCKS = [
+    getattr(time, name + suffix)
+    for name in ("time", "perf_counter", "monotonic", "process_time", "thread_time")
+    for suffix in ("", "_ns")
+]
+
+
+def read_clocks() -> list[float]:
+    return [clock() for clock in _CLOCKS]
 
 
 def read_variables(
@@ -39,15 +50,23 @@ def read_variables(
     return variables | attributes.read_values(model, roots)
 
 
-def find_difference(actual: Variables, expected: Variables, back_ids: Container[int]) -> str | None:
-    """`expected` is from a pass on a placeholder. `back_ids` identify those of the back's tensors."""
+def find_difference(
+    actual: Variables, expected: Variables, back_ids: Container[int], start_times: list[float]
+) -> str | None:
+    """`expected` is from a later pass on a placeholder. `back_ids` identify the back's tensors.
+
+    Two readings of one clock since `start_times` are no difference: each half times itself.
+    """
 
     def is_same(first: Any, second: Any) -> bool:
         if first is second or id(second) in back_ids:
             return first is second
         if isinstance(second, Placeholder):  # Its use after the cut fails by itself.
             return isinstance(first, torch.Tensor)
-        return _is_equal(first, second)
+        return _is_equal(first, second) or any(
+            type(first) is type(second) is type(start) and start <= first <= second <= clock()
+            for start, clock in zip(start_times, _CLOCKS, strict=True)
+        )
 
     for key in actual | expected:
         first, second = actual.get(key, []), expected.get(key, [])

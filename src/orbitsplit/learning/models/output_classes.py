@@ -80,6 +80,9 @@ def find_class_axes(
     """
     own_tensors = model.initial_tensors
     other_shapes = list_shapes(class_count + 1)
+    if other_shapes and other_shapes.keys() != own_tensors.keys():  # A depth can change in steps.
+        fewer_shapes = list_shapes(class_count - 1) or {}
+        other_shapes = fewer_shapes if fewer_shapes.keys() == own_tensors.keys() else other_shapes
     dependent_axes = _list_dependent_axes(own_tensors, class_count, other_shapes)
     candidates = [each for each in dependent_axes if _get_size(own_tensors, each) == class_count]
     dependent_names = {name for name, _ in dependent_axes}
@@ -112,6 +115,14 @@ def find_class_axes(
     others = [each for each in dependent_axes if each not in axes and is_equivariant([*axes, each])]
     if other_shapes is None and len(axes) + len(others) < len(candidates):
         others = [each for each in others if each[1] == 0]  # A column is probably a feature.
+    # A hidden width is that of one layer's rows, and of the columns of a sibling's class rows.
+    widths = {
+        each: (each[0].rsplit(".", 2)[0], _get_size(own_tensors, each))
+        for each in set(others).difference(candidates)
+    }
+    hidden_widths = {width for (_, axis), width in widths.items() if axis == 0}
+    hidden_widths &= {width for (name, _), width in widths.items() if (name, 0) in candidates}
+    others = [each for each in others if widths.get(each) not in hidden_widths]
     is_complete = set(others).issubset(candidates)
     return ClassAxes([*axes, *others], is_complete, {name for name, _ in axes})
 

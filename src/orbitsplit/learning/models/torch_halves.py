@@ -17,7 +17,12 @@ from typing import Any
 import torch
 from torch import nn
 
-from orbitsplit.learning.models.live_variables import Variables, find_difference, read_variables
+from orbitsplit.learning.models.live_variables import (
+    Variables,
+    find_difference,
+    read_clocks,
+    read_variables,
+)
 from orbitsplit.learning.models.loaded_attributes import LoadedAttributes
 from orbitsplit.learning.models.stages import PROBE_CLIP_COUNT
 from orbitsplit.learning.models.torch_calls import (
@@ -139,24 +144,18 @@ class ModuleCut:
     def run_front(self, clips: torch.Tensor) -> torch.Tensor:
         with _replace_entries(self._placeholders[False]):
             state = self._attributes and self._attributes.save_state()
+            start_times = read_clocks() if state else []
             reached = self._run_until_cut(lambda: self._model(clips))
             if self._attributes and state:
                 with self._attributes.use_state(state):
-                    self._check_variables(
-                        reached.variables, self._read_reference_variables(len(clips))
-                    )
+                    self._check_variables(reached.variables, len(clips), start_times)
         return list_tensors(reached.output)[0]
-
-    def _read_reference_variables(self, clip_count: int) -> Variables:
-        with self._omit_front(clip_count, None) as placeholder:  # It restores the generators.
-            seed_generators(0)
-            return self._run_until_cut(lambda: self._model(placeholder)).variables
 
     def _check_relay_draws(self, attributes: LoadedAttributes, clip_count: int) -> None:
         """The relay repeats the draws that precede the cut, so it can take a rare branch alone."""
         if (key := (self._model.training, clip_count)) in self._passes_without_draws:
             return
-        state = attributes.save_state()
+        state, start_times = attributes.save_state(), read_clocks()
         with _replace_entries(self._placeholders[False]):
             with attributes.use_state(state), self._omit_front(clip_count, None) as placeholder:
                 digest = digest_generators()
@@ -165,12 +164,17 @@ class ModuleCut:
                     self._passes_without_draws.add(key)
                     return
             with attributes.use_state(state):
-                self._check_variables(actual, self._read_reference_variables(clip_count))
+                self._check_variables(actual, clip_count, start_times)
 
-    def _check_variables(self, actual: Variables, expected: Variables) -> None:
+    def _check_variables(
+        self, actual: Variables, clip_count: int, start_times: list[float]
+    ) -> None:
+        with self._omit_front(clip_count, None) as placeholder:  # It restores the generators.
+            seed_generators(0)
+            expected = self._run_until_cut(lambda: self._model(placeholder)).variables
         back_ids = {id(each) for _, _, each in self._placeholders[False]}
         with allow_placeholders():
-            if variable := find_difference(actual, expected, back_ids):
+            if variable := find_difference(actual, expected, back_ids, start_times):
                 raise CrossingError(f"{variable} crosses model.cut")
 
     def _run_until_cut(self, run_model: Callable[[], object]) -> _CutReached:
