@@ -17,6 +17,7 @@ from orbitsplit.backends.cluster.machine_placement import MachinePlacement, plac
 from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.frames import EnvelopeBatch
+from orbitsplit.backends.recovery import read_discarded_digests, write_discarded_digests
 from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import get_domain
@@ -172,3 +173,11 @@ def test_only_imported_modules_travel(tmp_path):
         "model.py",
         "layers.py",
     }
+
+
+def test_collection_keeps_the_discarded_digests(tmp_path):
+    (tmp_path / "nodes/satellite-0").mkdir(parents=True)
+    write_discarded_digests(tmp_path, {bytes(32)})
+    agents = SimpleNamespace(call_all=lambda *_: {0: []})
+    ClusterDisks(tmp_path, agents).collect_current({"satellite-0": 0})
+    assert read_discarded_digests(tmp_path) == {bytes(32)}

@@ -89,9 +89,8 @@ def test_failover_to_a_narrower_machine_is_recorded(cluster, version_gate, tmp_p
     assert f"instruction_set {NARROW} instead of {WIDE}" in summary["machine_differences"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any worker may hold a disk")
 def test_resumed_spread_job_leaves_out_a_narrower_machine(
-    cluster, version_gate, scenario_path, tmp_path
+    cluster, digests, version_gate, scenario_path, tmp_path
 ):
     version_gate.allow_versions(1)
     arguments = ["run", scenario_path, "--output", tmp_path / "run", "--processes=3"]
@@ -103,4 +102,6 @@ def test_resumed_spread_job_leaves_out_a_narrower_machine(
     version_gate.allow_versions()
     if cluster.start_command(*arguments, "--resume", placement="spread").wait(WAIT_TIMEOUT_S):
         pytest.fail("the resumed job has failed")
-    assert not read_json(tmp_path / "run/summary.json")["machine_differences"]
+    summary = read_json(tmp_path / "run/summary.json")
+    assert not (summary["machine_differences"] or summary["lost_machine_count"])
+    assert (summary["final_digest"], summary["machine_count"]) == (digests[WIDE], 2)

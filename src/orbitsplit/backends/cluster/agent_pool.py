@@ -31,6 +31,7 @@ def compute_fence_timeout_s(hang_timeout_s: float) -> float:
 class AgentGroup(msgspec.Struct, frozen=True):
     addresses: tuple[tuple[str, int], ...]
     credentials: wire.Credentials
+    narrower_machines: frozenset[int] = frozenset()  # They lack the job's instruction set.
 
 
 class AgentPool:
@@ -160,6 +161,15 @@ class AgentPool:
             self.lost_count += 1
             agent.stream.close()
             self._handle_loss(machine)
+
+    def release_narrower_machines(self) -> None:
+        """Continue without them, unless no other is live. They do not count as lost."""
+        if (
+            narrower := self._group.narrower_machines & self._streams.keys()
+        ) != self._streams.keys():
+            for machine in narrower:
+                self._streams.pop(machine).stream.close()
+                del self.descriptions[machine]
 
     def close(self) -> None:
         while self._streams:

@@ -17,6 +17,7 @@ from orbitsplit.backends.cluster.agent_pool import AgentPool
 from orbitsplit.backends.cluster.archive import Archive, pack_files, unpack_files
 from orbitsplit.backends.cluster.run_identity import read_identity
 from orbitsplit.backends.node_disk import erase_disk, migrate_sqlite_file
+from orbitsplit.backends.recovery import read_discarded_digests, write_discarded_digests
 from orbitsplit.protocol.consensus.record import NO_POSITION, Position
 from orbitsplit.protocol.stored import (
     StoredVersion,
@@ -108,6 +109,7 @@ class ClusterDisks:
     def collect_current(self, machines_by_node: Mapping[str, int]) -> bool:
         """Copy the live machines' disks into the run directory. Return whether all answered."""
         replies = self._agents.call_all(frames.ReadDisks(False), list[tuple[str, Archive]])
+        discarded_digests = read_discarded_digests(self._run_directory)  # Only the root has them.
         self._erase_disks(
             self._nodes_directory / name
             for name, machine in machines_by_node.items()
@@ -115,6 +117,7 @@ class ClusterDisks:
         )
         for _, archive in (entry for entries in replies.values() for entry in entries):
             unpack_files(self._nodes_directory, archive, sync=True)
+        write_discarded_digests(self._run_directory, discarded_digests)
         sync_directory(self._nodes_directory)
         return sorted(replies) == self._recorded_machines
 

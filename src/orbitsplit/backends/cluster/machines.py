@@ -54,6 +54,7 @@ class ClusterSpawner:
         self._agents = agents = AgentPool(group, self._timeout_s, self._fence_machine)
         self._disks = ClusterDisks(run_directory, agents)
         self._disks.collect_inherited()
+        agents.release_narrower_machines()
         machines = {index: agents.descriptions[index] for index in agents.list_live_machines()}
         for machine in machines.values():
             record_machine(run_directory, machine.identity)

@@ -186,8 +186,8 @@ class SpanningJob:
         self._workers.wait_for_workers(STRAGGLER_TIMEOUT_S)
         workers = list(self._workers.machines)  # A late one has until it is lost.
         workers = [worker for worker in workers if worker not in self._full_workers] or workers
+        capable = select_capable_workers(self._workers, workers, task.instruction_set)
         if not self._has_inherited_disks:  # A narrower worker would change the digests.
-            capable = select_capable_workers(self._workers, workers, task.instruction_set)
             workers = [worker for worker in workers if worker in {*capable, *self.agent_workers}]
         for worker in workers:
             self._workers.open_session(worker)
@@ -204,7 +204,8 @@ class SpanningJob:
         self.agent_workers = list(addresses)
         if not addresses:
             raise JobError(f"no worker could start an agent: {futures[0].exception()!r}")
-        agents = AgentGroup(tuple(addresses.values()), self._create_credentials(secret))
+        narrower = frozenset(index for index, item in enumerate(addresses) if item not in capable)
+        agents = AgentGroup(tuple(addresses.values()), self._create_credentials(secret), narrower)
         return msgspec.structs.replace(task, encoded_agents=msgspec.msgpack.encode(agents))
 
 
