@@ -108,7 +108,8 @@ def train_round(job, model, base_version, steps, corrections):
         key: Half(job, model, False, rate, corrections) for key in (steps[0] if has_copies else [0])
     }
     counts = {sensor: sum(sensor in step for step in steps) for sensor in fronts}
-    returned = [sensor for sensor in fronts if counts[sensor] == job.count_steps(sensor)]
+    # With copies, a slow sensor returns its layers after its first steps.
+    returned = [item for item in fronts if has_copies or counts[item] == job.count_steps(item)]
     for sensors, later in zip(steps, [*steps[1:], []], strict=True):
         for group in [[sensor] for sensor in sensors] if has_copies else [sensors]:
             back, batches = backs[group[0] * has_copies], list(map(job.get_batch, group))

@@ -7,7 +7,7 @@ import pytest
 
 from orbitsplit.experiment.preview.job import preview_scenario
 from orbitsplit.protocol.training.selection import select_sensors
-from orbitsplit.protocol.training.stragglers import plan_step_limits
+from orbitsplit.protocol.training.stragglers import plan_step_limits, reserve_returns
 from orbitsplit.records import events
 from orbitsplit.simulation.world import build_world
 from orbitsplit.verify import verify_run
@@ -60,9 +60,24 @@ def test_sensor_with_too_many_steps_delays_no_commit(run_tiny, assign_steps, sch
     assert "first steps: sensor-0 " in run.summary["slow_sensor_note"]
     assert verify_run(run.path).passed
     rows = [row for row in run.read_relay_history() if isinstance(row, events.TrainingFinished)]
-    # Under SplitFed V1, the copy of a sensor that returns no front is discarded.
-    expected_count = 4 * (counts.total() - counts[0] * (scheme == "splitfed_v1"))
-    assert next(row.clip_count for row in rows if row.relay == 0) == expected_count
+    assert next(row.clip_count for row in rows if row.relay == 0) == 4 * counts.total()
+
+
+@pytest.mark.parametrize("loss_fraction", [0, 0.05])
+def test_large_sensor_returns_its_layers_under_splitfed_v1(run_tiny, assign_steps, loss_fraction):
+    overrides = assign_steps({0: 600}) | {"training.scheme": "splitfed_v1"}
+    if loss_fraction:
+        overrides["links.impairments"] = [{"tier": "sensor", "loss_fraction": loss_fraction}]
+    run = run_tiny("run", overrides | {"energy.deplete_batteries": True})
+    rows = [row for row in run.read_history() if getattr(row, "base_version", None) == 0]
+    assert [row.sensor for row in rows if isinstance(row, events.FrontReturned)] == [0]
+    assert not [row for row in rows if isinstance(row, events.StepRefused) and row.sensor == 0]
+    assert verify_run(run.path).passed
+
+
+@pytest.mark.parametrize(("return_us", "expected"), [(1, 10), (5, 6), (10, 12)])
+def test_layers_return_only_if_the_fastest_sensor_still_finishes(return_us, expected):
+    assert reserve_returns({0: [1] * 3, 1: [*[1] * 20, return_us]}, 12) == expected
 
 
 def test_step_limits_follow_each_sensors_own_steps():

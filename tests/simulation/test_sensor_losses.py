@@ -32,7 +32,7 @@ def test_losses_of_each_frame_are_geometric(world, loss_fraction):
         if lost := losses.get_losses(sensor).get(2):  # the first gradient
             sizes = [min(SENSOR_FRAME_BYTE_COUNT, size - offset) for offset in lost.offsets]
             assert lost.byte_count == sum(sizes) + len(sizes) * FRAME_OVERHEAD_BYTES
-            assert losses.count_repeated_bytes(sensor, 1)[0] == lost.byte_count
+            assert losses.count_repeated_bytes(sensor, 1, False)[0] == lost.byte_count
             lost_counts.update(set(lost.offsets))
             repeated_counts.update(lost.offsets)
     assert len(offsets) > 2 and sorted(lost_counts) == list(offsets)

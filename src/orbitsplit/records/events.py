@@ -187,7 +187,7 @@ class ClipsHeld(SensorRow, tag=32):
 
 
 class FrontReturned(SensorRow, tag=33):
-    """The sensor sends its layers. It is logged only where `Scenario.has_varying_steps`."""
+    """The sensor sends its layers. It is logged only for a straggler, and with `has_varying_steps`."""
 
     base_version: int
 

@@ -101,7 +101,9 @@ class SensorLinks:
         """Return how long `sensor` computes before it replies to `message`."""
         tag = message.tag
         step_count = self._world.get_phase(tag.base_version).get_step_count(sensor, tag.invited_us)
-        is_last = isinstance(message, Gradient) and tag.step + 1 == step_count
+        is_last = isinstance(message, Gradient) and (
+            message.is_early_last or tag.step + 1 == step_count
+        )
         return 0 if is_last else self.by_sensor[sensor].step_us
 
     def select_open(self, message: _Message, time_us: int) -> _Message | None:

@@ -44,7 +44,7 @@ class RoundLosses:
     """
 
     def __init__(self, world: World, loss_fraction: float, tag: StepTag) -> None:
-        self._world, self._base_version = world, tag.base_version
+        self._world = world
         self.invited_us = tag.invited_us
         self._key = f"{world.scenario.seed}/lost frames/{tag.relay}/{tag.invited_us}"
         self._log_survival = math.log1p(-loss_fraction)
@@ -82,14 +82,11 @@ class RoundLosses:
             lost.offsets, timing, kbit_s, self._byte_counts[index], SENSOR_FRAME_BYTE_COUNT
         )
 
-    def count_repeated_bytes(self, sensor: int, step: int) -> tuple[int, int]:
+    def count_repeated_bytes(self, sensor: int, step: int, is_last: bool) -> tuple[int, int]:
         """Return those of the request of `step`, and of its reply."""
         losses = self.get_losses(sensor)
-        request, reply = losses.get(2 * step), losses.get(2 * step + 1)
-        fronts = losses.get(2 * self._step_count + 1)
-        if reply or fronts:
-            phase = self._world.get_phase(self._base_version)
-            reply = fronts if step == phase.get_step_count(sensor, self.invited_us) else reply
+        request = losses.get(2 * step)
+        reply = losses.get(2 * (self._step_count if is_last else step) + 1)
         return request.byte_count if request else 0, reply.byte_count if reply else 0
 
     def _draw_losses(self, sensor: int) -> Losses:

@@ -139,7 +139,7 @@ class Batteries:
             cost_nj = costs.compute_required_nj(step_count)
             if count_repeats and not power.has_panels:
                 for step in range(step_count + 1):
-                    byte_counts = count_repeats(sensor, step)
+                    byte_counts = count_repeats(sensor, step, step == step_count)
                     cost_nj += compute_radio_nj(self._environment.scenario.energy, *byte_counts)
             deficit_nj = self._compute_deficit_nj(sensor, times_us[sensor])
             if (

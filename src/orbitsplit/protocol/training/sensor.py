@@ -24,8 +24,8 @@ from orbitsplit.protocol.training.steps import (
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
 
-# By a sensor and a step: the repeated bytes of the request, and of the sensor's reply.
-RepeatLookup = Callable[[int, int], tuple[int, int]]
+# By a sensor, a step and whether it returns the layers: the repeated bytes of request and reply.
+RepeatLookup = Callable[[int, int, bool], tuple[int, int]]
 
 
 class Sensor:
@@ -129,7 +129,8 @@ class Sensor:
             self._send_step(now_us, next_tag)
         else:
             self.tag, self._expires_us = None, NEVER_US
-            if self._environment.get_phase(tag.base_version).scenario.has_varying_steps():
+            scenario = self._environment.get_phase(tag.base_version).scenario
+            if gradient.is_early_last or scenario.has_varying_steps():
                 history.append(events.FrontReturned(now_us, index, tag.base_version))
         return True
 
@@ -230,5 +231,5 @@ def deliver_message(
         ):
             attachments[index] = sensor.attachment
             if count_repeats:
-                sensor.record_repeats(times_us[index], *count_repeats(index, step))
+                sensor.record_repeats(times_us[index], *count_repeats(index, step, not next_tag))
     return reply if attachments else None

@@ -42,6 +42,8 @@ class Invitation(StepMessage, frozen=True):
 class Gradient(StepMessage, frozen=True):
     """It is the last one of the round for all of its sensors, or for none."""
 
+    is_early_last: bool = False  # It ends the round of stragglers, which return their layers.
+
 
 class StepRefusal(StepMessage, frozen=True):
     reason: str
@@ -105,7 +107,9 @@ def create_reply(
     tag = StepTag(tag.relay, tag.base_version, tag.invited_us, tag.step + 1)
     phase = environment.get_phase(tag.base_version)
     step_count = phase.get_step_count(next(iter(receivers), 0), tag.invited_us)
-    return (FrontWeights if tag.step == step_count else Activations)({}, tag)
+    return (FrontWeights if request.is_early_last or tag.step == step_count else Activations)(
+        {}, tag
+    )
 
 
 def count_tensor_bytes(message: StepMessage, learner: Learner) -> int:

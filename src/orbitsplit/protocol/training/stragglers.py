@@ -96,6 +96,12 @@ def list_excluded_sensors(eligible: Durations, limit_us: int) -> set[int]:
     return {sensor for sensor, steps_us in eligible.items() if steps_us[0] + rest_us > limit_us}
 
 
+def reserve_returns(invited: Durations, limit_us: int) -> int:
+    """Return `limit_us` less the return of every front, if the fastest sensor then still finishes."""
+    reduced_us = limit_us - sum(steps_us[-1] for steps_us in invited.values())
+    return limit_us if list_excluded_sensors(invited, reduced_us) else reduced_us
+
+
 def plan_step_limits(invited: Durations, limit_us: int) -> dict[int, int]:
     """Return the number of steps, at least 1, of each sensor that leaves the training early."""
     fastest_us = min(invited.values(), key=sum)

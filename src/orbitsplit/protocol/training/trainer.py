@@ -72,9 +72,16 @@ class TrainingRound:
     departed: set[int] = field(default_factory=set)
     step_counts: dict[int, int] = field(default_factory=dict)  # of used activations, by sensor
     step_limits: dict[int, int] = field(default_factory=dict)  # by straggler
+    returns_early: bool = False  # Those then return their layers.
     sent_byte_count: int = 0
     received_byte_count: int = 0
     fronts: list[int] = field(default_factory=list)  # the sensors that have returned their layers
+
+    def take_early(self, attachments: dict[int, int], step_count: int) -> dict[int, int]:
+        """Remove and return the stragglers that return their layers after `step_count` steps."""
+        limits = self.step_limits if self.returns_early else {}
+        sensors = [item for item in limits if limits[item] == step_count and item in attachments]
+        return {sensor: attachments.pop(sensor) for sensor in sensors}
 
     def remove_sensors(self, sensors: set[int], first_step: int) -> None:
         """Undo the steps of `sensors` from `first_step` on."""
@@ -125,7 +132,9 @@ class Trainer:
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
         if self._first_attempt[0] != info.number:
             self._first_attempt = (info.number, now_us)
-        sensors, step_limits = self._select_sensors(now_us, generator, info.closed_us)
+        sensors, step_limits, returns_early = self._select_sensors(
+            now_us, generator, info.closed_us
+        )
         self.effects.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
         self.clip_count = 0
         if not sensors:
@@ -149,7 +158,7 @@ class Trainer:
         )
         if step_limits:
             environment.branch_counts["straggler_limited"] += 1
-            self._round.step_limits = step_limits
+            self._round.step_limits, self._round.returns_early = step_limits, returns_early
             self.earliest_end_us = now_us + fastest_us[0]
         # Sensors that have stayed since the confirmation can have no later version than the relay.
         mobility, confirmed_us = environment.mobility, base.confirmed_us
@@ -161,8 +170,8 @@ class Trainer:
 
     def _select_sensors(
         self, now_us: int, generator: random.Random, closed_us: int
-    ) -> tuple[list[int], dict[int, int]]:
-        """Return the sensors to invite, and the step counts of the stragglers among them."""
+    ) -> tuple[list[int], dict[int, int], bool]:
+        """Return the sensors to invite, the stragglers' step counts, and whether their layers return."""
         phase, levels = self._get_phase(), self._get_levels(now_us)
         avoided = self.silent_sensors | self._slow_sensors
         sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
@@ -174,11 +183,11 @@ class Trainer:
             since_us = self._first_attempt[1]
             due_us = stragglers.find_due_us(phase, self._relay, closed_us, since_us, now_us)
         if not stragglers.may_exceed_limit(phase, sensors, now_us, due_us - now_us):
-            return sensors, {}
+            return sensors, {}, False
         candidates = sorted(set(self.list_eligible_sensors(now_us)) - avoided) or sensors
         eligible = stragglers.list_planned_durations(phase, candidates, now_us)
         if (limit_us := stragglers.compute_limit_us(phase, eligible)) is None:
-            return sensors, {}
+            return sensors, {}, False
         if (
             short_us := stragglers.compute_short_limit_us(phase, eligible, due_us, now_us)
         ) < limit_us:
@@ -188,7 +197,11 @@ class Trainer:
             avoided |= excluded
             sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
         invited = stragglers.list_planned_durations(phase, sensors, now_us)
-        return sensors, stragglers.plan_step_limits(invited, limit_us)
+        step_limits = stragglers.plan_step_limits(invited, limit_us)
+        if not step_limits or phase.scenario.training.scheme != "splitfed_v1":
+            return sensors, step_limits, False
+        reduced_us = stragglers.reserve_returns(invited, limit_us)  # Or their work would be lost.
+        return sensors, stragglers.plan_step_limits(invited, reduced_us), reduced_us < limit_us
 
     def _prefer_usable_wakes(
         self, now_us: int, generator: random.Random, sensors: list[int], avoided: set[int]
@@ -333,13 +346,17 @@ class Trainer:
             return
         tag, received = current.tag, dict(sorted(current.received.items()))
         phase = self._get_phase()
-        current.fronts += self._take_finished(received, tag.step)
+        current.fronts += self._take_finished(received, tag.step) | current.take_early(
+            received, tag.step
+        )
         if not (sensors := list(received)):
             self._finish_round(now_us, current)
             return
         current.steps.append(sensors)
         compute_us, continuing = to_microseconds(phase.learner.relay_step_s), dict(received)
         finishing = self._take_finished(continuing, tag.step + 1)
+        if early := current.take_early(continuing, tag.step + 1):
+            self._send_message(current, compute_us, Gradient(early, tag, is_early_last=True))
         for attachments in filter(None, (finishing, continuing)):
             self._send_message(current, compute_us, Gradient(attachments, tag))
         self.effects.history.append(
@@ -349,7 +366,7 @@ class Trainer:
         )
         current.step_counts.update(dict.fromkeys(sensors, tag.step + 1))
         for sensor, step_limit in current.step_limits.items():
-            if step_limit == tag.step + 1 and sensor not in finishing:
+            if step_limit == tag.step + 1 and sensor not in finishing and sensor not in early:
                 # Its next activations are refused as late.
                 current.departed.add(sensor)
         remaining = {
