@@ -19,9 +19,9 @@ from orbitsplit.experiment.cluster.calls import POLL_INTERVAL_S, WorkerCalls
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.idle_workers import IdleWorkers
 from orbitsplit.experiment.cluster.job_key import create_job_key
+from orbitsplit.experiment.cluster.job_mover import JobMover
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.pools import PoolGroup
-from orbitsplit.experiment.cluster.rebalancing import Speeds, choose_move, group_jobs
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, RetainedAttempts
 from orbitsplit.experiment.cluster.spanning import SpanningJob
@@ -55,7 +55,7 @@ class ClusterExecutor:
         self._speeds = WorkerSpeeds()
         self._idle_workers = IdleWorkers(self._workers)
         self._has_pending_job = False
-        self._job_speeds: Speeds = {}
+        self._mover = JobMover(self._workers, self._matcher)
         self._rebalance_s = 0.0  # when it is next due
         self._preload_task: Task | None = None
         self._preloaded_workers: set[str] = set()
@@ -105,7 +105,7 @@ class ClusterExecutor:
             self._rebalance_s = time.monotonic() + REBALANCE_INTERVAL_S
             if not self._has_pending_job:
                 self._move_job()
-            self._idle_workers.update_pools(self._jobs, self._has_pending_job)
+            self._idle_workers.update_pools(self._jobs, self._mover.progress, self._has_pending_job)
         results = list(map(self._convert_local_result, self._local.wait_for_results(timeout_s)))
         if self._jobs:
             self._preload_task = None
@@ -256,13 +256,9 @@ class ClusterExecutor:
 
     def _move_job(self) -> None:
         """The new attempt collects the former one, which saves a checkpoint when it is stopped."""
-        running = group_jobs(self._jobs, self._workers.list_timely_workers(), self._job_speeds)
-        if move := choose_move(
-            running, self._workers.machines, self._job_speeds, self._matcher.list_equal_workers
-        ):
+        if move := self._mover.choose_move(self._jobs):
             job, worker = move
             job.end_attempts()
-            job.remaining_time.reset_measurement()
             if not job.result:
                 self._start_attempt(job, worker)
 

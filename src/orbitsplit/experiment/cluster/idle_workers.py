@@ -1,12 +1,14 @@
 """Runs pools for a sweep's remaining jobs on the Dask workers that have no job."""
 
+import math
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.remote_job import RemoteJob
 from orbitsplit.experiment.cluster.workers import WorkerTable
 from orbitsplit.experiment.pooling.allocation import MAX_POOL_COUNT, PoolDemand, choose_job
+from orbitsplit.experiment.pooling.job_progress import JobProgress
 
 PENDING_JOB_DELAY_S = 5.0  # for which an idle worker starts no pool while a job has yet to start
 
@@ -19,7 +21,12 @@ class IdleWorkers:
         self._selected: dict[PoolGroup, set[str]] = {}
         self._idle_since_s: dict[str, float] = {}
 
-    def update_pools(self, jobs: Sequence[RemoteJob], has_pending_job: bool) -> None:
+    def update_pools(
+        self,
+        jobs: Sequence[RemoteJob],
+        progress: Mapping[RemoteJob, JobProgress],
+        has_pending_job: bool,
+    ) -> None:
         now_s = time.monotonic()
         roots = {job: workers for job in jobs if (workers := job.list_computing_workers())}
         idle_workers = set(self._workers.list_timely_workers()).difference(*roots.values())
@@ -34,7 +41,7 @@ class IdleWorkers:
         delay_s = PENDING_JOB_DELAY_S * has_pending_job
         if ready := [name for name in idle_workers if now_s - self._idle_since_s[name] >= delay_s]:
             for worker in MAX_POOL_COUNT * sorted(ready):
-                self._add_pool(worker, groups, roots)
+                self._add_pool(worker, groups, roots, progress)
         for group, selected in self._selected.items():
             group.select_workers(selected)
 
@@ -47,12 +54,17 @@ class IdleWorkers:
         worker: str,
         groups: dict[RemoteJob, PoolGroup],
         roots: dict[RemoteJob, list[str]],
+        progress: Mapping[RemoteJob, JobProgress],
     ) -> None:
         running = [group.task for group, workers in self._selected.items() if worker in workers]
         if len(running) >= MAX_POOL_COUNT:
             return
         demands = {
-            group: PoolDemand(group.task, job.remaining_time.time_s, len(self._selected[group]))
+            group: PoolDemand(
+                group.task,
+                progress[job].remaining_time_s if job in progress else math.inf,
+                len(self._selected[group]),
+            )
             for job, group in groups.items()
             if worker not in self._selected[group] | group.list_failed_workers()
             and self._has_equal_rounding(worker, roots[job][0], job.task.instruction_set)

@@ -35,7 +35,8 @@ from orbitsplit.experiment.pooling.allocation import (
     choose_job,
     create_pool_task,
 )
-from orbitsplit.experiment.pooling.remaining_time import RemainingTime
+from orbitsplit.experiment.pooling.job_progress import JobProgress
+from orbitsplit.experiment.pooling.rate_model import RateModel
 from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.machine import Platform
@@ -67,7 +68,7 @@ class PoolState(msgspec.Struct):
 class _OwnJob:
     task: Task  # as requested
     secret: bytes
-    remaining_time: RemainingTime
+    progress: JobProgress
     pool_list: PoolList
 
 
@@ -80,6 +81,7 @@ class PoolingExecutor:
         self._address = choose_listener_address(host)
         self._tls = read_configured_tls()
         self._machine = measure_machine()
+        self._rates = RateModel()
         self._tasks: dict[Task, _OwnJob | None] = {}  # all but the pools, as started
         self._pools: dict[Task, str] = {}  # the key of each one's offer, until it has ended
         self._cancelled_pools: set[Task] = set()
@@ -88,9 +90,12 @@ class PoolingExecutor:
 
     def describe_pools(self) -> PoolState:
         offers = {}
-        for job in filter(None, self._tasks.values()):
-            job.remaining_time.update_estimate(sum(task.kind == "job" for task in self._tasks))
-            task, time_s = job.task, job.remaining_time.time_s
+        jobs = list(filter(None, self._tasks.values()))
+        running, machines = {"": [job.progress for job in jobs]}, {"": self._machine}
+        self._rates.record_progress(running, machines)
+        self._rates.update_estimates(running, machines)
+        for job in jobs:
+            task, time_s = job.task, job.progress.remaining_time_s
             offers[format_list_name(job.secret, True)] = JobOffer(
                 Path(task.directory).name,
                 job.secret,
@@ -138,7 +143,7 @@ class PoolingExecutor:
         # A peer cannot deliver the artifacts of the user's code.
         if can_use_pools(task) and not (task.size and task.size.runs_user_code):
             secret = os.urandom(wire.TOKEN_BYTES)
-            job = _OwnJob(task, secret, RemainingTime(Path(task.directory)), PoolList())
+            job = _OwnJob(task, secret, JobProgress(task), PoolList())
             task = replace(task, encoded_pool_access=self._encode_access(secret))
         self._tasks[task] = job
         self._local.start_task(task)

@@ -1,0 +1,39 @@
+"""Tells the `MovePlanner` where a sweep's jobs run, and where they may move."""
+
+import time
+from collections.abc import Sequence
+
+from orbitsplit.experiment.cluster.matching import WorkerMatcher
+from orbitsplit.experiment.cluster.rebalancing import MovePlanner
+from orbitsplit.experiment.cluster.remote_job import RemoteJob
+from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.experiment.pooling.job_progress import JobProgress
+
+
+class JobMover:
+    def __init__(self, workers: WorkerTable, matcher: WorkerMatcher) -> None:
+        self._workers = workers
+        self._matcher = matcher
+        self._planner = MovePlanner()
+        self.progress: dict[RemoteJob, JobProgress] = {}
+
+    def choose_move(self, jobs: Sequence[RemoteJob]) -> tuple[RemoteJob, str] | None:
+        """Return a job whose attempt must end now, and the worker of its next one."""
+        self.progress = {job: self.progress.get(job) or JobProgress(job.task) for job in jobs}
+        owners = {progress: job for job, progress in self.progress.items()}
+        running: dict[str, list[JobProgress]] = {
+            worker: [] for worker in self._workers.list_timely_workers()
+        }
+        for job in jobs:
+            for worker in running.keys() & job.list_computing_workers():
+                running[worker].append(self.progress[job])
+
+        def list_destinations(progress: JobProgress) -> list[str]:
+            size = progress.task.size  # Central training saves no checkpoint.
+            if size is None or size.is_central or len(owners[progress].list_attempts()) != 1:
+                return []
+            return self._matcher.list_equal_workers(progress.task)
+
+        machines, now_s = self._workers.machines, time.monotonic()
+        move = self._planner.choose_move(running, machines, list_destinations, now_s)
+        return move and (owners[move.job], move.destination)
