@@ -204,9 +204,9 @@ def simulate_sweep(case: Case, create_planner: Callable[[], Any] | None, seed: i
                 if now_s >= job.start_s:
                     job.publish_status(now_s)
         machines = dict.fromkeys(workers, MACHINE)
-        while move := planner.choose_move(running, machines, lambda _: list(workers), now_s):
-            job, destination, *_ = move
-            next(jobs for jobs in running.values() if job in jobs).remove(job)
+        while move := planner.choose_move(running, machines, lambda _: workers, now_s):
+            job, source, destination, *_ = move
+            running[source].remove(job)
             running[destination].append(job)
             move_count += 1
             futile_count += job.attempt_count > 1 and job.version - job.start_version <= 10

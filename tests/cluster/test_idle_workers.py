@@ -1,5 +1,7 @@
 """A sweep's idle workers compute rounds for its remaining jobs, and change no record."""
 
+import os
+import random
 import signal
 
 import pytest
@@ -115,7 +117,18 @@ def test_pools_return_the_artifacts_of_their_rounds(cluster, scenario_path, vers
     assert_same_records(study / "out/jobs/long", expected)
 
 
-def test_job_moves_to_a_worker_that_joins(cluster, scenario_path, version_gate, tmp_path):
+@pytest.fixture
+def two_cores():
+    """Two jobs then compete for the cores of a worker that starts afterwards."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, random.sample(sorted(cores), min(len(cores), 2)))
+    yield
+    os.sched_setaffinity(0, cores)
+
+
+def test_job_moves_to_a_worker_that_joins(
+    two_cores, cluster, scenario_path, version_gate, tmp_path
+):
     def list_machines():
         jobs = read_status(study / "out")["jobs"].values()
         return {machine for job in jobs for machine in job["machines"]}

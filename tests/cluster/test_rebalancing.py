@@ -1,15 +1,16 @@
 """The estimates of a sweep's running jobs, and the moves and pools that follow from them."""
 
+import dataclasses
 import json
 import math
-from unittest.mock import Mock
+import statistics
 
+import msgspec
 import pytest
-
-pytest.importorskip("distributed")
+from benchmarks import move_simulation
 
 from orbitsplit.experiment.capacity import Resources
-from orbitsplit.experiment.cluster.rebalancing import choose_move
+from orbitsplit.experiment.cluster.rebalancing import MovePlanner
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.pooling.allocation import (
     MAX_POOL_COUNT,
@@ -17,7 +18,8 @@ from orbitsplit.experiment.pooling.allocation import (
     choose_job,
     create_pool_task,
 )
-from orbitsplit.experiment.pooling.remaining_time import RemainingTime
+from orbitsplit.experiment.pooling.job_progress import JobProgress
+from orbitsplit.experiment.pooling.rate_model import RateModel
 from orbitsplit.scenario import format_scenario, load_scenario
 
 MACHINE = Resources(500, 8, 32 << 30)
@@ -26,76 +28,152 @@ JOB = Task(
     kind="job", directory="", cache_directory="", hang_timeout_s=60, size=SIZE, hosts_key="a"
 )
 POOL = create_pool_task(JOB)
+VERSION_COUNT = 1000
 
 
 @pytest.fixture
-def estimate_times_s(scenario_path, tmp_path):
-    def replay_statuses(samples, overrides=()):
-        """Each sample has a wall time, a version of 100, and the number of jobs on the machine."""
-        scenario = load_scenario(scenario_path, overrides=["stop.max_versions=100", *overrides])
-        (tmp_path / "scenario.toml").write_text(format_scenario(scenario))
-        estimate, times_s = RemainingTime(tmp_path), []
-        for wall_time_s, version, job_count in samples:
-            status = {"wall_time_s": wall_time_s, "version": version}
-            (tmp_path / "status.json").write_text(json.dumps(status))
-            estimate.update_estimate(job_count)
-            times_s.append(estimate.time_s)
-        return times_s
+def create_job(scenario_path, tmp_path):
+    def create_progress(*overrides):
+        (directory := tmp_path / str(len(list(tmp_path.iterdir())))).mkdir()
+        overrides = [f"stop.max_versions={VERSION_COUNT}", *overrides]
+        scenario = load_scenario(scenario_path, overrides=overrides)
+        (directory / "scenario.toml").write_text(format_scenario(scenario))
+        return JobProgress(msgspec.structs.replace(JOB, directory=str(directory)))
 
-    return replay_statuses
+    return create_progress
 
 
-def test_estimate_is_independent_of_the_start_and_of_other_jobs(estimate_times_s):
-    samples = [(30, 0, 2), (32, 1, 2), (50, 10, 2), (60, 20, 1), (140, 100, 1)]
-    assert estimate_times_s(samples) == pytest.approx([math.inf, math.inf, 90, 80, 0])
+def write_status(job, wall_time_s, version, pid=1, state="running"):
+    status = {"wall_time_s": wall_time_s, "version": version, "time_s": version}
+    with open(f"{job.task.directory}/status.json", "w") as stream:
+        json.dump(status | {"state": state, "coordinator_pid": pid}, stream)
 
 
-def test_estimate_lasts_until_a_new_attempt_is_measured(estimate_times_s):
-    """The restore stalls from 3 s to 40 s."""
-    samples = [(1, 1, 1), (50, 50, 1), (1, 0, 1), (3, 50, 1), (40, 51, 1), (45, 61, 1)]
-    assert estimate_times_s(samples)[1:] == pytest.approx([50, 50, 50, 50, 19.5])
+def estimate_times_s(job, statuses):
+    model, running, machines, times_s = RateModel(), {"": [job]}, {"": MACHINE}, []
+    for status in statuses:
+        write_status(job, *status)
+        model.record_progress(running, machines)
+        model.update_estimates(running, machines)
+        times_s.append(job.remaining_time_s)
+    return times_s
 
 
-def test_job_with_a_target_is_expected_to_end_soon(estimate_times_s):
-    assert estimate_times_s([(1, 1, 1), (10, 10, 1)], ["stop.target_macro_recall=0.5"])[1] == 5
+def test_estimate_is_independent_of_the_start(create_job):
+    statuses = [(30, 0), (32, 1), (90, 2), (188, 100), (288, 200), (1088, 1000)]
+    expected = [math.inf, math.inf, math.inf, 900, 800, 0]
+    assert estimate_times_s(create_job(), statuses) == pytest.approx(expected, rel=1e-3)
 
 
-def choose_workers(times_s, core_counts=(8, 8), destinations=(0, 1), speeds=None):
-    """Return the moved job's remaining time and its new worker."""
-    running = {
-        worker: [
-            Mock(
-                task=JOB,
-                remaining_time=Mock(time_s=time_s, used_time_s=0, speed=10),
-                list_attempts=lambda: [0],
+@pytest.mark.parametrize("pid", [1, 2])
+def test_stall_of_a_restored_job_is_not_its_speed(create_job, pid):
+    """The restore stalls from 3 s to 40 s. Another machine can give the job the same `pid`."""
+    statuses = [(1, 1), (2, 2), (500, 500), (1, 0, pid), (3, 500, pid), (40, 501, pid)]
+    times_s = estimate_times_s(create_job(), [*statuses, (139, 600, pid)])
+    assert times_s[2:] == pytest.approx([500, 500, 500, 499, 400], rel=1e-3)
+
+
+def test_late_status_of_an_ended_attempt_is_no_progress(create_job):
+    estimate_times_s(job := create_job(), [(1, 1), (2, 2)])
+    assert job.is_advancing
+    job.end_attempt()
+    estimate_times_s(job, [(3, 3), (4, 4)])
+    assert not job.is_advancing
+    estimate_times_s(job, [(5, 4, 2), (6, 5, 2)])
+    assert job.is_advancing
+
+
+def test_job_with_a_target_is_expected_to_end_soon(create_job):
+    statuses = [(1, 1), (2, 2), (10, 10), (11, 10, 1, "finishing")]
+    times_s = estimate_times_s(create_job("stop.target_macro_recall=0.5"), statuses)
+    assert times_s[2:] == pytest.approx([5, 0], rel=1e-3)
+
+
+def test_replicates_tell_a_slow_machine_from_a_costly_job(create_job):
+    """`slow` has half the speed, and a job with a batch of 3 has twice the cost."""
+    rates = {}
+    for name, speed in (("fast", 1), ("slow", 0.5)):
+        rates[name, create_job(f"seed={len(rates)}")] = speed
+        rates[name, create_job(f"seed={len(rates)}", "training.batch_size=3")] = speed / 2
+    rates["other", create_job("seed=9", "training.batch_size=3")] = 0.5 * 2 * 0.664 / 0.922
+    running = {name: [job for own, job in rates if own == name] for name, _ in rates}
+    model, machines = RateModel(), dict.fromkeys(running, MACHINE)
+    for time_s in (10, 20, 200):
+        for (_, job), rate in rates.items():
+            write_status(job, time_s, rate * time_s)
+        model.record_progress(running, machines)
+    model.update_estimates(running, machines)
+    speeds = [model.get_speed(name) / model.get_speed("fast") for name in ("slow", "other")]
+    assert speeds == pytest.approx([0.5, 1], rel=0.1)
+
+
+@pytest.fixture
+def plan_move(create_job):
+    def choose_workers(versions, rates=(0.5, 0.5), core_counts=(8, 8), destinations="01"):
+        """Return the moved job's version and its new worker. A job at `VERSION_COUNT` has just ended.
+
+        Each of a worker's jobs has committed `rates` versions a second, and one at None has not begun.
+        """
+        jobs = {
+            create_job(): (worker, version)
+            for worker, own_versions in enumerate(versions)
+            for version in own_versions
+        }
+        running = {name: [job for job in jobs if jobs[job][0] == int(name)] for name in "01"}
+        machines = {name: MACHINE._replace(core_count=core_counts[int(name)]) for name in "01"}
+        planner = MovePlanner()
+        for time_s in (-102, -100, -1, 0):
+            for job, (worker, version) in jobs.items():
+                if version:
+                    write_status(job, 1000 + time_s, version + rates[worker] * time_s)
+            allowed = () if time_s else destinations
+            move = planner.choose_move(
+                running, machines, lambda _, own=allowed: own, 1e4 + 20 * time_s
             )
-            for time_s in own_times_s
-        ]
-        for worker, own_times_s in enumerate(times_s)
-    }
-    machines = dict(enumerate(MACHINE._replace(core_count=count) for count in core_counts))
-    move = choose_move(running, machines, speeds or {}, lambda _: destinations)
-    return move and (move[0].remaining_time.time_s, move[1])
+        return move and (jobs[move.job][1], int(move.destination))
+
+    return choose_workers
 
 
 @pytest.mark.parametrize(
-    ("times_s", "options", "expected"),
+    ("versions", "options", "expected"),
     [
-        ([[100, 100], []], {}, (100, 1)),
-        ([[50, 50], [400, 300, 20]], {}, (300, 0)),
-        ([[100], []], {}, None),
-        ([[100], []], {"speeds": {(1, SIZE): 25}}, (100, 1)),
-        ([[100], []], {"speeds": {(1, SIZE): 15}}, None),
-        ([[100], []], {"speeds": {(1, None): 25}}, None),
-        ([[100, 100], [100]], {}, None),
-        ([[100, 5], []], {}, None),
-        ([[100, 100], [math.inf]], {}, None),
-        ([[100, 100], []], {"core_counts": (8, 2)}, None),
-        ([[100, 100], []], {"destinations": (0,)}, None),
+        ([[500, 500], []], {}, (500, 1)),
+        ([[950, 950], [200, 400, 980]], {}, (400, 0)),
+        ([[500], []], {}, None),
+        ([[850], [1000]], {"rates": (0.3, 0.8)}, (850, 1)),
+        ([[850], [1000]], {"rates": (0.3, 0.32)}, None),
+        ([[990], [1000]], {"rates": (0.3, 0.8)}, None),
+        ([[500, 500], [750]], {"rates": (0.5, 0.25)}, None),
+        ([[500, 995], []], {}, None),
+        ([[500, 500], [None]], {}, None),
+        ([[500, 500], []], {"core_counts": (8, 2)}, None),
+        ([[500, 500], []], {"destinations": "0"}, None),
+    ],
+    ids=[
+        "idle_worker",
+        "best_job",
+        "equal_worker",
+        "last_job_of_slow_worker",
+        "slightly_faster_worker",
+        "delay_exceeds_gain",
+        "slow_destination",
+        "other_job_ends",
+        "unmeasured_destination",
+        "small_destination",
+        "other_type",
     ],
 )
-def test_job_moves_only_if_both_workers_then_end_sooner(times_s, options, expected):
-    assert choose_workers(times_s, **options) == expected
+def test_job_moves_only_if_that_gains_more_than_it_costs(plan_move, versions, options, expected):
+    assert plan_move(versions, **options) == expected
+
+
+def test_unequal_workers_end_together_after_few_moves():
+    case = dataclasses.replace(move_simulation.CASES["slow-restore"], version_count=400)
+    outcomes = [move_simulation.simulate_sweep(case, MovePlanner, seed) for seed in range(3)]
+    assert statistics.fmean(outcome.tail_fraction for outcome in outcomes) <= 0.03
+    assert max(outcome.move_count for outcome in outcomes) <= 1.25 * case.job_count
+    assert max(outcome.futile_count for outcome in outcomes) <= 2
 
 
 def test_pool_goes_to_the_job_with_the_most_time_for_each_machine():
