@@ -31,7 +31,7 @@ def save_progress(directory):
     task = SimpleNamespace(directory=directory, cache_directory=directory / ".orbitsplit-cache")
     job = RemoteJob(SimpleNamespace(task=task), None, {}, None)
     attempt = Attempt("worker")
-    attempt.progress.files = dict(PROGRESS_FILES)
+    attempt.accept_progress(tasks.Progress("id", files=dict(PROGRESS_FILES)))
     assert job._save_progress(attempt)
 
 
@@ -53,7 +53,7 @@ def test_each_row_of_the_metrics_is_sent_once(tmp_path, monkeypatch):
         tasks._callers[session] = caller, None
         (tmp_path / "metrics.csv").write_bytes(content)
         publisher.publish_progress(is_computed=False)
-        assert attempt.progress.files["metrics.csv"] == content
+        assert attempt.metrics == content
     assert sent == [b"a", b"b", b"", b"ac", b"acd"]
 
 

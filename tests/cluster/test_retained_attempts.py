@@ -430,5 +430,5 @@ def test_directory_that_is_being_deleted_delays_no_stop(monkeypatch, tmp_path):
     (tmp_path / "session-0/attempt").mkdir(parents=True)
     monkeypatch.setattr(tasks.distributed, "secede", lambda: None)
     monkeypatch.setattr(tasks, "_get_scratch_directory", lambda: tmp_path)
-    assert tasks.collect_result("attempt") is None
+    assert tasks.stop_attempt("attempt") is False
     assert not list(tmp_path.glob("*/attempt/*"))

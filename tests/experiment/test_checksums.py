@@ -7,7 +7,8 @@ import pytest
 from tests.cli.conftest import start_command  # noqa: F401
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
 from tests.experiment.releases import unpack_directory
-from tests.experiment.test_received_records import SETTINGS_NAMES, damage_files
+from tests.experiment.test_received_records import damage_files
+from tests.experiment.transfers import SETTINGS_NAMES
 
 from orbitsplit import load_run, run_job
 from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint

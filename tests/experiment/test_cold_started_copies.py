@@ -3,7 +3,8 @@
 import shutil
 
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
-from tests.experiment.test_received_records import resume_job, send_checkpoint
+from tests.experiment.test_received_records import resume_job
+from tests.experiment.transfers import send_checkpoint
 
 from orbitsplit import load_scenario
 from orbitsplit.experiment.continuation.checkpoint_copy import (

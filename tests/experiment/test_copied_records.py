@@ -9,7 +9,8 @@ import pytest
 from tests.experiment.interruptions import read_versions, run_until_killed
 from tests.experiment.releases import read_file_states, resume_run, unpack_directory
 from tests.experiment.test_frozen_backbone import MODEL_SOURCE
-from tests.experiment.test_received_records import resume_job, send_checkpoint
+from tests.experiment.test_received_records import resume_job
+from tests.experiment.transfers import send_checkpoint, send_increment
 
 from orbitsplit import InputError, load_run, verify_run, write_report
 from orbitsplit.backends.recovery import recover_versions
@@ -73,7 +74,7 @@ def test_superseded_copy_is_recovered(tmp_path):
     worker = unpack_directory(3, "interrupted", tmp_path / "worker")
     directory = shutil.copytree(worker, tmp_path / "run")
     shutil.rmtree(directory / "checkpoints")
-    send_checkpoint(worker, directory)
+    send_increment(worker, directory)
     resume_run(directory)
     superseded = load_run(directory / "superseded/1")
     assert recover_versions(superseded.path, tmp_path / "recovered/versions") > 1
@@ -93,9 +94,10 @@ def test_copy_of_a_model_with_frozen_parameters_is_recovered(tmp_path):
     assert versions.items() <= read_versions(worker).items()
 
 
-def test_damaged_copy_is_named(directory):
-    for path in directory.glob("checkpoints/copy/*"):
-        path.write_bytes(path.read_bytes()[:100])
+@pytest.mark.parametrize("pattern", ["*.state", "*/versions/000001.*", "*/history/reader.log"])
+def test_damaged_copy_is_named(directory, pattern):
+    for path in directory.glob(f"checkpoints/copy/{pattern}"):
+        path.write_bytes(path.read_bytes()[:10])
     with pytest.raises(InputError, match="checkpoints/copy is damaged"):
         verify_run(directory)
 
@@ -122,6 +124,6 @@ def test_sweep_job_with_an_incomplete_first_copy_has_not_started(directory, tmp_
     for name in ("first", "second"):
         shutil.copytree(directory, tmp_path / "sweep/jobs" / name)
     (state_path,) = tmp_path.glob(f"sweep/jobs/second/checkpoints/copy/*{CHECKPOINT_COPY_SUFFIX}")
-    state_path.unlink()  # The launcher writes it after the increment.
+    state_path.unlink()  # The launcher writes it after the other files.
     verdict = json.loads(run_command("verify", tmp_path / "sweep", "--json"))
     assert verdict["unstarted_jobs"] == ["second"]

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from tests.experiment.releases import resume_run, unpack_directory
-from tests.experiment.test_received_records import send_checkpoint
+from tests.experiment.transfers import send_increment
 
 from orbitsplit import load_run, verify_run
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
@@ -18,7 +18,7 @@ def test_job_continues_from_the_copy_of_an_earlier_release(format_version, tmp_p
     (directory / ".orbitsplit-lock").touch()
     for name in ("inputs.json", "scenario.toml"):
         shutil.copy(worker / name, directory)
-    send_checkpoint(worker, directory)
+    send_increment(worker, directory)
     assert (version_count := count_copied_versions(directory)) > 1
     run = resume_run(directory)
     assert run.verdict.passed, run.verdict.format_text()
@@ -33,7 +33,7 @@ def test_copy_without_a_record_is_superseded_and_has_no_violation(tmp_path, monk
     worker = unpack_directory(3, "interrupted", tmp_path / "worker")
     directory = shutil.copytree(worker, tmp_path / "run")
     shutil.rmtree(directory / "checkpoints")
-    send_checkpoint(worker, directory)
+    send_increment(worker, directory)
     resume_run(directory)
     verdict = verify_run(directory / "superseded/1")
     assert verdict.passed

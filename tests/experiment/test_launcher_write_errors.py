@@ -3,6 +3,7 @@
 import errno
 import shutil
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from tests.experiment.releases import read_file_states, resume_run
@@ -77,7 +78,7 @@ def test_refusal_by_a_worker_leaves_the_checkpoints_copy(tmp_path):
     )
     attempt = remote_job.Attempt("worker")
     request = tasks.JobRequest(task, False, "session", "", None)
-    job = remote_job.RemoteJob(request, None, {attempt.progress.attempt_id: attempt}, None)
+    job = remote_job.RemoteJob(request, Mock(), {attempt.progress.attempt_id: attempt}, None)
     job._call_worker = lambda *_: TaskResult(task=task, outcome="invalid_input")
     job._run_attempt(attempt)
-    assert (job.result.outcome, job.archive_directory) == ("invalid_input", None)
+    assert (job.result.outcome, job.result_attempt_id) == ("invalid_input", "")

@@ -8,8 +8,8 @@ import shutil
 import pytest
 from tests.experiment.releases import resume_run, resume_sweep, unpack_directory
 from tests.experiment.test_deletion import read_files
-from tests.experiment.test_received_records import SETTINGS_NAMES, send_result
 from tests.experiment.test_write_errors import run_failing_job
+from tests.experiment.transfers import SETTINGS_NAMES, send_result
 
 from orbitsplit import InputError, load_run
 from orbitsplit.errors import RestartError

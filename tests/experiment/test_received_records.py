@@ -1,9 +1,7 @@
 """What a worker sends, as a result or as a checkpoint's copy, never costs the launcher a file."""
 
-import os
 import shutil
 
-import msgspec
 import pytest
 from tests.experiment.interruptions import (
     SCENARIO_PATH,
@@ -17,26 +15,23 @@ from tests.experiment.test_deletion import (
     read_files,
     write_files,
 )
+from tests.experiment.transfers import SETTINGS_NAMES, send_checkpoint, send_result
 
 from orbitsplit import InputError, load_run, run_job, verify_run
-from orbitsplit.backends.cluster.archive import pack_files
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import JobError, RestartError
 from orbitsplit.experiment.continuation import installation
 from orbitsplit.experiment.continuation.backup import create_backup
 from orbitsplit.experiment.continuation.checkpoint_copy import (
-    CheckpointCopy,
-    pack_checkpoint,
     restore_checkpoint_copy,
+    unpack_readable_copy,
 )
 from orbitsplit.experiment.continuation.rewind import request_extension
 from orbitsplit.experiment.job.durability import LogSyncer
-from orbitsplit.experiment.remote_result import unpack_result
 from orbitsplit.records.checksums import write_record
 
 PAYLOADS = ["record.payloads=true"]
 SHORT_JOB = [*PAYLOADS, "stop.max_versions=2"]
-SETTINGS_NAMES = ("inputs.json", "scenario.toml", ".orbitsplit-lock")
 
 
 def resume_job(directory, overrides=PAYLOADS):
@@ -74,17 +69,6 @@ def new_directory(sources, tmp_path):
     for name in SETTINGS_NAMES:
         shutil.copy(sources / "long" / name, directory)
     return directory
-
-
-def send_result(source, directory):
-    archive = pack_files(source, set(os.listdir(source)) - set(SETTINGS_NAMES))
-    (archive_directory := directory.parent / "archive").mkdir()
-    (archive_directory / "part").write_bytes(msgspec.msgpack.encode(archive))
-    unpack_result(directory, archive_directory)
-
-
-def send_checkpoint(source, directory):
-    CheckpointCopy(directory).save_update("attempt", {}, pack_checkpoint(source, {}))
 
 
 def damage_files(directory, pattern, content):
@@ -160,10 +144,17 @@ def test_failed_result_does_not_replace_a_copy_with_more_versions(sources, new_d
     result = shutil.copytree(sources / "short", tmp_path / "worker")
     (result / "summary.json").write_text('{"status": "failed"}')
     send_checkpoint(sources / "killed", new_directory)
-    files = read_files(new_directory)
+
+    def read_covered_files():
+        """No reader uses the predicted disks, to which a result adds its roots."""
+        assert unpack_readable_copy(new_directory, tmp_path / "unpacked")
+        files = read_files(new_directory) | read_files(tmp_path / "unpacked")
+        return {path: files[path] for path in files if not path.match("copy/disks/*")}
+
+    files = read_covered_files()
     with pytest.raises(RestartError, match="the worker's result"):
         send_result(result, new_directory)
-    assert read_files(new_directory) == files
+    assert read_covered_files() == files
 
 
 @pytest.mark.parametrize("rename_count", [0, 5, 40])
@@ -211,14 +202,10 @@ def test_restored_copy_has_disks(sources, extended_directory, tmp_path, is_repla
     assert versions.items() <= read_versions(extended_directory).items()
 
 
-def test_copy_that_lacks_a_version_leaves_the_runs_own(sources, extended_directory, tmp_path):
-    source = shutil.copytree(sources / "killed", tmp_path / "worker")
-    update = pack_checkpoint(source, {})
-    files = msgspec.msgpack.decode(update.increment)
-    del files["versions/000001.safetensors"]
-    update.increment = msgspec.msgpack.encode(files)
+def test_copy_that_lacks_a_version_leaves_the_runs_own(sources, extended_directory):
     versions = read_versions(extended_directory)
-    CheckpointCopy(extended_directory).save_update("attempt", {}, update)
+    send_checkpoint(sources / "killed", extended_directory)
+    damage_files(extended_directory, "checkpoints/copy/*/versions/000001.safetensors", None)
     restore_checkpoint_copy(extended_directory)
     assert read_versions(extended_directory) == versions
 

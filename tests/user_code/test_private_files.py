@@ -5,7 +5,6 @@ import os
 import tempfile
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import pytest
 from tests.experiment.studies import (
@@ -17,9 +16,9 @@ from tests.experiment.studies import (
     run_study,
     write_study,
 )
+from tests.experiment.transfers import LocalSource
 
-from orbitsplit.backends.cluster.archive import pack_files
-from orbitsplit.experiment import remote_result
+from orbitsplit.experiment.cluster.record_copy import RecordCopy
 from orbitsplit.records.layout import PROBE_CLIPS_FILE, STAGING_DIRECTORY
 from orbitsplit.records.permissions import Access, copy_file, read_access
 from orbitsplit.records.probes import write_probe_clips
@@ -104,14 +103,12 @@ def test_probe_clips_are_as_private_as_the_data(public_directory, setting, mode)
     assert read_access(run.path / PROBE_CLIPS_FILE) == Access(mode)
 
 
-def test_probe_clips_are_private_when_they_are_written_or_received(tmp_path, monkeypatch):
+def test_probe_clips_are_private_when_they_are_written_or_received(tmp_path):
     write_probe_clips(tmp_path, np.zeros(1, np.float32))
     assert read_access(tmp_path / PROBE_CLIPS_FILE) == Access(0o600)
-    (parts := tmp_path / "parts").mkdir()
-    (parts / "0").write_bytes(msgspec.msgpack.encode(pack_files(tmp_path, [PROBE_CLIPS_FILE])))
-    monkeypatch.setattr(remote_result, "accept_staged_records", lambda *_: None)
-    remote_result.unpack_result(tmp_path, parts)
-    assert read_access(tmp_path / STAGING_DIRECTORY / PROBE_CLIPS_FILE) == Access(0o600)
+    (launcher := tmp_path / "launcher").mkdir()
+    RecordCopy(launcher).stage_result(LocalSource(tmp_path))
+    assert read_access(launcher / STAGING_DIRECTORY / PROBE_CLIPS_FILE) == Access(0o600)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import msgspec
 
 from orbitsplit.errors import JobError
+from orbitsplit.protocol.stored import list_archive_keys, parse_version_keys
 from orbitsplit.records.disk_format import (
     BLOCK_BYTES,
     EMPTY_ROOT,
@@ -33,11 +34,13 @@ from orbitsplit.records.disk_format import (
     has_intact_index,
     is_intact,
     load_state,
+    read_extent,
     read_range,
     read_value,
+    write_disk,
 )
 from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_disk_file
-from orbitsplit.records.files import sync_directory, write_atomically
+from orbitsplit.records.files import open_atomically, sync_directory, write_atomically
 from orbitsplit.records.packing import PackedValue, pack_value
 from orbitsplit.records.shared_blobs import create_weak_reference
 from orbitsplit.records.sync_queue import Sync, get_sync_queue
@@ -184,15 +187,24 @@ class NodeDisk:
         free_bytes = file_bytes - used_block_count * BLOCK_BYTES
         return free_bytes >= max(MIN_RECLAIMED_BYTES, MIN_RECLAIMED_FRACTION * file_bytes)
 
-    def compact(self) -> None:
-        """Give the blocks of deleted values back to the file system."""
+    def compact(self, is_forced: bool = False) -> None:
+        """Give the blocks of deleted values back to the file system, and put the archive first."""
         self.finish_commit()
         self._check_fingerprint()
-        if not self.has_reclaimable_space():
+        if not (is_forced or self.has_reclaimable_space()):
             return
         with self._error_translator:
             if self._extents:
-                write_atomically(Path(self._path), encode_disk(self._read_all()), sync=True)
+                keys = dict.fromkeys(
+                    [*list_archive_keys(self.read, self._extents), *self.list_keys()]
+                )
+                read_packed = partial(read_extent, self._get_descriptor())
+                values = (
+                    (key, read_packed(self._extents[key])) for key in keys if key in self._extents
+                )
+                with open_atomically(Path(self._path), sync=True) as stream:
+                    write_disk(stream, ((key, value) for key, value in values if value))
+                    self._check_fingerprint()
             else:
                 os.ftruncate(self._get_descriptor(), 0)
         self.release_descriptors()
@@ -365,15 +377,17 @@ def read_snapshot(path: Path) -> dict[str, bytes]:
         return reader.read_all()
 
 
-def compact_disks(nodes_directory: Path) -> None:
+def compact_disks(nodes_directory: Path, sorts_archives: bool = False) -> None:
     """Compact the disks that no process has open. A damaged one stays as it is, for `verify`.
 
-    Freeing blocks waits for the device, so threads overlap those waits.
+    With `sorts_archives`, every disk with a version is rewritten. Freeing blocks waits for the
+    device, so threads overlap those waits.
     """
-    map_in_threads(_compact_file, list(nodes_directory.glob(f"*/{DISK_FILE}")))
+    paths = list(nodes_directory.glob(f"*/{DISK_FILE}"))
+    map_in_threads(partial(_compact_file, sorts_archive=sorts_archives), paths)
 
 
-def _compact_file(path: Path) -> None:
+def _compact_file(path: Path, sorts_archive: bool) -> None:
     with contextlib.suppress(DiskLostError, JobError, OSError):  # Only space is at stake.
         if path.stat().st_size < MIN_RECLAIMED_BYTES:
             return
@@ -382,8 +396,11 @@ def _compact_file(path: Path) -> None:
                 return
         disk = NodeDisk(path.parent)
         try:
-            if disk.has_reclaimable_space() and all(map(disk.has_value, reader.keys)):
-                disk.compact()
+            is_forced = sorts_archive and bool(parse_version_keys(reader.keys))
+            if (is_forced or disk.has_reclaimable_space()) and all(
+                map(disk.has_value, reader.keys)
+            ):
+                disk.compact(is_forced)
         finally:
             disk.release_descriptors()
 

@@ -1,34 +1,29 @@
-"""Unpacks the run directory that a cluster's worker has sent, and gives the job its records."""
+"""Gives a job the result that its launcher has received from a worker and staged."""
 
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.cluster.archive import Archive, unpack_files
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
-from orbitsplit.experiment.continuation.installation import create_staging_directory
 from orbitsplit.experiment.continuation.received_records import accept_staged_records
-from orbitsplit.records.layout import PROBE_CLIPS_FILE
+from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.records.files import Stamp
+from orbitsplit.records.layout import STAGING_DIRECTORY
 
-THREAD_COUNT = 4
+RECEIPT_FILE = f"{STAGING_DIRECTORY}/.receipt"
 
 
-def unpack_result(directory: Path, archive_directory: Path) -> None:
-    """Each file of `archive_directory`, which is deleted, is an encoded `Archive`.
+class Receipt(msgspec.Struct):
+    """What the launcher knows of the staged files, so that none is read or synced again."""
 
-    Raise RestartError if the worker has lost a part of the result.
-    """
-    staging = create_staging_directory(directory)
+    digests: dict[str, tuple[Stamp, str]]
+    synced_names: list[str]
 
-    def unpack_part(path: Path) -> None:
-        archive = msgspec.msgpack.decode(path.read_bytes(), type=Archive)
-        if PROBE_CLIPS_FILE in archive:  # An archive has no modes.
-            (staging / PROBE_CLIPS_FILE).touch(0o600)
-        unpack_files(staging, archive)
-        path.unlink()
 
-    with ThreadPoolExecutor(THREAD_COUNT) as threads:
-        list(threads.map(unpack_part, list(archive_directory.iterdir())))
-    archive_directory.rmdir()
-    accept_staged_records(directory, count_copied_versions(directory))
+def install_result(directory: Path) -> bool:
+    """Return whether its verdict is current. Raise RestartError if the worker has lost a part of it."""
+    receipt = msgspec.msgpack.decode((directory / RECEIPT_FILE).read_bytes(), type=Receipt)
+    (directory / RECEIPT_FILE).unlink()
+    version_count = count_copied_versions(directory)
+    accept_staged_records(directory, version_count, receipt.digests, receipt.synced_names)
+    return load_saved_verdict(directory, receipt.digests) is not None

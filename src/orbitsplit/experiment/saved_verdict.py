@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import read_json, write_json
+from orbitsplit.records.files import KnownDigests, hash_unless_known
 from orbitsplit.records.layout import (
     BACKUP_DIRECTORY,
     CHECKPOINT_DIRECTORY,
@@ -70,11 +71,13 @@ def save_verdict(
     return is_final
 
 
-def load_saved_verdict(run_directory: Path) -> dict[str, Any] | None:
+def load_saved_verdict(
+    run_directory: Path, known_digests: KnownDigests | None = None
+) -> dict[str, Any] | None:
     """Return the saved `Verdict.to_dict()`, or None if it is absent, unreadable or stale."""
     if verdict := read_intact_verdict(run_directory):
         with contextlib.suppress(OSError):
-            if verdict.get(DIGEST_KEY) == compute_evidence_digest(run_directory):
+            if verdict.get(DIGEST_KEY) == compute_evidence_digest(run_directory, known_digests):
                 return verdict
     return None
 
@@ -95,7 +98,7 @@ def load_or_compute_verdict(run: os.PathLike[str]) -> dict[str, Any]:
     return load_saved_verdict(Path(run)) or verify_run(run, runs_code=False).to_dict()
 
 
-def compute_evidence_digest(run_directory: Path) -> str:
+def compute_evidence_digest(run_directory: Path, known_digests: KnownDigests | None = None) -> str:
     """Return one SHA-256 of the package's source and of the names and bytes of the run's records.
 
     A verdict also depends on the code that decodes the records and repeats the merges.
@@ -107,7 +110,9 @@ def compute_evidence_digest(run_directory: Path) -> str:
     count = len(names) // _FILES_PER_THREAD + 1
 
     def hash_files(index: int) -> list[bytes]:
-        return [_hash_record(run_directory, name) for name in names[index::count]]
+        return [
+            _hash_record(run_directory, name, known_digests or {}) for name in names[index::count]
+        ]
 
     file_digests = map_in_threads(hash_files, range(count))
     for index, name in enumerate(names):
@@ -119,12 +124,13 @@ def _hash_content(content: dict[str, Any]) -> str:
     return hashlib.sha256(json.dumps(content, default=str).encode()).hexdigest()
 
 
-def _hash_record(run_directory: Path, name: str) -> bytes:
+def _hash_record(run_directory: Path, name: str, known_digests: KnownDigests) -> bytes:
     """Return no bytes for an unreadable file, which the checker judges."""
-    with contextlib.suppress(OSError), (run_directory / name).open("rb") as stream:
+    with contextlib.suppress(OSError):
+        path = run_directory / name
         if name == SCENARIO_FILE:
-            return hashlib.sha256(_PATH_SETTING.sub(b"", stream.read())).digest()
-        return hashlib.file_digest(stream, "sha256").digest()
+            return hashlib.sha256(_PATH_SETTING.sub(b"", path.read_bytes())).digest()
+        return bytes.fromhex(hash_unless_known(path, known_digests.get(name)))
     return b""
 
 

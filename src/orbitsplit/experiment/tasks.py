@@ -52,8 +52,8 @@ from orbitsplit.experiment.live_verification import can_be_long, follow_job
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
-from orbitsplit.experiment.remote_result import unpack_result
-from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
+from orbitsplit.experiment.remote_result import install_result
+from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.records.file_digests import hash_input, list_link_targets
@@ -184,7 +184,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         raise JobError("its worker runs another version of orbitsplit than the launcher")
     directory = Path(task.directory)
     size = report_path = inspection = None
-    disk_byte_count = 0
+    disk_byte_count, has_verdict = 0, False
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
     match task.kind:
         case "contacts":
@@ -223,7 +223,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "pool":
             _serve_pool_task(task, machine)
         case "unpack":
-            unpack_result(directory, Path(task.archive_directory))
+            has_verdict = install_result(directory)
         case "figures":
             from orbitsplit.experiment.report import save_sweep_figures
 
@@ -247,7 +247,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         disk_byte_count=disk_byte_count,
         inspection=inspection,
         report_path=report_path,
-        has_current_verdict=task.kind == "unpack" and load_saved_verdict(directory) is not None,
+        has_current_verdict=has_verdict,
     )
 
 
@@ -319,6 +319,7 @@ def _execute_job_task(
         choose_process_limit=choose_process_limit,
         resume=task.resume,
         is_in_sweep=task.is_in_sweep,
+        is_on_worker=bool(task.source_digest),
         hosts_directory=hosts_directory,
         agents=_read_agents(task) if task.encoded_agents else None,
         pool_access=_read_pool_access(task) if task.encoded_pool_access else None,

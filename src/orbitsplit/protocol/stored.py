@@ -77,6 +77,12 @@ def list_archived_infos(read: Reader, keys: Iterable[str]) -> list[VersionInfo]:
     return [info for info in infos if info]
 
 
+def list_archive_keys(read: Reader, keys: Iterable[str]) -> list[str]:
+    """Return the keys of `encode_archived_version` for each of `list_archived_infos`."""
+    versions = (StoredVersion(info, b"", b"") for info in list_archived_infos(read, keys))
+    return [key for version in versions for key in encode_archived_version(version)]
+
+
 def read_version(read: Reader, info: VersionInfo | None) -> StoredVersion | None:
     if info is None:
         return None

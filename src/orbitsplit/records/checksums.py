@@ -19,9 +19,11 @@ from pathlib import Path
 from orbitsplit.errors import InputError
 from orbitsplit.records import layout
 from orbitsplit.records.files import (
+    KnownDigests,
     add_path_to_errors,
     format_version_stem,
     hash_file,
+    hash_unless_known,
     read_file,
     unshare_files,
     write_atomically,
@@ -113,8 +115,9 @@ def list_version_names(number: int) -> list[str]:
 class RecordChecker:
     """Judges the files as they are at its first look at each. It writes nothing."""
 
-    def __init__(self, run_directory: Path) -> None:
+    def __init__(self, run_directory: Path, known_digests: KnownDigests | None = None) -> None:
         self._run = Run(run_directory)
+        self._known_digests = known_digests or {}
         self._checksums = read_checksums(run_directory)
         self._format_history = self._run.format_history
         self._intact_version_count = 0
@@ -154,7 +157,8 @@ class RecordChecker:
             if name not in self._checksums and name.endswith(".log"):
                 content = path.read_bytes()
                 return hash_bytes(content) if self._is_intact_log(name, content) else DAMAGED
-            if self.matches_checksum(name, digest := hash_file(path)):
+            digest = hash_unless_known(path, self._known_digests.get(name))
+            if self.matches_checksum(name, digest):
                 is_checked = name in self._checksums or path.suffix != ".store"
                 return digest if is_checked or _has_intact_extents(path) else DAMAGED
         return DAMAGED

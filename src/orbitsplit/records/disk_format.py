@@ -10,11 +10,12 @@ A sector that the device cannot read fails its checksum too.
 """
 
 import errno
+import io
 import os
 import struct
 import zlib
 from collections.abc import Iterable, Mapping
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 
@@ -74,17 +75,23 @@ def encode_root(root: Root) -> bytes:
 
 def encode_disk(values: Mapping[str, bytes]) -> bytes:
     """Return a file without free blocks. It must be written atomically."""
-    content = bytearray(ROOT_COUNT * BLOCK_BYTES)
+    write_disk(stream := io.BytesIO(), ((key, pack_words(value)) for key, value in values.items()))
+    return stream.getvalue()
+
+
+def write_disk(stream: BinaryIO, packed_values: Iterable[tuple[str, bytes]]) -> None:
+    """Write a new file, in which the values follow the roots in their order, each in whole blocks."""
+    stream.write(bytes(ROOT_COUNT * BLOCK_BYTES))
 
     def append_extent(data: bytes) -> Extent:
-        block = len(content) // BLOCK_BYTES
-        content.extend(pad_to_blocks(data))
+        block = stream.tell() // BLOCK_BYTES
+        stream.write(pad_to_blocks(data))
         return Extent(block, len(data), zlib.crc32(data), 1)
 
-    extents = {key: append_extent(pack_words(value)) for key, value in values.items()}
+    extents = {key: append_extent(packed) for key, packed in packed_values}
     index = append_extent(msgspec.msgpack.encode(extents))
-    content[: ROOT_COUNT * BLOCK_BYTES] = encode_root(Root(1, 1, index, {})) * ROOT_COUNT
-    return bytes(content)
+    stream.seek(0)
+    stream.write(encode_root(Root(1, 1, index, {})) * ROOT_COUNT)
 
 
 def read_range(descriptor: int, byte_count: int, offset: int) -> bytes | None:

@@ -8,9 +8,10 @@ import hashlib
 import os
 import shutil
 import stat
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.permissions import copy_file
@@ -19,6 +20,8 @@ from orbitsplit.records.sync_queue import get_sync_queue, sync_descriptor
 FORMAT_VERSION = 6
 READABLE_FORMAT_VERSIONS = range(1, FORMAT_VERSION + 1)
 SECTOR_BYTES = 512
+Stamp = tuple[int, int, int]  # a file's inode, modification time and size
+KnownDigests = Mapping[str, tuple[Stamp, str]]  # by path in a run: the SHA-256 of a received file
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _renameat2 = ctypes.CDLL(None).renameat2
@@ -33,6 +36,15 @@ def hash_file(path: Path) -> str:
     """Return the SHA-256 of the content of `path`, in hexadecimal."""
     with path.open("rb") as stream:
         return hashlib.file_digest(stream, "sha256").hexdigest()
+
+
+def get_stamp(status: os.stat_result) -> Stamp:
+    return status.st_ino, status.st_mtime_ns, status.st_size
+
+
+def hash_unless_known(path: Path, known: tuple[Stamp, str] | None) -> str:
+    """Return `hash_file(path)`, without reading a file that still has the stamp in `known`."""
+    return known[1] if known and known[0] == get_stamp(path.stat()) else hash_file(path)
 
 
 @contextlib.contextmanager
@@ -58,11 +70,18 @@ def write_atomically(
 
     With `sync`, the new content also survives a power loss.
     """
+    with open_atomically(path, sync, mode) as stream:
+        stream.write(data)
+
+
+@contextlib.contextmanager
+def open_atomically(path: Path, sync: bool = False, mode: int = 0o666) -> Iterator[BinaryIO]:
+    """Like `write_atomically`, for content that need not fit in memory."""
     temporary_path = _get_temporary_path(path)
     try:
         opener = partial(os.open, mode=mode)
         with add_path_to_errors(path), open(temporary_path, "wb", opener=opener) as stream:
-            stream.write(data)
+            yield stream
             if sync:
                 stream.flush()
                 os.fsync(stream.fileno())
@@ -123,14 +142,20 @@ def move_entry(source: Path, target: Path) -> None:
         source.unlink()
 
 
-def link_or_copy_file(source: Path, target: Path) -> None:
-    """Give `target` the content of `source`, which must not change in place. It syncs nothing."""
-    target.unlink(missing_ok=True)
+def link_or_copy_file(source: Path | str, target: Path | str) -> bool:
+    """Give `target` the content of `source`, which must not change in place. It syncs nothing.
+
+    Return whether it is a link.
+    """
+    with contextlib.suppress(FileNotFoundError):
+        os.unlink(target)
     try:
-        os.link(source.resolve(), target)
+        os.link(os.path.realpath(source) if os.path.islink(source) else source, target)
     except OSError:  # Another file system, or another user's file. Any other cause fails the copy.
-        with add_path_to_errors(target):
-            copy_file(source, target)
+        with add_path_to_errors(Path(target)):
+            copy_file(Path(source), Path(target))
+        return False
+    return True
 
 
 def write_once(path: Path, data: bytes) -> None:

@@ -245,6 +245,11 @@ class StateReader:
         disk = _decode_disk(self._find_unit(name)[1])
         return dict(self._load_values(disk.values, disk.versions)) if disk else {}
 
+    def read_archive_ranges(self, name: str) -> NodeRanges:
+        """Return the numbers of the versions for which a node's disk refers to `versions/`."""
+        disk = _decode_disk(self._find_unit(name)[1])
+        return disk.versions if disk else []
+
     @cached_property
     def file_names(self) -> dict[str, str]:
         """By each unit that has no file of its own name."""

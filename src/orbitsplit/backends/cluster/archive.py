@@ -16,7 +16,7 @@ Archive = dict[str, bytes | None]
 def pack_files(directory: Path, names: Iterable[str]) -> Archive:
     """Return the files and directories `names` of `directory`, with everything under them."""
     archive: Archive = {}
-    for name, byte_count in _list_leaves(directory, names):
+    for name, byte_count in list_leaves(directory, names):
         if parent := os.path.dirname(name):
             archive[parent] = None
         archive[name] = (
@@ -25,24 +25,10 @@ def pack_files(directory: Path, names: Iterable[str]) -> Archive:
     return archive
 
 
-def divide_files(directory: Path, names: Iterable[str], max_byte_count: int) -> list[list[str]]:
-    """Divide the trees `names` into at least one list of `max_byte_count` bytes, or of one larger file."""
-    parts: list[list[str]] = [[]]
-    part_byte_count = 0
-    for name, byte_count in _list_leaves(directory, names):
-        part_byte_count += byte_count or 0
-        if part_byte_count > max_byte_count and parts[-1]:
-            parts.append([])
-            part_byte_count = byte_count or 0
-        parts[-1].append(name)
-    return parts
-
-
 def unpack_files(directory: Path, archive: Archive, sync: bool = False, mode: str = "wb") -> None:
     """Write `archive` into `directory`. With `sync`, its files survive a power loss."""
     for name, content in archive.items():
-        if name.startswith("/") or ".." in name.split("/"):
-            raise JobError(f"the archive's entry {name!r} lies outside {directory}")
+        check_entry_name(directory, name)
         if content is None:
             os.makedirs(f"{directory}/{name}", exist_ok=True)
         elif sync:
@@ -52,18 +38,23 @@ def unpack_files(directory: Path, archive: Archive, sync: bool = False, mode: st
                 stream.write(zlib.decompress(content))
 
 
+def check_entry_name(directory: Path, name: str) -> None:
+    if name.startswith("/") or ".." in name.split("/"):
+        raise JobError(f"the archive's entry {name!r} lies outside {directory}")
+
+
 def compress_content(content: bytes) -> bytes:
     """Spend time only if a quarter of the bytes are zero, as in a node's disk but not in weights."""
     return zlib.compress(content, level=int(content.count(0) > len(content) // 4))
 
 
-def _list_leaves(directory: Path, names: Iterable[str]) -> Iterator[tuple[str, int | None]]:
+def list_leaves(directory: Path, names: Iterable[str]) -> Iterator[tuple[str, int | None]]:
     """Yield each file of the trees `names` with its size, and each empty directory with None."""
     for name in names:
         status = os.stat(f"{directory}/{name}")
         if not stat.S_ISDIR(status.st_mode):
             yield name, status.st_size
         elif entries := os.listdir(f"{directory}/{name}"):
-            yield from _list_leaves(directory, (f"{name}/{entry}" for entry in entries))
+            yield from list_leaves(directory, (f"{name}/{entry}" for entry in entries))
         else:
             yield name, None

@@ -94,6 +94,19 @@ def has_new_work(directory: Path) -> bool:
     return state.is_complete or state.checkpoint_name > state.record.start_checkpoint_name
 
 
+def is_behind(directory: Path, checkpoint_name: str) -> bool:
+    """Return whether a launcher with that checkpoint needs nothing of the attempt.
+
+    An equal checkpoint stays, until a later one shows that the launcher's copy could be restored.
+    """
+    is_earlier = (
+        (state := read_attempt(directory))
+        and not state.is_complete
+        and state.checkpoint_name < checkpoint_name
+    )
+    return bool(is_earlier) or not has_new_work(directory)
+
+
 def retain_attempt(directory: Path) -> None:
     """Move an ended attempt out of its session's directory."""
     scratch_directory = directory.parents[1]

@@ -49,6 +49,13 @@ class WorkerCalls:
         """Return a future of `content`, which goes straight to `worker`."""
         return self._client.scatter(content, worker)
 
+    def start_call(self, worker: str, function: Callable[..., object], *arguments: object) -> None:
+        """Start a clean-up that may fail, and do not wait for it."""
+        self._workers.start_call(worker, function, *arguments)
+
+    def is_timely(self, worker: str) -> bool:
+        return self._workers.is_timely(worker)
+
     def send_inputs(self, worker: str, task: Task) -> tuple[str, dict[str, Any]]:
         """Return the scenario with relative paths, and its files as data or paths on `worker`.
 
@@ -99,7 +106,7 @@ class WorkerCalls:
 
     def run_job(
         self, worker: str, attempt_id: str, should_wait: Callable[[], bool], *arguments: object
-    ) -> tasks.JobReply:
+    ) -> bytes:
         """Call `tasks.run_remote_job`, whose attempt outlasts the launcher's loss of the scheduler."""
         session_id = self._workers.session_id
         call: tuple[Any, ...] = (tasks.run_remote_job, *arguments)
@@ -107,7 +114,7 @@ class WorkerCalls:
             while True:
                 client_id = self._client.get_live_id()
                 try:
-                    reply: tasks.JobReply = self.call_function(worker, should_wait, *call)
+                    reply: bytes = self.call_function(worker, should_wait, *call)
                 except tasks.WORKER_LOSS_ERRORS:
                     # Dask cancels the futures before its status changes.
                     time.sleep(POLL_INTERVAL_S)

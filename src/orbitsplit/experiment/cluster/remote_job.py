@@ -1,12 +1,12 @@
 """A job that runs whole on a worker, in one or more copies, of which the first to end counts."""
 
 import contextlib
-import shutil
 import threading
+import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -20,6 +20,7 @@ from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.cluster.scratch import ScratchError
+from orbitsplit.experiment.cluster.transfers import Channel, Download, Upload
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.output_directory import require_own_directory
 from orbitsplit.experiment.pooling.remaining_time import RemainingTime
@@ -32,15 +33,16 @@ from orbitsplit.records.layout import (
     PROGRESS_DIRECTORY,
     RUN_FILE,
     SCENARIO_FILE,
+    STAGING_DIRECTORY,
     STATUS_FILE,
 )
 from orbitsplit.records.machine import MachineIdentity
-from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.ownership import remove_entries
 from orbitsplit.units import to_seconds
 from orbitsplit.user_code.task_workspace import read_plan
 
 EMPTY_POOL_LIST = msgspec.json.encode(PoolList())
-MAX_TRANSFER_COUNT = 8  # of one result's parts at once, which the worker compresses in parallel
+REPEAT_DELAY_S = 0.5
 
 
 @dataclass(eq=False)
@@ -59,15 +61,16 @@ class Attempt:
     requested_checkpoint_name: str = ""
     has_inputs: bool = False
     pool_list: bytes = EMPTY_POOL_LIST  # the last one that its worker has stored
-    metrics: bytes = b""  # the worker's metrics.csv, as far as it has arrived
+    # The worker's metrics.csv, as far as it has arrived. It is replaced if that file is.
+    metrics: bytearray = field(default_factory=bytearray)
 
     def accept_progress(self, progress: tasks.Progress) -> None:
         """Complete its files, of which the launcher may not have stored the last ones."""
         rows = progress.files.pop(METRICS_FILE, b"")
-        if rows and progress.metrics_offset in (0, len(self.metrics)):
-            self.metrics = progress.files[METRICS_FILE] = (
-                self.metrics[: progress.metrics_offset] + rows
-            )
+        if rows and not progress.metrics_offset:
+            self.metrics = bytearray(rows)
+        elif progress.metrics_offset == len(self.metrics):
+            self.metrics += rows
         progress.files = self.progress.files | progress.files
         self.progress = progress
 
@@ -86,14 +89,13 @@ class RemoteJob:
         pools: PoolGroup | None,
     ) -> None:
         """`attempts` lists those of all jobs by id, while their threads run."""
-        from orbitsplit.experiment.continuation.checkpoint_copy import (
-            CheckpointCopy,  # It imports NumPy.
-        )
+        from orbitsplit.experiment.cluster.record_copy import RecordCopy  # It imports NumPy.
 
         self.task = request.task
         self.result: TaskResult | None = None
-        self.archive_directory: Path | None = None  # with the parts of the result's files
-        self.result_attempt_id = ""  # whose files those are
+        self.result_attempt_id = ""  # whose files are in the job's staging directory, if any are
+        self.former_attempts: Sequence[RetainedAttempt] = ()  # whose workers still have their files
+        self.released_ids: set[str] = set()  # of those that have been deleted since
         self.source_ids: set[str] = set()  # of the retained attempts that it has tried to collect
         self.loss = self._create_failure("lost", "")  # the result if every attempt ends without one
         self.request = request
@@ -103,8 +105,15 @@ class RemoteJob:
         self._attempts: list[Attempt] = []
         self._directory = Path(request.task.directory)
         self.remaining_time = RemainingTime(self._directory)
-        self._lock = threading.Lock()  # of the directory
-        self._checkpoint = CheckpointCopy(self._directory)
+        self._lock = threading.RLock()  # of the directory
+        self._copy = RecordCopy(self._directory)
+        self._downloader: Attempt | None = None  # the only one that may write to the copy
+        self._uploads: dict[str, Upload] = {}  # by worker, until an attempt takes one
+        self._stored_metrics: tuple[bytearray, int] | None = None  # whose prefix is in the file
+
+    @property
+    def archive_directory(self) -> Path | None:
+        return self._directory / STAGING_DIRECTORY if self.result_attempt_id else None
 
     def list_attempts(self) -> list[Attempt]:
         return [attempt for attempt in self._attempts if not attempt.is_ended]
@@ -123,15 +132,15 @@ class RemoteJob:
         if any(attempt.progress.is_computed for attempt in attempts):
             return False
         return source.state.is_complete or (
-            name > self._checkpoint.name
+            name > self._copy.name
             and all(to_seconds(int(name)) > attempt.progress.time_s for attempt in attempts)
         )
 
     def take_declined_attempts(self) -> list[Attempt]:
         """Forget the attempts that their workers have declined, which are no losses."""
-        with self._lock:
-            declined = [attempt for attempt in self._attempts if attempt.is_declined]
-            self._attempts = [attempt for attempt in self._attempts if not attempt.is_declined]
+        if declined := [attempt for attempt in self._attempts if attempt.is_declined]:
+            with self._lock:
+                self._attempts = [attempt for attempt in self._attempts if attempt not in declined]
         return declined
 
     def start_attempt(
@@ -160,15 +169,41 @@ class RemoteJob:
                 self.loss = loss or self.loss
                 attempt.is_machine_lost = loss is not None and loss.is_machine_lost
                 attempt.is_ended = True
+                if attempt is self._downloader and not self.result_attempt_id:
+                    with contextlib.suppress(OSError, JobError):  # The next transfer deletes it.
+                        require_own_directory(self._directory)
+                        remove_entries(self._directory, [STAGING_DIRECTORY])
+
+    def send_records_ahead(self, worker: str) -> threading.Thread:
+        """Give `worker` the job's copy while the job runs, so that a move there sends only the rest."""
+
+        def send_records() -> None:
+            with contextlib.suppress(
+                JobError, *tasks.WORKER_LOSS_ERRORS
+            ):  # The attempt repeats it.
+                upload.send_records(channel)
+
+        upload = self._get_upload(worker)
+        channel = self._open_channel(
+            worker, lambda: worker in self._uploads and self._calls.is_timely(worker)
+        )
+        (thread := threading.Thread(target=send_records, daemon=True)).start()
+        return thread
+
+    def delete_uploads(self) -> None:
+        """Have the workers delete the records that no attempt has taken."""
+        uploads, self._uploads = self._uploads, {}
+        for worker, upload in uploads.items():
+            self._calls.start_call(
+                worker, tasks.delete_upload, self.request.session_id, upload.name
+            )
 
     def collect_checkpoints(self, sources: Sequence[RetainedAttempt]) -> threading.Thread:
         """Stop `sources` and store their last checkpoints, in an attempt that computes nothing."""
 
         def collect_sources() -> None:
             with contextlib.suppress(JobError):  # The workers retain them.
-                self._collect_sources(
-                    attempt, Path(self.task.cache_directory, attempt.progress.attempt_id)
-                )
+                self._collect_sources(attempt)
 
         self._attempts.append(attempt := Attempt("", sources=sources))
         (thread := threading.Thread(target=collect_sources, daemon=True)).start()
@@ -179,142 +214,168 @@ class RemoteJob:
         self.end_attempt(attempt, msgspec.structs.replace(loss, is_machine_lost=True))
 
     def _run_attempt(self, attempt: Attempt) -> None:
-        archive = Path(self.task.cache_directory, attempt.progress.attempt_id)
         try:
-            if source := self._collect_sources(attempt, archive):
-                result = TaskResult(task=self.task, outcome="completed")
-                self._finish_job(attempt, result, archive, source.attempt_id)
-                return
-            result = self._call_worker(attempt, archive)
+            if not self._collect_sources(attempt):
+                self._accept_result(attempt, self._call_worker(attempt))
         except tasks.WORKER_LOSS_ERRORS as error:
             self.handle_lost_worker(attempt, f"was lost: {error}")
         except InputError as error:  # An input file was deleted.
-            self._finish_job(attempt, self._create_failure("invalid_input", str(error)), None)
+            self._finish_job(attempt, self._create_failure("invalid_input", str(error)))
         except JobError as error:
             if isinstance(error, ScratchError) and attempt.has_alternative:
                 attempt.is_declined = True
             else:
-                self._finish_job(attempt, self._create_failure("failed", str(error)), None)
+                self._finish_job(attempt, self._create_failure("failed", str(error)))
         except Exception as error:
-            self._finish_job(attempt, self._create_failure("failed", repr(error)), None)
-        else:
-            is_refused = result.outcome == "invalid_input" or result.is_system_error
-            is_refused |= result.is_disk_full
-            if result.is_declined or (is_refused and attempt.has_alternative):
-                attempt.is_mismatched = result.is_declined
-                attempt.is_declined = True  # It lasts until the executor has replaced it.
-            elif result.outcome == "lost":
-                loss = self._create_failure("lost", result.reason)
-                self.end_attempt(
-                    attempt, msgspec.structs.replace(loss, is_preempted=result.is_preempted)
-                )
-            else:
-                # A worker that refuses a job has at most unpacked the copy, which must stay.
-                has_copy = (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
-                is_ignored = has_copy and result.outcome == "invalid_input"
-                result = msgspec.structs.replace(result, task=self.task)
-                self._finish_job(
-                    attempt, result, None if is_ignored else archive, attempt.progress.attempt_id
-                )
+            self._finish_job(attempt, self._create_failure("failed", repr(error)))
         finally:
             del self._all_attempts[attempt.progress.attempt_id]
-            if archive != self.archive_directory:
-                shutil.rmtree(archive, ignore_errors=True)
 
-    def _collect_sources(self, attempt: Attempt, archive_directory: Path) -> RetainedAttempt | None:
-        """Return the source whose result is in `archive_directory`, or store their checkpoints."""
-        for source in attempt.sources:
-            try:
-                if self._collect_source(attempt, source, archive_directory):
-                    return source
-            except tasks.WORKER_LOSS_ERRORS:  # Its files stay there.
-                shutil.rmtree(archive_directory, ignore_errors=True)
-        return None
-
-    def _collect_source(
-        self, attempt: Attempt, source: RetainedAttempt, archive_directory: Path
-    ) -> bool:
-        worker, attempt_id = source.worker, source.attempt_id
-
-        def should_wait() -> bool:
-            return not (attempt.is_ended or self._calls.is_lost(worker, self.task))
-
-        parts = self._calls.call_function(worker, should_wait, tasks.collect_result, attempt_id)
-        if plan := read_plan(self._directory):  # The outbox names the files that the attempt read.
-            outboxes = self._calls.outboxes
-            outboxes.add_outbox(worker, self._directory, list(map(Path, plan.stores)))
-            outboxes.collect_outbox(worker, self._directory, should_wait)
-            if has_read_other_content(self._directory, plan.snapshot):
-                return False
-        if parts:
-            self._receive_parts(worker, attempt_id, should_wait, archive_directory, *parts)
+    def _accept_result(self, attempt: Attempt, result: TaskResult) -> None:
+        worker, attempt_id = attempt.worker, attempt.progress.attempt_id
+        result = msgspec.structs.replace(result, task=self.task)
+        is_refused = result.outcome == "invalid_input" or result.is_system_error
+        is_refused |= result.is_disk_full
+        has_copy = (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
+        if result.is_declined or (is_refused and attempt.has_alternative):
+            self._calls.start_call(worker, tasks.release_attempt, attempt_id, "")
+            attempt.is_mismatched = result.is_declined
+            attempt.is_declined = True  # It lasts until the executor has replaced it.
+        elif result.outcome == "lost":
+            loss = self._create_failure("lost", result.reason)
+            self.end_attempt(
+                attempt, msgspec.structs.replace(loss, is_preempted=result.is_preempted)
+            )
+        elif has_copy and result.outcome == "invalid_input":
+            # A worker that refuses a job has at most unpacked the copy, which must stay.
+            self._calls.start_call(worker, tasks.release_attempt, attempt_id, "")
+            self._finish_job(attempt, result)
         else:
-            self._copy_checkpoint(worker, attempt_id, attempt, should_wait)
-        return bool(parts)
+            channel = self._open_channel(worker, lambda: not attempt.is_ended)
+            self._receive_result(attempt, channel, attempt_id, result)
 
-    def _call_worker(self, attempt: Attempt, archive_directory: Path) -> TaskResult:
+    def _collect_sources(self, attempt: Attempt) -> bool:
+        """Return whether one of them had the job's result. Otherwise store their checkpoints."""
+        for source in attempt.sources:
+            with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # Its files stay there.
+                if self._collect_source(attempt, source):
+                    return True
+        return False
+
+    def _collect_source(self, attempt: Attempt, source: RetainedAttempt) -> bool:
+        channel = self._open_channel(
+            source.worker,
+            lambda: not (attempt.is_ended or self._calls.is_lost(source.worker, self.task)),
+        )
+        has_result = self._stop_source(channel, source.attempt_id)
+        plan = read_plan(self._directory)
+        if plan and has_read_other_content(self._directory, plan.snapshot):
+            return False
+        if has_result:
+            self._collect_outboxes(channel, self.task.is_in_sweep or not self.pools)
+            result = TaskResult(task=self.task, outcome="completed")
+            self._receive_result(attempt, channel, source.attempt_id, result)
+        else:
+            self._copy_checkpoint(attempt, channel, source.attempt_id)
+        return has_result
+
+    def _stop_source(self, channel: Channel, attempt_id: str) -> bool:
+        """Collect its artifacts and the names of its inputs. Return whether it has a result."""
+        has_result = channel.call_task(tasks.stop_attempt, attempt_id)
+        if plan := read_plan(self._directory):
+            outboxes = self._calls.outboxes
+            outboxes.add_outbox(channel.worker, self._directory, list(map(Path, plan.stores)))
+            outboxes.collect_outbox(channel.worker, self._directory, channel.should_wait)
+        return has_result
+
+    def _release_former_attempts(self, attempt: Attempt) -> None:
+        """Have the workers delete those that the checkpoint, which has just been synced, supersedes."""
+        for source in self.former_attempts:
+            if source.attempt_id in self.released_ids or source.state.is_complete:
+                continue
+            is_timely = partial(self._calls.is_timely, source.worker)
+            channel = self._open_channel(source.worker, is_timely)
+            with contextlib.suppress(ScratchError, *tasks.WORKER_LOSS_ERRORS):
+                if attempt.is_ended or self._stop_source(channel, source.attempt_id):
+                    continue
+                if channel.call_task(tasks.release_attempt, source.attempt_id, self._copy.name):
+                    self.released_ids.add(source.attempt_id)
+
+    def _call_worker(self, attempt: Attempt) -> TaskResult:
         calls, worker = self._calls, attempt.worker
+        channel = self._open_channel(worker, lambda: not attempt.is_ended)
         with self._lock:
             if attempt.is_ended or self.result:
                 raise OSError("the attempt was cancelled")
             resume = self.task.resume or (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
             with _report_storage_error("the job's records cannot be read"):
-                names = [
-                    name
-                    for name in list_entries(self._directory).own
-                    if resume or name == MACHINE_FILE
-                ]
-                visible_names = [name for name in names if not name.startswith(".")]
-                archive = msgspec.msgpack.encode(pack_files(self._directory, visible_names))
+                names = tasks.PROGRESS_FILE_NAMES if resume else (MACHINE_FILE,)
+                present_names = [name for name in names if (self._directory / name).exists()]
+                archive = msgspec.msgpack.encode(pack_files(self._directory, present_names))
         # Like a sweep's job, it returns to a checkpoint after an unplanned fault.
         task = msgspec.structs.replace(
             self.task, resume=resume, is_in_sweep=True, required_machine=attempt.required_machine
         )
         request = msgspec.structs.replace(
-            self.request,
-            task=task,
-            attempt_id=attempt.progress.attempt_id,
-            start_checkpoint_name=self._checkpoint.name,
+            self.request, task=task, attempt_id=attempt.progress.attempt_id
         )
         if request.lost_machine_count is not None:
             request.lost_machine_count += self._attempts.index(attempt)
-        encoded_result, first_part, part_names = calls.run_job(
+        inputs = calls.send_inputs(worker, task)
+        request.start_checkpoint_name = self._copy.name
+        if resume:
+            (upload := self._get_upload(worker)).send_records(channel)
+            self._uploads.pop(worker, None)
+            request.upload_name = upload.name
+        encoded_result = calls.run_job(
             worker,
             request.attempt_id,
             lambda: self._save_progress(attempt),
-            *calls.send_inputs(worker, task),
+            *inputs,
             msgspec.msgpack.encode(request),
             calls.send_bytes(worker, archive) if resume else archive,
         )
-        self._receive_parts(
-            worker,
-            request.attempt_id,
-            lambda: not attempt.is_ended,
-            archive_directory,
-            first_part,
-            part_names,
-        )
+        self._collect_outboxes(channel, self.task.is_in_sweep or not self.pools)
         if not encoded_result:  # It was completed while the launcher was cut off.
             return TaskResult(task=self.task, outcome="completed")
         return msgspec.msgpack.decode(encoded_result, type=TaskResult)
 
-    def _receive_parts(
-        self,
-        worker: str,
-        attempt_id: str,
-        should_wait: Callable[[], bool],
-        directory: Path,
-        first_part: memoryview,
-        part_names: list[bytes],
-    ) -> None:
-        def receive_part(encoded_names: bytes) -> None:
-            arguments = (tasks.read_result_files, attempt_id, encoded_names)
-            _write_part(directory, self._calls.call_function(worker, should_wait, *arguments))
+    def _get_upload(self, worker: str) -> Upload:
+        return self._uploads.setdefault(worker, Upload(self._directory, self.request.session_id))
 
-        _write_part(directory, first_part)
-        self._collect_outboxes(worker, should_wait, self.task.is_in_sweep or not self.pools)
-        with ThreadPoolExecutor(MAX_TRANSFER_COUNT) as threads:
-            list(threads.map(receive_part, part_names))
+    def _open_channel(self, worker: str, should_wait: Callable[[], bool]) -> Channel:
+        return Channel(self._calls, worker, should_wait, self._all_attempts)
+
+    def _start_download(
+        self, attempt: Attempt, channel: Channel, attempt_id: str, subject: str
+    ) -> Download:
+        """It interrupts any other, whose worker may be silent. `attempt` is this thread's."""
+
+        @contextlib.contextmanager
+        def lock_directory() -> Iterator[None]:
+            with self._lock:
+                if attempt.is_ended or self.result or self._downloader is not attempt:
+                    raise InterruptedError("another transfer of the job has begun")
+                require_own_directory(self._directory)
+                with _report_storage_error(f"the job's {subject} cannot be stored"):
+                    yield
+
+        with self._lock:
+            if not (attempt.is_ended or self.result):
+                self._downloader = attempt
+        return Download(channel, attempt_id, lock_directory)
+
+    def _receive_result(
+        self, attempt: Attempt, channel: Channel, attempt_id: str, result: TaskResult
+    ) -> None:
+        while not (attempt.is_ended or self.result):
+            download = self._start_download(attempt, channel, attempt_id, "result")
+            try:
+                self._copy.stage_result(download)
+                with download.lock_directory():
+                    self._finish_job(attempt, result, attempt_id)
+            except InterruptedError:  # The executor is about to end one of the two attempts.
+                time.sleep(REPEAT_DELAY_S)
 
     def _save_progress(self, attempt: Attempt) -> bool:
         """Return whether the attempt should go on."""
@@ -325,24 +386,44 @@ class RemoteJob:
                 return False
             require_own_directory(self._directory)
             with _report_storage_error("the job's progress cannot be stored"):
+                metrics_directory = self._directory
                 if (self._directory / RUN_FILE).exists():
-                    files = _separate_from_records(files, self.task)
+                    files, metrics_directory = _separate_from_records(files, self.task)
+                self._store_metrics(attempt.metrics, metrics_directory)
                 for name in files.keys() & tasks.PROGRESS_FILE_NAMES:
                     write_volatile(self._directory / name, files[name])
         attempt.has_inputs = True
         with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The next call repeats it.
             self._send_pool_list(attempt)
-        saved_name = max(self._checkpoint.name, attempt.requested_checkpoint_name)
+        saved_name = max(self._copy.name, attempt.requested_checkpoint_name)
         if progress.checkpoint_name > saved_name and not progress.is_computed:
             attempt.requested_checkpoint_name = progress.checkpoint_name
+            channel = self._open_channel(
+                attempt.worker, lambda: not (attempt.is_ended or attempt.progress.is_computed)
+            )
             with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The previous copy stays.
-                self._copy_checkpoint(
-                    attempt.worker,
-                    progress.attempt_id,
-                    attempt,
-                    lambda: not (attempt.is_ended or attempt.progress.is_computed),
-                )
+                if self._copy_checkpoint(attempt, channel, progress.attempt_id):
+                    self._release_former_attempts(attempt)
         return True
+
+    def _store_metrics(self, metrics: bytearray, directory: Path) -> None:
+        """Append the new rows, unless the file has another attempt's."""
+        former, count = self._stored_metrics or (None, 0)
+        path, rows = directory / METRICS_FILE, bytes(metrics[count * (former is metrics) :])
+        if not rows:
+            return
+        if former is metrics and path.exists() and path.stat().st_size == count:
+            with path.open("ab") as stream:
+                stream.write(rows)
+            self._stored_metrics = metrics, count + len(rows)
+            return
+        if directory != self._directory:
+            directory.mkdir(parents=True, exist_ok=True)
+            write_volatile(
+                directory / SCENARIO_FILE, (self._directory / SCENARIO_FILE).read_bytes()
+            )
+        write_volatile(path, content := bytes(metrics))
+        self._stored_metrics = metrics, len(content)
 
     def _send_pool_list(self, attempt: Attempt) -> None:
         if self.pools and (content := self.pools.encode_list()) != attempt.pool_list:
@@ -355,73 +436,43 @@ class RemoteJob:
             self._calls.call_function(attempt.worker, lambda: not attempt.is_ended, *arguments)
             attempt.pool_list = content
 
-    def _copy_checkpoint(
-        self, worker: str, attempt_id: str, attempt: Attempt, should_wait: Callable[[], bool]
-    ) -> None:
-        """Store the last checkpoint of `attempt_id`, unless this thread's `attempt` has ended."""
-        from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointUpdate
-
-        byte_counts = self._checkpoint.get_byte_counts(attempt_id)
-        encoded = self._calls.call_function(
-            worker,
-            should_wait,
-            tasks.read_checkpoint,
-            attempt_id,
-            self._checkpoint.name,
-            msgspec.msgpack.encode(byte_counts),
+    def _copy_checkpoint(self, attempt: Attempt, channel: Channel, attempt_id: str) -> bool:
+        """Store the last checkpoint of `attempt_id`. Return whether it is later than the copy's."""
+        download = self._start_download(attempt, channel, attempt_id, "checkpoint")
+        return self._copy.receive_checkpoint(
+            download, partial(self._collect_outboxes, channel, False)
         )
-        update = msgspec.msgpack.decode(encoded, type=CheckpointUpdate | None)
-        self._collect_outboxes(worker, should_wait, is_last=False)
-        with self._lock, _report_storage_error("the job's checkpoint cannot be stored"):
-            if update and not (attempt.is_ended or self.result):
-                require_own_directory(self._directory)
-                self._checkpoint.save_update(attempt_id, byte_counts, update)
 
-    def _collect_outboxes(self, root: str, should_wait: Callable[[], bool], is_last: bool) -> None:
+    def _collect_outboxes(self, channel: Channel, is_last: bool) -> None:
         """The outboxes of a single job's pools are collected when the command ends."""
-        outboxes = self._calls.outboxes
-        outboxes.collect_outbox(root, self._directory, should_wait, is_last)
+        outboxes, root = self._calls.outboxes, channel.worker
+        outboxes.collect_outbox(root, self._directory, channel.should_wait, is_last)
         if self.pools and is_last:
             for worker in self.pools.list_used_workers() - {root}:
                 outboxes.collect_if_timely(worker, self._directory)
 
-    def _finish_job(
-        self, attempt: Attempt, result: TaskResult, archive: Path | None, attempt_id: str = ""
-    ) -> None:
+    def _finish_job(self, attempt: Attempt, result: TaskResult, staged_id: str = "") -> None:
         with self._lock:
-            if attempt.is_ended or self.result:
-                attempt.is_ended = True
-                return
-            self.archive_directory, self.result_attempt_id = archive, attempt_id
-            self.result = result
-            for other in self._attempts:
-                other.is_ended = True
+            if not (attempt.is_ended or self.result):
+                self.result_attempt_id, self.result = staged_id, result
+                self.end_attempts()
+            attempt.is_ended = True
 
     def _create_failure(self, outcome: TaskOutcome, reason: str) -> TaskResult:
         return TaskResult(task=self.task, outcome=outcome, reason=reason)
 
 
-def _separate_from_records(files: dict[str, bytes], task: Task) -> dict[str, bytes]:
+def _separate_from_records(files: dict[str, bytes], task: Task) -> tuple[dict[str, bytes], Path]:
     """Return the progress of a job whose earlier records are here, which the worker has overtaken.
 
-    Its metrics go to the cache directory instead.
+    Its metrics go to the returned directory, which is in the cache.
     """
     files, relative_path = dict(files), f"{PROGRESS_DIRECTORY}/{Path(task.directory).name}"
-    if metrics := files.pop(METRICS_FILE, None):
-        (directory := Path(task.cache_directory, relative_path)).mkdir(parents=True, exist_ok=True)
-        write_volatile(directory / SCENARIO_FILE, Path(task.directory, SCENARIO_FILE).read_bytes())
-        write_volatile(directory / METRICS_FILE, metrics)
     with contextlib.suppress(KeyError, msgspec.DecodeError):  # A power loss may have emptied it.
         status = msgspec.json.decode(files[STATUS_FILE])
         status["progress_directory"] = f"{CACHE_DIRECTORY}/{relative_path}"
         files[STATUS_FILE] = msgspec.json.encode(status | {"is_ahead_of_records": True})
-    return files
-
-
-def _write_part(directory: Path, content: memoryview) -> None:
-    with _report_storage_error("the job's result cannot be stored"):
-        directory.mkdir(mode=0o700, exist_ok=True)  # A result may have private files.
-        (directory / uuid.uuid4().hex).write_bytes(content)
+    return files, Path(task.cache_directory, relative_path)
 
 
 @contextlib.contextmanager

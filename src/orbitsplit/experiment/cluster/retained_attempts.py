@@ -1,7 +1,7 @@
 """The launcher's index of the attempts whose files are on workers: its own, and earlier launchers'."""
 
 from collections import defaultdict
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -51,6 +51,11 @@ class RetainedAttempts:
     def reject_attempt(self, attempt_id: str) -> None:
         """Collect it no more, because its result could not be installed. Its files stay."""
         self._rejected_ids.add(attempt_id)
+
+    def remove_attempts(self, key: JobKey, attempt_ids: Iterable[str]) -> None:
+        """Forget those whose workers have deleted them."""
+        for attempt_id in attempt_ids:
+            self._attempts[key.run_id].pop(attempt_id, None)
 
     def release_result(self, key: JobKey, attempt_id: str) -> None:
         """Delete the attempt whose result has been synced here, and those that it supersedes."""

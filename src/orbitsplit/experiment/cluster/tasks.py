@@ -12,7 +12,7 @@ import time
 import timeit
 import uuid
 import weakref
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable, Iterator, MutableMapping
 from concurrent.futures import CancelledError, Future, wait
 from functools import partial
 from pathlib import Path
@@ -29,17 +29,19 @@ from orbitsplit.backends.build_identity import (
     describe_platform,
 )
 from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.archive import Archive, divide_files, pack_files, unpack_files
+from orbitsplit.backends.cluster.archive import Archive, unpack_files
 from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess, format_list_name
 from orbitsplit.backends.cluster.tls import TlsSettings, convert_dask_security
 from orbitsplit.backends.instruction_sets import limit_instruction_set
 from orbitsplit.backends.processes import read_cpu_name
+from orbitsplit.errors import is_caused_by_full_disk
 from orbitsplit.experiment.capacity import Resources, measure_machine
-from orbitsplit.experiment.cluster import attempt_store
+from orbitsplit.experiment.cluster import attempt_files, attempt_store
 from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
+from orbitsplit.experiment.cluster.file_pieces import Piece, decode_contents, write_piece
 from orbitsplit.experiment.cluster.job_key import JobKey
 from orbitsplit.experiment.cluster.launcher_link import LINK_TOPIC, LauncherLink
-from orbitsplit.experiment.cluster.scratch import prepare_scratch_directory
+from orbitsplit.experiment.cluster.scratch import ScratchError, prepare_scratch_directory
 from orbitsplit.experiment.cluster.session import Session, remove_orphaned_sessions
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.job.checkpoint_request import request_checkpoints
@@ -70,8 +72,6 @@ SESSION_POLL_INTERVAL_S = 0.01
 CANCELLATION_TIMEOUT_S = 30.0
 WORKER_LOSS_ERRORS = (OSError, KeyError, CancelledError, distributed.KilledWorker)
 PROGRESS_FILE_NAMES = (STATUS_FILE, METRICS_FILE, MACHINE_FILE)
-MAX_PART_BYTE_COUNT = 32 << 20  # of a result's files in one message, before compression
-JobReply = tuple[bytes, memoryview, list[bytes]]
 
 _sessions: dict[tuple[str, str], Session] = {}  # by worker address and session id
 # The key of each session's latest `serve_session` task, and that task's link.
@@ -114,6 +114,7 @@ class JobRequest(msgspec.Struct):
     pool_secret: bytes = b""  # of a job that uses the other machines' pools
     key: JobKey = JobKey("", {}, "")
     start_checkpoint_name: str = ""  # the launcher's latest
+    upload_name: str = ""  # of the directory in the session that has the job's records
 
 
 class Progress(msgspec.Struct):
@@ -211,15 +212,14 @@ def preload_inputs(
 
 def run_remote_job(
     scenario_text: str, inputs: dict[str, bytes], encoded_request: bytes, start_archive: bytes
-) -> JobReply:
-    """Run a whole job from the files in `start_archive`.
+) -> bytes:
+    """Run a whole job from the request's upload and the files in `start_archive`. Return its `TaskResult`.
 
-    Return its result, the first part of its files, and the argument of `read_result_files` for each other.
     The cancellation of this Dask task does not stop the job; `cancel_attempt` and its session's end do.
     """
     request = msgspec.msgpack.decode(encoded_request, type=JobRequest)
     session = wait_for_session(request.session_id)
-    reply: Future[JobReply] = Future()
+    reply: Future[bytes] = Future()
     session.running_attempts[request.attempt_id] = reply
     try:
         reply.set_result(_run_attempt(session, request, scenario_text, inputs, start_archive))
@@ -230,13 +230,13 @@ def run_remote_job(
     return reply.result()
 
 
-def await_remote_job(session_id: str, attempt_id: str) -> JobReply:
+def await_remote_job(session_id: str, attempt_id: str) -> bytes:
     """Return the reply of a `run_remote_job` whose task was cancelled while its launcher was cut off."""
-    reply: Future[JobReply] | None = wait_for_session(session_id).running_attempts.get(attempt_id)
+    reply: Future[bytes] | None = wait_for_session(session_id).running_attempts.get(attempt_id)
     if reply:
         return reply.result()
-    if parts := _read_result(attempt_store.find_attempt(_get_scratch_directory(), attempt_id)):
-        return b"", *parts
+    if _has_result(attempt_store.find_attempt(_get_scratch_directory(), attempt_id)):
+        return b""
     raise FileNotFoundError(f"attempt {attempt_id} has ended without a result")
 
 
@@ -251,7 +251,7 @@ def _run_attempt(
     scenario_text: str,
     inputs: dict[str, bytes],
     start_archive: bytes,
-) -> JobReply:
+) -> bytes:
     def is_cancelled() -> bool:
         has_file = (directory / attempt_store.CANCELLATION_FILE).exists()
         return has_file or request.attempt_id in session.cancelled_attempt_ids or _is_closing()
@@ -264,8 +264,12 @@ def _run_attempt(
     is_in_sweep = request.lost_machine_count is None
     task = _relocate_task(request.task, session, directory, request.pool_secret, is_in_sweep)
     publish_progress = _ProgressPublisher(session, request.attempt_id, directory).publish_progress
-    part_names: list[bytes] = []
+    has_result = False
     try:
+        if request.upload_name:
+            for path in list((upload := session.directory / request.upload_name).iterdir()):
+                path.rename(directory / path.name)
+            upload.rmdir()
         with session.input_lock:
             _write_inputs(directory, scenario_text, inputs)
         unpack_files(directory, msgspec.msgpack.decode(start_archive, type=Archive))
@@ -282,40 +286,67 @@ def _run_attempt(
                 task, kind="verify", hosts_key="", is_verified=False
             )
             _run_task(session, verify_task, lambda: None, is_cancelled)
-        names = attempt_store.list_result_names(directory, record)
-        first_part, part_names = _divide_result(
-            directory, [] if result.outcome == "lost" else names
-        )
+        has_result = result.outcome != "lost"
     finally:
-        if part_names or attempt_store.has_new_work(directory):
+        if has_result or attempt_store.has_new_work(directory):
             # On a full disk it stays in the session's directory.
             with contextlib.suppress(OSError):
                 attempt_store.retain_attempt(directory)
         else:
             attempt_store.delete_attempt(directory)
-    return msgspec.msgpack.encode(result), first_part, part_names
+    return msgspec.msgpack.encode(result)
 
 
-def collect_result(attempt_id: str) -> tuple[memoryview, list[bytes]] | None:
-    """Stop any launcher's attempt. If it is complete, return its files as `run_remote_job` does."""
-    return _read_result(_stop_attempt(attempt_id))
+def stop_attempt(attempt_id: str) -> bool:
+    """Stop any launcher's attempt. Return whether it has a complete result."""
+    return _has_result(_stop_attempt(attempt_id))
 
 
-def _read_result(directory: Path | None) -> tuple[memoryview, list[bytes]] | None:
-    if directory and (state := attempt_store.read_attempt(directory)) and state.is_complete:
-        return _divide_result(directory, attempt_store.list_result_names(directory, state.record))
-    return None
+def read_attempt_files(
+    attempt_id: str, function: Callable[[Path, bytes], bytes], message: bytes
+) -> Any:
+    """Return the reply of a function of `attempt_files`."""
+    distributed.secede()
+    if directory := attempt_store.find_attempt(_get_scratch_directory(), attempt_id):
+        # The launcher's client would copy `bytes`, with the interpreter's lock held.
+        return memoryview(function(directory, message))
+    raise FileNotFoundError(f"it has no files of attempt {attempt_id}")
 
 
-def read_result_files(attempt_id: str, encoded_names: bytes) -> memoryview:
-    """Return some files of an ended attempt as an encoded `Archive`."""
-    return _encode_files(_require_attempt(attempt_id), msgspec.msgpack.decode(encoded_names))
+def release_attempt(attempt_id: str, synced_name: str | None = None) -> bool:
+    """Delete an attempt whose files, or later ones, the launcher has synced. Return whether it is gone.
 
-
-def release_attempt(attempt_id: str) -> None:
-    """Delete an attempt's files. The launcher has synced them, or later ones."""
+    With `synced_name`, the launcher has only that checkpoint, so an attempt stays unless it is behind.
+    """
     if directory := _stop_attempt(attempt_id):
+        if synced_name is not None and not attempt_store.is_behind(directory, synced_name):
+            return False
         attempt_store.delete_attempt(directory)
+    states = attempt_store.list_attempts(_get_scratch_directory())
+    attempt_files.discard_states({state.record.attempt_id for state in states})
+    return True
+
+
+def prepare_upload(session_id: str, name: str, encoded_directories: bytes) -> bool:
+    """Create the upload's directory with those inside it. Return whether it existed."""
+    is_existing = (directory := wait_for_session(session_id).directory / name).exists()
+    with _decline_on_full_disk():
+        for parent in ("", *msgspec.msgpack.decode(encoded_directories, type=list[str])):
+            (directory / parent).mkdir(parents=bool(parent), exist_ok=True)
+    return is_existing
+
+
+def write_upload(session_id: str, name: str, encoded_pieces: bytes, message: bytes) -> None:
+    directory = wait_for_session(session_id).directory / name
+    pieces = msgspec.msgpack.decode(encoded_pieces, type=list[Piece])
+    with _decline_on_full_disk():
+        for piece, content in zip(pieces, decode_contents(pieces, message), strict=True):
+            write_piece(directory, piece, content)
+
+
+def delete_upload(session_id: str, name: str) -> None:
+    if session := _sessions.get((distributed.get_worker().address, session_id)):
+        shutil.rmtree(session.directory / name, ignore_errors=True)
 
 
 def run_pool(
@@ -355,15 +386,6 @@ def write_pool_list(session_id: str, list_name: str, content: bytes) -> None:
 
 def get_outbox(name: str) -> Path:
     return _get_scratch_directory() / f"outbox-{name}"
-
-
-def read_checkpoint(attempt_id: str, saved_name: str, encoded_byte_counts: bytes) -> bytes:
-    """Return the attempt's encoded `CheckpointUpdate`, or None without one after `saved_name`."""
-    from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
-
-    directory = _require_attempt(attempt_id)
-    byte_counts = msgspec.msgpack.decode(encoded_byte_counts)
-    return msgspec.msgpack.encode(pack_checkpoint(directory, byte_counts, saved_name))
 
 
 def start_agent(
@@ -463,11 +485,21 @@ def _run_task(
     return future.result()
 
 
-def _require_attempt(attempt_id: str) -> Path:
-    distributed.secede()
-    if directory := attempt_store.find_attempt(_get_scratch_directory(), attempt_id):
-        return directory
-    raise FileNotFoundError(f"it has no files of attempt {attempt_id}")
+@contextlib.contextmanager
+def _decline_on_full_disk() -> Iterator[None]:
+    """The launcher takes an OSError for the loss of this worker, and would try it again."""
+    try:
+        yield
+    except OSError as error:
+        if is_caused_by_full_disk(error):
+            raise ScratchError(f"a worker cannot store the job's records: {error}") from error
+        raise
+
+
+def _has_result(directory: Path | None) -> bool:
+    return bool(
+        directory and (state := attempt_store.read_attempt(directory)) and state.is_complete
+    )
 
 
 def _stop_attempt(attempt_id: str) -> Path | None:
@@ -485,16 +517,6 @@ def _stop_attempt(attempt_id: str) -> Path | None:
         remove_orphaned_sessions(scratch_directory)
         time.sleep(POLL_INTERVAL_S)
     return directory
-
-
-def _divide_result(directory: Path, names: list[str]) -> tuple[memoryview, list[bytes]]:
-    first_part, *other_parts = divide_files(directory, names, MAX_PART_BYTE_COUNT)
-    return _encode_files(directory, first_part), list(map(msgspec.msgpack.encode, other_parts))
-
-
-def _encode_files(directory: Path, names: list[str]) -> memoryview:
-    # The launcher's client would copy `bytes`, with the interpreter's lock held.
-    return memoryview(msgspec.msgpack.encode(pack_files(directory, names)))
 
 
 def add_machine_counts(summary: dict[str, Any], live_count: int, lost_count: int) -> dict[str, Any]:

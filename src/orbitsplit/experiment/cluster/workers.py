@@ -163,7 +163,7 @@ class WorkerTable:
             if worker:
                 self._heard_s[worker] = self._clock_s
 
-    def start_call(self, worker: str, function: Callable[..., None], *arguments: object) -> None:
+    def start_call(self, worker: str, function: Callable[..., object], *arguments: object) -> None:
         """Start a clean-up that may fail, because a later command repeats it. Any thread may call it."""
         with contextlib.suppress(OSError):
             future = self._client.submit(function, *arguments, workers=[worker])

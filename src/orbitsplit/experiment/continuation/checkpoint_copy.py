@@ -1,7 +1,8 @@
 """The copy of a job's last checkpoint that outlives the machine which runs the job.
 
-It is not a run, because it has no `nodes/`. Its archives are stored as they arrive, and the
-job that continues from it unpacks them. Logs and versions only grow, so each byte travels once.
+It is not a run, because it has no `nodes/`. Logs and versions only grow, so each byte travels once.
+A `.state` file has the checkpoint's own files, and says how much of the others it covers. Those are in
+a tree of ordinary files on a cluster's launcher, and in immutable increments in a joined sweep.
 """
 
 import contextlib
@@ -10,8 +11,9 @@ import os
 import shutil
 import uuid
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -23,6 +25,7 @@ from orbitsplit.experiment.continuation.backup import copy_log_prefixes
 from orbitsplit.experiment.continuation.installation import create_staging_directory
 from orbitsplit.experiment.continuation.received_records import accept_staged_records
 from orbitsplit.experiment.continuation.replay import has_resumed_cold
+from orbitsplit.experiment.job.checkpoint_retention import select_start_points
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.output_directory import copy_settings, write_json
 from orbitsplit.records import layout
@@ -52,19 +55,21 @@ from orbitsplit.simulation.state_files import (
     read_checked,
 )
 
-_DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError)
+_DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError, KeyError)
 _OPTIONAL_NAMES = (layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
 # A blob that has lasted for this many versions, as a frozen model's archive does, is sent no more.
 _LASTING_VERSION_COUNT = 16
 _BLOB_AGE_PREFIX = "since:"
+_Addition = TypeVar("_Addition")
 
 
-class CheckpointUpdate(msgspec.Struct):
+class CheckpointUpdate(msgspec.Struct, Generic[_Addition]):
     name: str
-    # What the increments hold with this one: each file's length and, under `VERSION_DIRECTORY`, the
+    # What the copy holds with this update: each file's length and, under `VERSION_DIRECTORY`, the
     # number of versions. `_BLOB_AGE_PREFIX` and a blob of the state give that number when it appeared.
     byte_counts: dict[str, int]
-    increment: bytes  # an encoded `Archive` of what was appended to those files
+    additions: dict[str, _Addition]  # to those files
+    checksums: dict[str, str]  # of the records among them
     state: bytes  # an encoded `Archive` of the checkpoint's own files
 
 
@@ -75,22 +80,84 @@ class _Base(msgspec.Struct):
     manifest: bytes
 
 
-class _SavedState(msgspec.Struct):
+class SavedState(msgspec.Struct):
     increment_names: list[str]
     state: bytes
     byte_counts: dict[str, int] = {}
     base: _Base | None = None
+    tree_name: str = ""
 
     def read_file(self, name: str) -> bytes:
         return zlib.decompress(msgspec.msgpack.decode(self.state, type=dict[str, memoryview])[name])
 
+    def read_checkpoint(self, name: str) -> Checkpoint:
+        checkpoint: Checkpoint = decode_checked(
+            self.read_file(_format_manifest_name(name)), Checkpoint
+        )
+        return checkpoint
+
+    def list_needed_names(self, checkpoint_name: str) -> list[str]:
+        """Return the files of the tree that a restore reads. It has earlier checkpoints too."""
+        paths = set(self.read_checkpoint(checkpoint_name).list_paths())
+        return [
+            name
+            for name in list_copied_names(self.byte_counts)
+            if name in paths or not name.startswith(f"{layout.CHECKPOINT_DIRECTORY}/")
+        ]
+
+
+def list_copied_names(byte_counts: Mapping[str, int]) -> list[str]:
+    """Return the files that `byte_counts` covers. A version need not have its sum."""
+    numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0))
+    return [
+        *(name for name in byte_counts if not _is_counter(name)),
+        *itertools.chain.from_iterable(map(list_version_names, numbers)),
+    ]
+
+
+def omit_files(byte_counts: Mapping[str, int], names: Collection[str]) -> dict[str, int]:
+    """Return `byte_counts` without the files `names`, and without the versions from the first of them."""
+    numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0))
+    kept_numbers = itertools.takewhile(
+        lambda number: not any(name in names for name in list_version_names(number)), numbers
+    )
+    kept = {name: count for name, count in byte_counts.items() if name not in names}
+    return kept | {layout.VERSION_DIRECTORY: len(list(kept_numbers))}
+
+
+def is_appended(name: str) -> bool:
+    """Return whether the file grows. The others of a copy are written once."""
+    return name.endswith(".log") or name == layout.PARTIAL_CONTACTS_FILE
+
 
 def pack_checkpoint(
     directory: Path, byte_counts: Mapping[str, int], saved_name: str = ""
-) -> CheckpointUpdate | None:
-    """Return the last usable checkpoint after `saved_name`, without the first `byte_counts` of each file."""
+) -> CheckpointUpdate[bytes] | None:
+    """Return `read_update` with the compressed bytes of each addition."""
+    return read_update(
+        directory, byte_counts, saved_name, lambda _, __, content: compress_content(content)
+    )
+
+
+def read_update(
+    directory: Path,
+    byte_counts: Mapping[str, int],
+    saved_name: str,
+    convert_addition: Callable[[str, int, bytes], _Addition],
+    has_start_points: bool = False,
+) -> CheckpointUpdate[_Addition] | None:
+    """Return the last usable checkpoint after `saved_name`, without the first `byte_counts` of each file.
+
+    `convert_addition` gets a file's name, an offset and the checked bytes from there. With
+    `has_start_points`, the additions include the earlier checkpoints that the result will have.
+    """
     for name, checkpoint in _list_usable_checkpoints(directory, saved_name):
-        if update := _pack_checkpoint(directory, byte_counts, name, checkpoint):
+        update = CheckpointUpdate[_Addition](name, {}, {}, {}, b"")
+        # A file that the update needs may be damaged, or be deleted meanwhile.
+        with contextlib.suppress(InputError, JobError, OSError, ValueError, msgspec.DecodeError):
+            _fill_update(
+                update, directory, byte_counts, checkpoint, convert_addition, has_start_points
+            )
             return update
     return None
 
@@ -108,57 +175,75 @@ def _list_usable_checkpoints(directory: Path, saved_name: str) -> Iterator[tuple
                     yield name, checkpoint
 
 
-def _pack_checkpoint(
-    directory: Path, byte_counts: Mapping[str, int], name: str, checkpoint: Checkpoint
-) -> CheckpointUpdate | None:
-    """Return None if a file that the update needs is damaged, or was deleted meanwhile."""
-    increment: Archive = {}
-    checksums: dict[str, str] = {}
+def _fill_update(
+    update: CheckpointUpdate[_Addition],
+    directory: Path,
+    byte_counts: Mapping[str, int],
+    checkpoint: Checkpoint,
+    convert_addition: Callable[[str, int, bytes], _Addition],
+    has_start_points: bool,
+) -> None:
+    def add_content(path: str, content: bytes, offset: int = 0) -> int:
+        update.additions[path] = convert_addition(path, offset, content)
+        return offset + len(content)
 
     def add_record(path: str) -> int:
         content = (directory / path).read_bytes()
         if not checker.matches_checksum(path, digest := hash_bytes(content)):
             raise JobError(f"{path} differs from its checksum")
-        increment[path], checksums[path] = compress_content(content), digest
-        return len(content)
+        update.checksums[path] = digest
+        return add_content(path, content)
 
-    try:
-        whole_paths = _list_whole_files(directory)
-        checker = RecordChecker(directory)  # After the listing, so that it has each file's line.
-        for path, size in checkpoint.log_byte_counts.items():
-            if size != byte_counts.get(path):
-                content = _read_frames(directory / path, byte_counts.get(path, 0), size)
-                increment[path] = compress_content(content)
-        sizes = {
-            key: size for key, size in byte_counts.items() if not key.startswith(_BLOB_AGE_PREFIX)
-        }
-        sizes |= _count_covered_bytes(checkpoint)
-        for path in whole_paths:
-            if path not in sizes:
-                sizes[path] = add_record(path)
-        for path in set(checkpoint.list_blob_names()) - sizes.keys():
-            first_count = byte_counts.get(_BLOB_AGE_PREFIX + path, checkpoint.version_count)
-            if checkpoint.version_count - first_count >= _LASTING_VERSION_COUNT:
-                content = _read_state_file(directory, path)
-                increment[path], sizes[path] = compress_content(content), len(content)
-            else:
-                sizes[_BLOB_AGE_PREFIX + path] = first_count
-        numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0), checkpoint.version_count)
-        for path in itertools.chain.from_iterable(map(checker.list_version_files, numbers)):
-            add_record(path)
-        increment[layout.CHECKSUM_FILE] = compress_content(format_checksums(checksums))
-        state: Archive = {
-            path: compress_content(_read_state_file(directory, path))
-            for path in checkpoint.list_paths()
-            if path not in sizes
-        }
-        for path in (layout.CLOCK_FILE, layout.MACHINE_FILE):  # A cold start needs the first.
-            if path == layout.CLOCK_FILE or (directory / path).exists():
-                msgspec.json.decode(content := (directory / path).read_bytes())
-                state[path] = compress_content(content)
-    except (InputError, JobError, OSError, ValueError, msgspec.DecodeError):
-        return None
-    return CheckpointUpdate(name, sizes, *map(msgspec.msgpack.encode, (increment, state)))
+    whole_paths = _list_whole_files(directory)
+    checker = RecordChecker(directory)  # After the listing, so that it has each file's line.
+    sizes = {key: size for key, size in byte_counts.items() if not key.startswith(_BLOB_AGE_PREFIX)}
+    sizes |= _count_covered_bytes(checkpoint)
+    for path, size in checkpoint.log_byte_counts.items():
+        if size != byte_counts.get(path):
+            start = byte_counts.get(path, 0)
+            add_content(path, _read_frames(directory / path, start, size), start)
+    with contextlib.suppress(FileNotFoundError):  # It is a cache, which a restore checks.
+        start = sizes.get(path := layout.PARTIAL_CONTACTS_FILE, 0)
+        if content := _read_range(directory / path, start, checkpoint.contact_position.byte_count):
+            sizes[path] = add_content(path, content, start)
+    for path in whole_paths:
+        if path not in sizes:
+            sizes[path] = add_record(path)
+    for path in _list_start_point_files(directory, checkpoint) if has_start_points else ():
+        if path not in sizes:
+            with contextlib.suppress(JobError, FileNotFoundError):  # Those are optional.
+                sizes[path] = add_content(path, _read_state_file(directory, path))
+    for path in set(checkpoint.list_blob_names()) - sizes.keys():
+        first_count = byte_counts.get(_BLOB_AGE_PREFIX + path, checkpoint.version_count)
+        if checkpoint.version_count - first_count >= _LASTING_VERSION_COUNT:
+            sizes[path] = add_content(path, _read_state_file(directory, path))
+        else:
+            sizes[_BLOB_AGE_PREFIX + path] = first_count
+    numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0), checkpoint.version_count)
+    for path in itertools.chain.from_iterable(map(checker.list_version_files, numbers)):
+        add_record(path)
+    state: Archive = {
+        path: compress_content(_read_state_file(directory, path))
+        for path in checkpoint.list_paths()
+        if path not in sizes
+    }
+    for path in (layout.CLOCK_FILE, layout.MACHINE_FILE):  # A cold start needs the first.
+        if path == layout.CLOCK_FILE or (directory / path).exists():
+            msgspec.json.decode(content := (directory / path).read_bytes())
+            state[path] = compress_content(content)
+    update.byte_counts, update.state = sizes, msgspec.msgpack.encode(state)
+
+
+def _list_start_point_files(directory: Path, last: Checkpoint) -> set[str]:
+    earlier = [
+        item for _, item in _list_usable_checkpoints(directory, "") if item.time_us < last.time_us
+    ]
+    start_points = select_start_points([*reversed(earlier), last])[:-1]
+    return {path for item in start_points for path in item.list_paths() if not is_appended(path)}
+
+
+def _is_counter(key: str) -> bool:
+    return key == layout.VERSION_DIRECTORY or key.startswith(_BLOB_AGE_PREFIX)
 
 
 def _count_covered_bytes(checkpoint: Checkpoint) -> dict[str, int]:
@@ -166,7 +251,7 @@ def _count_covered_bytes(checkpoint: Checkpoint) -> dict[str, int]:
 
 
 class CheckpointCopy:
-    """Saves the updates of one job. Those of another attempt replace all earlier ones.
+    """Saves the updates of one job as increments. Those of another attempt replace all earlier ones.
 
     No file is changed in place, so copies can share them as hard links.
     """
@@ -184,16 +269,18 @@ class CheckpointCopy:
         return self._byte_counts if attempt_id == self._attempt_id else {}
 
     def save_update(
-        self, attempt_id: str, base_byte_counts: Mapping[str, int], update: CheckpointUpdate
+        self, attempt_id: str, base_byte_counts: Mapping[str, int], update: CheckpointUpdate[bytes]
     ) -> None:
         """Ignore `update` if it is not the latest, or if its base has been replaced meanwhile."""
         if update.name <= self.name or base_byte_counts != self.get_byte_counts(attempt_id):
             return
         names = [*(self._increment_names if base_byte_counts else []), uuid.uuid4().hex]
         self._directory.mkdir(parents=True, exist_ok=True)
-        write_atomically(self._directory / names[-1], update.increment, sync=True)
+        lines = {layout.CHECKSUM_FILE: compress_content(format_checksums(update.checksums))}
+        increment = msgspec.msgpack.encode(update.additions | lines)
+        write_atomically(self._directory / names[-1], increment, sync=True)
         base = self._base if base_byte_counts else None
-        self._write_state(update.name, _SavedState(names, update.state, update.byte_counts, base))
+        self._write_state(update.name, SavedState(names, update.state, update.byte_counts, base))
         self._attempt_id = attempt_id
 
     def import_copy(self, source_directory: Path) -> None:
@@ -203,7 +290,7 @@ class CheckpointCopy:
         """
         if (path := _find_state_path(source_directory)) is None:
             raise FileNotFoundError(f"{source_directory} has no copy of a checkpoint")
-        saved = msgspec.msgpack.decode(path.read_bytes(), type=_SavedState)
+        saved = msgspec.msgpack.decode(path.read_bytes(), type=SavedState)
         self._directory.mkdir(parents=True, exist_ok=True)
         targets = [self._directory / name for name in saved.increment_names]
         for target in targets:
@@ -242,7 +329,7 @@ class CheckpointCopy:
             return (run_directory / _format_manifest_name(self.name)).read_bytes() == self._manifest
         return False
 
-    def _write_state(self, checkpoint_name: str, saved: _SavedState) -> None:
+    def _write_state(self, checkpoint_name: str, saved: SavedState) -> None:
         manifest = saved.read_file(_format_manifest_name(checkpoint_name))
         state_name = f"{checkpoint_name}{layout.CHECKPOINT_COPY_SUFFIX}"
         write_atomically(self._directory / state_name, msgspec.msgpack.encode(saved), sync=True)
@@ -259,7 +346,7 @@ def has_all_increments(run_directory: Path) -> bool:
     """Return whether it has a copy with every file. Its writer may replace that meanwhile."""
     while path := _find_state_path(run_directory):
         with contextlib.suppress(*_DAMAGE_ERRORS):
-            saved = msgspec.msgpack.decode(path.read_bytes(), type=_SavedState)
+            saved = msgspec.msgpack.decode(path.read_bytes(), type=SavedState)
             if set(os.listdir(path.parent)).issuperset(saved.increment_names):
                 return True
         if _find_state_path(run_directory) == path:
@@ -267,15 +354,20 @@ def has_all_increments(run_directory: Path) -> bool:
     return False
 
 
+def read_saved_state(run_directory: Path) -> tuple[Path, SavedState] | None:
+    """Return the copy's state and its path, or None if that is absent or damaged."""
+    if path := _find_state_path(run_directory):
+        with contextlib.suppress(*_DAMAGE_ERRORS):
+            saved = msgspec.msgpack.decode(path.read_bytes(), type=SavedState)
+            saved.read_checkpoint(path.stem)
+            return path, saved
+    return None
+
+
 def count_copied_versions(run_directory: Path) -> int:
     """Return the number of versions in the checkpoint's copy, or 0 if it is absent or damaged."""
-    if path := _find_state_path(run_directory):
-        with contextlib.suppress(*_DAMAGE_ERRORS, KeyError):
-            saved = msgspec.msgpack.decode(path.read_bytes(), type=_SavedState)
-            manifest = saved.read_file(_format_manifest_name(path.stem))
-            checkpoint: Checkpoint = decode_checked(manifest, Checkpoint)
-            return checkpoint.version_count
-    return 0
+    found = read_saved_state(run_directory)
+    return found[1].read_checkpoint(found[0].stem).version_count if found else 0
 
 
 def restore_checkpoint_copy(run_directory: Path) -> None:
@@ -304,7 +396,7 @@ def stage_former_copy(run_directory: Path) -> Path | None:
     """Unpack the checkpoint's copy and return its directory, if it is intact and of an earlier format."""
     if state_path := _find_state_path(run_directory):
         try:
-            saved = msgspec.msgpack.decode(state_path.read_bytes(), type=_SavedState)
+            saved = msgspec.msgpack.decode(state_path.read_bytes(), type=SavedState)
             first_increment = state_path.with_name(saved.increment_names[0]).read_bytes()
             files = msgspec.msgpack.decode(first_increment, type=dict[str, memoryview])
             info = msgspec.json.decode(zlib.decompress(files[layout.RUN_FILE]))
@@ -326,9 +418,15 @@ def unpack_readable_copy(run_directory: Path, directory: Path) -> bool:
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
         try:
-            _unpack_copy(state_path, directory)
+            saved = _unpack_copy(state_path, directory)
             _restore_merged_payloads(directory)
-        except (*_DAMAGE_ERRORS, JobError) as error:
+            if saved.tree_name:  # An increment's archive has checksums of its own.
+                last = saved.read_checkpoint(state_path.stem)
+                if name := RecordChecker(directory).find_defect(
+                    last.log_byte_counts, last.version_count
+                ):
+                    raise JobError(f"it lacks an intact {name}")
+        except (*_DAMAGE_ERRORS, InputError, JobError) as error:
             if _find_state_path(run_directory) == state_path:
                 raise InputError(f"{state_path.parent} is damaged: {error}") from error
         else:
@@ -360,31 +458,40 @@ def _find_state_path(run_directory: Path) -> Path | None:
     return max(run_directory.glob(pattern), default=None)
 
 
-def _unpack_copy(state_path: Path, directory: Path) -> None:
-    saved = msgspec.msgpack.decode(state_path.read_bytes(), type=_SavedState)
+def _unpack_copy(state_path: Path, directory: Path) -> SavedState:
+    saved = msgspec.msgpack.decode(state_path.read_bytes(), type=SavedState)
     if saved.base:
         _copy_base(saved.base, state_path.parents[2], directory)
+    if saved.tree_name:
+        names = saved.list_needed_names(state_path.stem)
+        _copy_records(state_path.with_name(saved.tree_name), directory, names, saved.byte_counts)
     for name in saved.increment_names:
         _append_files(directory, state_path.with_name(name).read_bytes())
     _append_files(directory, saved.state)
+    return saved
 
 
 def _copy_base(base: _Base, run_directory: Path, directory: Path) -> None:
     if (run_directory / _format_manifest_name(base.name)).read_bytes() != base.manifest:
         raise FileNotFoundError(f"{run_directory} has another checkpoint {base.name}")
     checkpoint: Checkpoint = decode_checked(base.manifest, Checkpoint)
-    for name, byte_count in checkpoint.log_byte_counts.items():
-        copy_log_prefixes(
-            layout.find_record_root(run_directory, name), directory, {name: byte_count}
-        )
-    for name in (layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY):
-        (directory / name).mkdir()
-    numbers = range(checkpoint.version_count)
-    names = list(itertools.chain.from_iterable(map(list_version_names, numbers)))
+    byte_counts = _count_covered_bytes(checkpoint)
+    _copy_records(run_directory, directory, list_copied_names(byte_counts), byte_counts)
+
+
+def _copy_records(
+    source: Path, directory: Path, names: list[str], byte_counts: Mapping[str, int]
+) -> None:
+    """Copy the first `byte_counts` of the files that grow, and link the others with their checksums."""
+    for parent in {layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY, *map(os.path.dirname, names)}:
+        (directory / parent).mkdir(parents=True, exist_ok=True)
     for name in names:
-        if (run_directory / name).exists():
-            link_or_copy_file(run_directory / name, directory / name)
-    checksums = read_checksums(run_directory)
+        if is_appended(name):
+            root = layout.find_record_root(source, name)
+            copy_log_prefixes(root, directory, {name: byte_counts[name]})
+        elif (source / name).exists():
+            link_or_copy_file(source / name, directory / name)
+    checksums = read_checksums(source)
     append_checksums(directory, {name: checksums[name] for name in names if name in checksums})
 
 
@@ -396,6 +503,7 @@ def _restore_merged_payloads(directory: Path) -> None:
             name = f"{layout.PAYLOAD_DIGEST_DIRECTORY}/{entry['payload_digest']}.safetensors"
             if (directory / name).exists():
                 id_name = f"{layout.PAYLOAD_DIRECTORY}/{entry['id']}.safetensors"
+                (directory / id_name).unlink(missing_ok=True)  # It may be a link into the copy.
                 shutil.copyfile(directory / name, directory / id_name)
                 replaced |= {id_name: checksums[name]} if name in checksums else {}
     if replaced:
@@ -413,11 +521,16 @@ def _list_whole_files(directory: Path) -> list[str]:
 
 
 def _read_frames(path: Path, start: int, stop: int) -> bytes:
+    content = _read_range(path, start, stop)
+    if stop < start or not has_intact_frames(content, stop - start):
+        raise JobError(f"{path} lacks valid frames from byte {start} to byte {stop}")
+    return content
+
+
+def _read_range(path: Path, start: int, stop: int) -> bytes:
     with path.open("rb") as stream:
         stream.seek(start)
-        if not has_intact_frames(content := stream.read(stop - start), stop - start):
-            raise JobError(f"{path} lacks valid frames from byte {start} to byte {stop}")
-        return content
+        return stream.read(max(stop - start, 0))
 
 
 def _read_state_file(directory: Path, name: str) -> bytes:

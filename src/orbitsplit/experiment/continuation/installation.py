@@ -40,15 +40,18 @@ def create_staging_directory(run_directory: Path) -> Path:
 
 
 def install_staged_records(
-    run_directory: Path, kept_names: Collection[str], is_complete: bool
+    run_directory: Path,
+    kept_names: Collection[str],
+    is_complete: bool,
+    synced_names: Collection[str],
 ) -> None:
-    """The job's files `kept_names` are neither deleted nor replaced.
+    """The job's files `kept_names` are neither deleted nor replaced. `synced_names` need no sync.
 
     The disks of a complete job replace those that an earlier attempt left on a cluster's machines.
     """
     staging = run_directory / layout.STAGING_DIRECTORY
     remove_entries(staging, [*kept_names, *_CLUSTER_NAMES])
-    sync_tree(staging)
+    sync_tree(staging, synced_names)
     stored, staged = list_entries(run_directory), list_entries(staging)
     plan = _Plan(
         FORMAT_VERSION,

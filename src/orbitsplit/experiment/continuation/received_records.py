@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import shutil
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -17,15 +18,22 @@ from orbitsplit.records.checksums import (
     RecordChecker,
     list_version_names,
 )
+from orbitsplit.records.files import KnownDigests
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
 from orbitsplit.records.watermark import read_watermark
 
 
-def accept_staged_records(run_directory: Path, copied_version_count: int = 0) -> None:
+def accept_staged_records(
+    run_directory: Path,
+    copied_version_count: int = 0,
+    known_digests: KnownDigests | None = None,
+    synced_names: Collection[str] = (),
+) -> None:
     """Install the staged records, or raise RestartError and leave the job as it was.
 
     `copied_version_count` is that of the job's checkpoint copy, which the records replace.
+    The last two arguments name the staged files that were hashed and synced when they arrived.
     """
     repair_manifests(run_directory)  # The worker has repaired its copies.
     stored, staged = Run(run_directory), Run(run_directory / layout.STAGING_DIRECTORY)
@@ -36,7 +44,9 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
     summary = None
     with contextlib.suppress(InputError):  # That is a defect.
         summary = staged.summary
-    defect, digests = _find_defect(stored, staged, kept_numbers, copied_version_count)
+    defect, digests = _find_defect(
+        stored, staged, kept_numbers, copied_version_count, known_digests
+    )
     if defect:
         shutil.rmtree(staged.path)
         if summary and summary.get("status") == "failed":
@@ -48,16 +58,20 @@ def accept_staged_records(run_directory: Path, copied_version_count: int = 0) ->
         for name in _list_stored_files(stored, kept_numbers)
         if digests[name] in (DAMAGED, stored_checker.hash_record(name))
     ]
-    install_staged_records(run_directory, kept_names, _is_complete(summary))
+    install_staged_records(run_directory, kept_names, _is_complete(summary), synced_names)
 
 
 def find_result_defect(run_directory: Path, result_directory: Path) -> str | None:
     """Return why the job in `result_directory` may not replace that in `run_directory`."""
-    return _find_defect(Run(run_directory), Run(result_directory), set(), 0)[0]
+    return _find_defect(Run(run_directory), Run(result_directory), set(), 0, None)[0]
 
 
 def _find_defect(
-    stored: Run, staged: Run, kept_numbers: set[int], copied_version_count: int
+    stored: Run,
+    staged: Run,
+    kept_numbers: set[int],
+    copied_version_count: int,
+    known_digests: KnownDigests | None,
 ) -> tuple[str | None, dict[str, str]]:
     """Return what `staged` has lost, and its files' digests. A defect that `stored` has is no loss."""
     try:
@@ -71,7 +85,8 @@ def _find_defect(
     if is_complete or (stored.path / layout.RUN_FILE).exists():
         required_names.append(layout.RUN_FILE)
     version_count = max(max(kept_numbers, default=-1) + 1, copied_version_count * (not is_complete))
-    digests = RecordChecker(staged.path).hash_records([*required_names, *kept_names], version_count)
+    checker = RecordChecker(staged.path, known_digests)
+    digests = checker.hash_records([*required_names, *kept_names], version_count)
     damaged_names = {name for name, digest in digests.items() if digest == DAMAGED}
     stored_checker = RecordChecker(stored.path)
     known_names = stored_checker.list_defects() - {layout.SUMMARY_FILE} if damaged_names else set()

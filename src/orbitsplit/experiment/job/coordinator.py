@@ -136,6 +136,7 @@ def execute_job(
     agents: AgentGroup | None = None,
     pool_access: PoolAccess | None = None,
     is_in_sweep: bool = False,
+    is_on_worker: bool = False,
 ) -> dict[str, Any]:
     """Run the job to its end and return its summary. The caller must have no other threads.
 
@@ -178,7 +179,7 @@ def execute_job(
         if pool_access and cache_directory
         else None
     )
-    return coordinator.run(process_limit, hosts_directory, cluster, pools)
+    return coordinator.run(process_limit, hosts_directory, cluster, pools, is_on_worker)
 
 
 class JobCoordinator:
@@ -260,6 +261,7 @@ class JobCoordinator:
         hosts_directory: Path | None,
         cluster: ClusterSpawner | None,
         pools: RemotePools | None,
+        is_on_worker: bool = False,
     ) -> dict[str, Any]:
         world, failure, end_us = self._world, None, 0
         self._cluster, self._pools = cluster, pools
@@ -330,8 +332,11 @@ class JobCoordinator:
         steps: list[Callable[[], Any]] = [
             partial(summarize_job, world, self._results, self._events, failure, end_us)
         ]
-        if hosts_directory:  # Its child takes the evaluator's process, and waits for the device.
-            steps.append(partial(compact_disks, self._directory / NODE_DIRECTORY))
+        # A launcher that has received a checkpoint has built the archives in their sorted order.
+        sorts_archives = is_on_worker and bool(self._store.checkpoints) and not failure
+        if hosts_directory or sorts_archives:
+            # Its child takes the evaluator's process, and waits for the device.
+            steps.append(partial(compact_disks, self._directory / NODE_DIRECTORY, sorts_archives))
         try:
             summary: dict[str, Any] = map_in_children(operator.call, steps, len(steps))[0]
         except InputError:

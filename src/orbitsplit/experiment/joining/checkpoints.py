@@ -21,6 +21,7 @@ from orbitsplit.experiment.joining.results import list_epoch_directories
 from orbitsplit.experiment.output_directory import read_json
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records import layout
+from orbitsplit.records.files import Stamp, get_stamp
 from orbitsplit.records.ownership import get_temporary_target, remove_entries
 from orbitsplit.records.permissions import read_access
 from orbitsplit.user_code.artifacts import install_file
@@ -29,8 +30,6 @@ from orbitsplit.user_code.comparison import read_stored_files
 _SIDE_NAMES = (layout.CODE_SNAPSHOT_DIRECTORY, layout.ARTIFACT_DIRECTORY, layout.MACHINE_FILE)
 _DESCRIPTION_NAMES = (layout.INPUTS_FILE, layout.STATUS_FILE)  # A successor has its own.
 _MAX_COPY_ATTEMPT_COUNT = 3
-
-Stamp = tuple[int, int, int]
 
 
 def list_checkpoints(journal: Journal, job_name: str) -> list[Path]:
@@ -114,7 +113,7 @@ class CheckpointPublisher:
     def skip_inherited_files(self) -> None:
         """Call it when the job's directory has just got the inherited checkpoint."""
         self._stamps = {
-            name: _get_stamp(os.stat(self._job_directory / name))
+            name: get_stamp(os.stat(self._job_directory / name))
             for name in _list_files(self.directory, _SIDE_NAMES)
         }
 
@@ -155,13 +154,13 @@ def _copy_changed_files(
     for name in _list_files(source, names):
         with (source / name).open("rb") as stream:
             status = os.fstat(stream.fileno())
-            if stamps.get(name) != _get_stamp(status):
+            if stamps.get(name) != get_stamp(status):
                 digest = install_file(stream, target / name, read_access(stream.fileno()))
                 if name.startswith(f"{layout.SNAPSHOT_STORE}/") and not name.endswith(digest):
                     (
                         target / name
                     ).unlink()  # It is damaged. An attempt stores an absent input again.
-                stamps[name] = _get_stamp(status)
+                stamps[name] = get_stamp(status)
 
 
 def _list_files(root: Path, names: tuple[str, ...]) -> Iterator[str]:
@@ -173,7 +172,3 @@ def _list_files(root: Path, names: tuple[str, ...]) -> Iterator[str]:
             yield from _list_files(root, tuple(f"{name}/{child}" for child in children))
         elif (root / name).exists():
             yield name
-
-
-def _get_stamp(status: os.stat_result) -> Stamp:
-    return status.st_ino, status.st_mtime_ns, status.st_size

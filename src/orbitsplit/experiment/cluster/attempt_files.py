@@ -1,0 +1,93 @@
+"""On a worker: lists and reads what the launcher lacks of an attempt's checkpoint or result.
+
+Each function takes the attempt's directory and a message, and returns a message. None writes a file,
+so a worker whose disk is full or read-only can still deliver.
+"""
+
+import uuid
+from pathlib import Path
+
+import msgspec
+
+from orbitsplit.experiment.cluster import attempt_store
+from orbitsplit.experiment.cluster.file_pieces import (
+    HeldRange,
+    Piece,
+    compare_trees,
+    divide_content,
+    encode_contents,
+    list_mismatched_names,
+)
+
+STATE_NAME = ".state.tmp"  # of the pieces of a checkpoint's `SavedState`
+
+_packed_states: dict[str, bytes] = {}  # the last listing's, by `_get_state_key`
+
+
+class CheckpointRequest(msgspec.Struct):
+    saved_name: str
+    tree_name: str
+    byte_counts: dict[str, int]
+    held: dict[str, HeldRange]  # to be compared, unless this attempt has sent them
+
+
+class CheckpointListing(msgspec.Struct):
+    name: str
+    tree_name: str  # a new one, if the attempt's files differ from those of the request's
+    kept_byte_counts: dict[str, int]  # of the request's tree
+    byte_counts: dict[str, int]
+    checksums: dict[str, str]
+    pieces: list[Piece]
+    archive_ranges: dict[str, list[tuple[int, int]]]  # of the versions on each disk, by its node
+
+
+def list_checkpoint(directory: Path, message: bytes) -> bytes:
+    """Answer a `CheckpointRequest` with a `CheckpointListing`, or None without a later checkpoint."""
+    # These import NumPy.
+    from orbitsplit.experiment.cluster.archive_disks import read_archive_ranges
+    from orbitsplit.experiment.continuation import checkpoint_copy
+
+    request = msgspec.msgpack.decode(message, type=CheckpointRequest)
+    kept, tree_name = request.byte_counts, request.tree_name or uuid.uuid4().hex
+    if mismatched_names := list_mismatched_names(directory, request.held):
+        kept, tree_name = checkpoint_copy.omit_files(kept, mismatched_names), uuid.uuid4().hex
+    update = checkpoint_copy.read_update(
+        directory, kept, request.saved_name, divide_content, has_start_points=True
+    )
+    if update is None:
+        return msgspec.msgpack.encode(None)
+    saved = checkpoint_copy.SavedState([], update.state, update.byte_counts, tree_name=tree_name)
+    _packed_states[_get_state_key(directory)] = state = msgspec.msgpack.encode(saved)
+    pieces = [piece for pieces in update.additions.values() for piece in pieces]
+    pieces += divide_content(STATE_NAME, 0, state)
+    ranges = read_archive_ranges(directory, update.name)
+    return msgspec.msgpack.encode(
+        CheckpointListing(
+            update.name, tree_name, kept, update.byte_counts, update.checksums, pieces, ranges
+        )
+    )
+
+
+def list_result(directory: Path, message: bytes) -> bytes:
+    """Answer the `HeldRange` of each file with `compare_trees` of an ended attempt."""
+    if (state := attempt_store.read_attempt(directory)) is None:
+        raise FileNotFoundError(f"{directory} lacks an intact {attempt_store.RECORD_FILE}")
+    names = attempt_store.list_result_names(directory, state.record)
+    held = msgspec.msgpack.decode(message, type=dict[str, HeldRange])
+    return msgspec.msgpack.encode(compare_trees(directory, names, held))
+
+
+def read_pieces(directory: Path, message: bytes) -> bytes:
+    """Answer a list of `Piece` with `encode_contents`."""
+    state = _packed_states.get(_get_state_key(directory), b"")
+    pieces = msgspec.msgpack.decode(message, type=list[Piece])
+    return encode_contents(directory, pieces, {STATE_NAME: state})
+
+
+def discard_states(kept_attempt_ids: set[str]) -> None:
+    for attempt_id in _packed_states.keys() - kept_attempt_ids:
+        _packed_states.pop(attempt_id, None)
+
+
+def _get_state_key(directory: Path) -> str:
+    return directory.name.removeprefix(attempt_store.RETAINED_PREFIX)

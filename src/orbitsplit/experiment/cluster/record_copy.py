@@ -1,0 +1,223 @@
+"""The launcher's one incremental copy of a job that runs on a worker (journal/incremental-copy.md).
+
+Each checkpoint adds to a tree of ordinary files, and the result is staged as links to those. A byte
+that the saved state covers never changes, so a kill or a defective result leaves a usable checkpoint.
+"""
+
+import contextlib
+import os
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+
+from orbitsplit.backends.cluster.archive import check_entry_name
+from orbitsplit.experiment.cluster import attempt_files
+from orbitsplit.experiment.cluster.archive_disks import ArchiveDisks
+from orbitsplit.experiment.cluster.attempt_files import (
+    STATE_NAME,
+    CheckpointListing,
+    CheckpointRequest,
+)
+from orbitsplit.experiment.cluster.file_pieces import FileDifference, HeldRange, Piece, write_piece
+from orbitsplit.experiment.cluster.range_digests import RangeDigests
+from orbitsplit.experiment.continuation.checkpoint_copy import (
+    is_appended,
+    list_copied_names,
+    omit_files,
+    read_saved_state,
+)
+from orbitsplit.experiment.continuation.installation import create_staging_directory
+from orbitsplit.experiment.remote_result import RECEIPT_FILE, Receipt
+from orbitsplit.records import layout
+from orbitsplit.records.checksums import append_checksums, read_checksums
+from orbitsplit.records.files import (
+    get_stamp,
+    link_or_copy_file,
+    sync_directory,
+    sync_paths,
+    unshare_files,
+)
+from orbitsplit.records.ownership import remove_entries
+
+DISK_DIRECTORY = "disks"
+
+
+class Source(Protocol):
+    """One transfer from an attempt. Each method raises OSError if that has to end."""
+
+    attempt_id: str
+
+    def call_function(self, function: Callable[[Path, bytes], bytes], request: object) -> bytes:
+        """Return the reply of a function of `attempt_files`."""
+
+    def read_pieces(self, pieces: list[Piece]) -> Iterator[Iterable[tuple[Piece, bytes]]]:
+        """Yield the checked contents in their order, in batches."""
+
+    def lock_directory(self) -> AbstractContextManager[object]:
+        """Enclose every change of the job's directory."""
+
+
+class RecordCopy:
+    def __init__(self, run_directory: Path) -> None:
+        self._run_directory = run_directory
+        self._directory = run_directory / layout.CHECKPOINT_COPY_DIRECTORY
+        self.name = layout.find_last_checkpoint(run_directory)
+        self._tree_name, self._byte_counts = "", dict[str, int]()
+        if (found := read_saved_state(run_directory)) and found[1].tree_name:
+            self._tree_name, self._byte_counts = found[1].tree_name, found[1].byte_counts
+        self._attempt_id = ""  # whose files the tree is known to have
+        self._digests = RangeDigests()
+        self._disks = ArchiveDisks(self._directory / DISK_DIRECTORY)
+
+    def receive_checkpoint(self, source: Source, collect_side_files: Callable[[], None]) -> bool:
+        """Return whether the source had a later checkpoint. `collect_side_files` precedes its commit."""
+        former_tree, byte_counts = self._directory / self._tree_name, self._byte_counts
+        request = CheckpointRequest(self.name, self._tree_name, byte_counts, {})
+        if source.attempt_id != self._attempt_id:
+            request.held = self._find_ranges(source)
+            names = set(list_copied_names(byte_counts)) - request.held.keys()
+            if lost_names := names - _list_optional_names(names, former_tree):
+                request.tree_name, request.byte_counts = "", omit_files(byte_counts, lost_names)
+        reply = source.call_function(attempt_files.list_checkpoint, request)
+        if (listing := msgspec.msgpack.decode(reply, type=CheckpointListing | None)) is None:
+            return False
+        check_entry_name(self._directory, f"{listing.tree_name}/{listing.name}")
+        tree, names = self._directory / listing.tree_name, {piece.name for piece in listing.pieces}
+        with source.lock_directory():
+            tree.mkdir(parents=True, exist_ok=True)
+            if tree != former_tree:
+                names.update(self._link_tree(former_tree, tree, listing.kept_byte_counts))
+            (tree / STATE_NAME).unlink(missing_ok=True)
+        for batch in source.read_pieces(listing.pieces):
+            with source.lock_directory():
+                if not all(self._append_piece(tree, *item) for item in batch):
+                    self._attempt_id = ""  # The next request says what the tree has lost.
+                    return False
+        collect_side_files()
+        paths = [tree / name for name in names]
+        parents = {parent for name in names for parent in Path(name).parents}
+        _sync_unlocked(source, [*paths, *(tree / parent for parent in parents), self._directory])
+        with source.lock_directory():
+            append_checksums(tree, listing.checksums)
+            self._commit_state(listing, source.attempt_id)
+        self._disks.update_files(tree, listing.archive_ranges, source.lock_directory)
+        return True
+
+    def stage_result(self, source: Source) -> None:
+        """Fill the job's staging directory for `install_result`. The source's attempt has ended."""
+        tree, ranges = self._directory / self._tree_name, self._find_ranges(source)
+        held = {name: (f"{tree}/{name}", item) for name, item in ranges.items()}
+        if layout.PARTIAL_CONTACTS_FILE in held:
+            held[layout.CONTACTS_FILE] = held[layout.PARTIAL_CONTACTS_FILE]
+        disks = self._disks.find_ranges()
+        held |= disks
+        reply = source.call_function(
+            attempt_files.list_result, {name: item for name, (_, item) in held.items()}
+        )
+        differences = msgspec.msgpack.decode(reply, type=dict[str, FileDifference | None])
+        files = {name: item for name, item in differences.items() if item}
+        receipt = Receipt({}, [])
+        with source.lock_directory():
+            staging = create_staging_directory(self._run_directory)
+            for name in {os.path.dirname(name) if name in files else name for name in differences}:
+                check_entry_name(staging, name)
+                (staging / name).mkdir(parents=True, exist_ok=True)
+            for name in (name for name, item in files.items() if item.has_held_range):
+                path, held_range = held[name]
+                stamp = self._digests.get_stamp(path)
+                is_final = stamp and stamp[2] == held_range.stop and not files[name].pieces
+                if name in disks:
+                    unshare_files([Path(path)])
+                is_linked = link_or_copy_file(path, f"{staging}/{name}")
+                if stamp and is_final and is_linked:
+                    receipt.digests[name] = stamp, files[name].digest
+                    receipt.synced_names.append(name)
+                else:
+                    os.truncate(f"{staging}/{name}", held_range.stop)
+        for batch in source.read_pieces(
+            [piece for item in files.values() for piece in item.pieces]
+        ):
+            with source.lock_directory():
+                for piece, content in batch:
+                    write_piece(staging, piece, content)
+        with source.lock_directory():
+            for name in files.keys() - receipt.digests.keys():
+                receipt.digests[name] = get_stamp(os.stat(f"{staging}/{name}")), files[name].digest
+            (self._run_directory / RECEIPT_FILE).write_bytes(msgspec.msgpack.encode(receipt))
+
+    def _find_ranges(self, source: Source) -> dict[str, HeldRange]:
+        """Return the files that the tree still has. No other run shares those that will grow."""
+        tree, byte_counts = self._directory / self._tree_name, self._byte_counts
+        with source.lock_directory():
+            self._remove_other_trees()
+            remove_entries(self._run_directory, [layout.STAGING_DIRECTORY])
+            unshare_files(tree / name for name in byte_counts if is_appended(name))
+        ranges = {
+            name: self._digests.find_range(f"{tree}/{name}", byte_counts.get(name))
+            for name in list_copied_names(byte_counts)
+        }
+        return {name: item for name, item in ranges.items() if item}
+
+    def _link_tree(self, former: Path, tree: Path, byte_counts: Mapping[str, int]) -> Iterator[str]:
+        """Give `tree` the files of `byte_counts`. Yield the names of those that need a sync."""
+        checksums, names = read_checksums(former), list_copied_names(byte_counts)
+        for parent in set(map(os.path.dirname, names)):
+            (tree / parent).mkdir(parents=True, exist_ok=True)
+            yield parent
+        for name in names:
+            source, target = f"{former}/{name}", f"{tree}/{name}"
+            if os.path.exists(source):
+                self._digests.add_link(source, target)
+                if not link_or_copy_file(source, target):
+                    yield name
+        append_checksums(tree, {name: checksums[name] for name in names if name in checksums})
+
+    def _append_piece(self, tree: Path, piece: Piece, content: bytes) -> bool:
+        """Return False if the file lacks its earlier bytes."""
+        path = f"{tree}/{piece.name}"
+        if (running_hash := self._digests.prepare_append(path, piece.offset)) is None:
+            return False
+        if not piece.offset:  # An interrupted transfer may have left a longer file.
+            with contextlib.suppress(FileNotFoundError):
+                check_entry_name(tree, piece.name)
+                os.unlink(path)
+        write_piece(tree, piece, content)
+        self._digests.finish_append(path, running_hash, piece.offset, content)
+        return True
+
+    def _commit_state(self, listing: CheckpointListing, attempt_id: str) -> None:
+        state_path = self._directory / f"{listing.name}{layout.CHECKPOINT_COPY_SUFFIX}"
+        (self._directory / listing.tree_name / STATE_NAME).rename(state_path)
+        for directory in state_path.parents[:3]:
+            sync_directory(directory)
+        self.name, self._attempt_id = listing.name, attempt_id
+        self._tree_name, self._byte_counts = listing.tree_name, listing.byte_counts
+        for path in set(self._directory.iterdir()) - {state_path}:
+            if path.is_file():
+                path.unlink()
+        self._remove_other_trees()
+
+    def _remove_other_trees(self) -> None:
+        for path in self._directory.glob("*/"):
+            if path.name not in (self._tree_name, DISK_DIRECTORY):
+                self._digests.remove_entries(f"{path}/")
+                remove_entries(self._directory, [path.name])
+
+
+def _list_optional_names(names: Iterable[str], tree: Path) -> set[str]:
+    """Return the sums that the tree has never received, because their versions have none."""
+    checksums = read_checksums(tree)
+    prefix = f"{layout.AUDIT_DIRECTORY}/"
+    return {name for name in names if name.startswith(prefix) and name not in checksums}
+
+
+def _sync_unlocked(source: Source, paths: list[Path]) -> None:
+    """The launcher's main thread may need the lock meanwhile."""
+    try:
+        sync_paths(paths)
+    except OSError:
+        with source.lock_directory():  # It tells a storage error from the end of the transfer.
+            raise

@@ -1,0 +1,254 @@
+"""Checkpoints, moves and the result of a job on a worker are one incremental copy."""
+
+import os
+import shutil
+import subprocess
+import sys
+from collections import Counter
+
+import pytest
+from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
+from tests.experiment.test_deletion import read_files
+from tests.experiment.transfers import SETTINGS_NAMES, LocalSource
+
+from orbitsplit import load_run, run_job
+from orbitsplit.errors import RestartError
+from orbitsplit.experiment.cluster import file_pieces
+from orbitsplit.experiment.cluster.record_copy import RecordCopy
+from orbitsplit.experiment.continuation.checkpoint_copy import (
+    count_copied_versions,
+    restore_checkpoint_copy,
+)
+from orbitsplit.experiment.remote_result import install_result
+from orbitsplit.experiment.saved_verdict import save_verdict
+from orbitsplit.records import files
+from orbitsplit.records.checksums import RecordChecker
+
+SETTINGS = ["stop.max_versions=20"]
+FINISHED_JOB = """
+import sys
+from pathlib import Path
+from orbitsplit import load_scenario
+from orbitsplit.experiment.job.coordinator import execute_job
+
+directory = Path(sys.argv[1])
+execute_job(
+    load_scenario(directory / "scenario.toml"), directory, choose_process_limit=lambda _: 1,
+    resume=True, cache_directory=None, is_on_worker=True,
+)
+"""
+
+
+def resume_job(directory):
+    return run_job(
+        SCENARIO_PATH, directory, overrides=SETTINGS, resume=True, process_limit=1, report=False
+    )
+
+
+def finish_job(directory):
+    subprocess.run([sys.executable, "-c", FINISHED_JOB, directory], check=True)
+    save_verdict(directory)
+
+
+def run_to_checkpoint(directory, sources, version):
+    time_s = load_run(sources / "expected").read_commit_times_s()[version] + 1
+    run_until_killed(directory, time_s + 200, [time_s], overrides=SETTINGS)
+
+
+@pytest.fixture(scope="module")
+def sources(tmp_path_factory):
+    """Return the parent of one attempt when it is `early`, `late` and `finished`."""
+    parent = tmp_path_factory.mktemp("sources")
+    resume_job(parent / "expected")
+    run_to_checkpoint(parent / "early", parent, 8)
+    run_to_checkpoint(shutil.copytree(parent / "early", parent / "late"), parent, 18)
+    finish_job(shutil.copytree(parent / "late", parent / "finished"))
+    return parent
+
+
+@pytest.fixture
+def directory(sources, tmp_path):
+    (directory := tmp_path / "launcher").mkdir()
+    for name in SETTINGS_NAMES:
+        shutil.copy(sources / "expected" / name, directory)
+    return directory
+
+
+def receive_checkpoint(copy, source_directory, attempt_id="attempt"):
+    source = LocalSource(source_directory, attempt_id)
+    assert copy.receive_checkpoint(source, lambda: None)
+    return source.byte_counts
+
+
+def receive_result(copy, source_directory):
+    copy.stage_result(source := LocalSource(source_directory))
+    return source.byte_counts
+
+
+def count_bytes(directory, pattern):
+    return sum(path.stat().st_size for path in directory.glob(pattern))
+
+
+def sum_counts(byte_counts, prefix):
+    return sum(count for name, count in byte_counts.items() if name.startswith(prefix))
+
+
+def assert_same_files(directory, expected_directory):
+    actual, expected = (
+        {path.relative_to(root): content for path, content in read_files(root).items()}
+        for root in (directory, expected_directory)
+    )
+    names = actual.keys() | expected.keys()
+    assert [
+        name for name in names if actual.get(name) != expected.get(name) and name.name[0] != "."
+    ] == []
+    assert not (directory / ".orbitsplit-staging").exists()
+
+
+def flip_bit(path, offset=10):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_each_byte_is_sent_once(sources, directory, monkeypatch, is_restarted):
+    monkeypatch.setattr(file_pieces, "MAX_PIECE_BYTE_COUNT", 1000)
+    copy, byte_counts, finished = RecordCopy(directory), Counter(), sources / "finished"
+    for receive, name in ((receive_checkpoint, "early"), (receive_checkpoint, "late")):
+        byte_counts += receive(copy, sources / name)
+        copy = RecordCopy(directory) if is_restarted else copy
+    built_byte_count = count_bytes(directory, "checkpoints/copy/disks/*")
+    disk_count = len(list(directory.glob("checkpoints/copy/disks/*")))
+    byte_counts += receive_result(copy, finished)
+    assert install_result(directory)
+    assert_same_files(directory, finished)
+    for parent in ("versions", "audit", "history", "links"):
+        assert sum_counts(byte_counts, parent) == count_bytes(finished, f"{parent}/*")
+    assert byte_counts["contacts.partial.csv"] > 0
+    assert sum_counts(byte_counts, "contacts.") == count_bytes(finished, "contacts.csv")
+    assert built_byte_count > 3 * 15 * count_bytes(finished, "versions/000001.safetensors")
+    unsent_byte_count = count_bytes(finished, "nodes/*/*") - sum_counts(byte_counts, "nodes")
+    assert unsent_byte_count == built_byte_count - disk_count * 8192  # without the roots
+
+
+def test_installation_reads_no_received_file(sources, directory, monkeypatch):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    receive_result(copy, sources / "finished")
+    hashed_paths, hash_file = [], files.hash_file
+    monkeypatch.setattr(
+        files, "hash_file", lambda path: hashed_paths.append(path) or hash_file(path)
+    )
+    assert install_result(directory)
+    assert hashed_paths == []
+    assert RecordChecker(directory).list_defects() == set()
+
+
+def test_moved_job_adds_only_what_is_new(sources, directory, tmp_path):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "early")
+    restore_checkpoint_copy(moved := shutil.copytree(directory, tmp_path / "moved"))
+    assert (moved / "contacts.partial.csv").exists()
+    run_to_checkpoint(moved, sources, 18)
+    byte_counts = receive_checkpoint(copy, moved, "second")
+    numbers = {int(name[9:15]) for name in byte_counts if name.startswith("versions/")}
+    assert numbers == set(range(9, 19))
+    assert 0 < byte_counts["history/reader.log"] < count_bytes(moved, "history/reader.log")
+    finish_job(moved)
+    assert sum_counts(receive_result(copy, moved), "nodes") < count_bytes(moved, "nodes/*/*")
+    assert install_result(directory)
+    assert_same_files(directory, moved)
+    assert_same_record(directory, sources / "expected")
+
+
+def test_attempt_with_other_records_replaces_them(sources, directory, tmp_path):
+    run_until_killed(other := tmp_path / "other", 1200, [1100], overrides=[*SETTINGS, "seed=77"])
+    receive_checkpoint(copy := RecordCopy(directory), other, "other")
+    receive_checkpoint(copy, sources / "late")
+    assert len(list(directory.glob("checkpoints/copy/*/run.json"))) == 1
+    restore_checkpoint_copy(directory)
+    assert len(load_run(directory).manifests) == 19
+    assert_same_record(resume_job(directory).path, sources / "expected")
+
+
+@pytest.mark.parametrize("damage", [flip_bit, os.unlink, lambda path: os.truncate(path, 5)])
+@pytest.mark.parametrize(
+    "pattern", ["*/versions/000002.*", "*/audit/000002.*", "*/history/reader.log", "disks/*"]
+)
+def test_result_replaces_what_the_launcher_has_lost(sources, directory, pattern, damage):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    paths = list(directory.glob(f"checkpoints/copy/{pattern}"))
+    assert paths
+    for path in paths:
+        damage(path, 9000) if damage is flip_bit and "disks" in pattern else damage(path)
+    receive_result(copy, sources / "finished")
+    assert install_result(directory)
+    assert_same_files(directory, sources / "finished")
+
+
+@pytest.mark.parametrize(
+    "pattern", ["history/reader.log", "versions/000002.json", "audit/000002.*"]
+)
+def test_next_attempt_repairs_the_copy(sources, directory, pattern):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "early")
+    next(directory.glob(f"checkpoints/copy/*/{pattern}")).unlink()
+    receive_checkpoint(copy, sources / "late", "second")
+    restore_checkpoint_copy(directory)
+    assert len(load_run(directory).manifests) == 19
+
+
+@pytest.mark.parametrize("offset", [10, 9000, -5000])
+@pytest.mark.parametrize("pattern", ["history/relay-0.log", "nodes/*/node.store"])
+def test_damaged_result_leaves_the_last_checkpoint(sources, directory, tmp_path, pattern, offset):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    worker = shutil.copytree(sources / "finished", tmp_path / "worker")
+    path = max(worker.glob(pattern), key=os.path.getsize)
+    flip_bit(path, offset if "nodes" in pattern else 10 if offset == 10 else -1)
+    receive_result(copy, worker)
+    with pytest.raises(RestartError, match=f"lacks an intact {pattern[:6]}"):
+        install_result(directory)
+    restore_checkpoint_copy(directory)
+    assert len(load_run(directory).manifests) == 19
+    assert_same_record(resume_job(directory).path, sources / "expected")
+
+
+@pytest.mark.parametrize("batch_count", [0, 1, 4])
+def test_interrupted_transfer_leaves_the_former_checkpoint(
+    sources, directory, tmp_path, batch_count
+):
+    class InterruptedSource(LocalSource):
+        def read_pieces(self, pieces):
+            batches = super().read_pieces(pieces)
+            yield from (next(batches) for _ in range(batch_count))
+            raise OSError("lost")
+
+    receive_checkpoint(copy := RecordCopy(directory), sources / "early")
+    with pytest.raises(OSError, match="lost"):
+        copy.receive_checkpoint(InterruptedSource(sources / "late"), lambda: None)
+    restore_checkpoint_copy(restored := shutil.copytree(directory, tmp_path / "restored"))
+    assert len(load_run(restored).manifests) == 9
+    receive_checkpoint(copy, sources / "late")
+    receive_result(copy, sources / "finished")
+    assert install_result(directory)
+    assert_same_files(directory, sources / "finished")
+
+
+def test_file_that_changes_after_its_listing_is_refused(sources, directory, tmp_path):
+    class ChangingSource(LocalSource):
+        def read_pieces(self, pieces):
+            flip_bit(self.directory / "versions/000001.safetensors")
+            return super().read_pieces(pieces)
+
+    source = ChangingSource(shutil.copytree(sources / "early", tmp_path / "worker"))
+    with pytest.raises(OSError, match="has changed since it was listed"):
+        RecordCopy(directory).receive_checkpoint(source, lambda: None)
+    assert count_copied_versions(directory) == 0
+
+
+def test_linked_copy_of_the_run_is_left_unchanged(sources, directory, tmp_path):
+    receive_checkpoint(RecordCopy(directory), sources / "early")
+    linked = shutil.copytree(directory, tmp_path / "linked", copy_function=os.link)
+    expected = read_files(linked)
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    receive_result(copy, sources / "finished")
+    install_result(directory)
+    assert read_files(linked) == expected

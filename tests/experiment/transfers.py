@@ -1,0 +1,56 @@
+"""Sends checkpoints and results between two local directories, as a worker does to its launcher."""
+
+import contextlib
+from collections import Counter
+
+import msgspec
+
+from orbitsplit.experiment.cluster import attempt_files
+from orbitsplit.experiment.cluster.attempt_store import RECORD_FILE, AttemptRecord
+from orbitsplit.experiment.cluster.file_pieces import decode_contents
+from orbitsplit.experiment.cluster.job_key import JobKey
+from orbitsplit.experiment.cluster.record_copy import RecordCopy
+from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy, pack_checkpoint
+from orbitsplit.experiment.remote_result import install_result
+
+SETTINGS_NAMES = ("inputs.json", "scenario.toml", ".orbitsplit-lock")
+BATCH_LENGTH = 8
+
+
+class LocalSource:
+    def __init__(self, directory, attempt_id="attempt"):
+        self.directory, self.attempt_id = directory, attempt_id
+        self.byte_counts = Counter()  # that were sent, by file
+
+    def call_function(self, function, request):
+        record = AttemptRecord(self.attempt_id, JobKey("", {}, ""), "", SETTINGS_NAMES)
+        (path := self.directory / RECORD_FILE).write_bytes(msgspec.json.encode(record))
+        try:
+            return function(self.directory, msgspec.msgpack.encode(request))
+        finally:
+            path.unlink()
+
+    def read_pieces(self, pieces):
+        for start in range(0, len(pieces), BATCH_LENGTH):
+            batch = pieces[start : start + BATCH_LENGTH]
+            message = attempt_files.read_pieces(self.directory, msgspec.msgpack.encode(batch))
+            for piece in batch:
+                self.byte_counts[piece.name] += piece.byte_count
+            yield zip(batch, decode_contents(batch, message), strict=True)
+
+    def lock_directory(self):
+        return contextlib.nullcontext()
+
+
+def send_result(source, directory):
+    RecordCopy(directory).stage_result(LocalSource(source))
+    install_result(directory)
+
+
+def send_checkpoint(source, directory):
+    assert RecordCopy(directory).receive_checkpoint(LocalSource(source), lambda: None)
+
+
+def send_increment(source, directory):
+    """Store the checkpoint as a joined command does, and as a launcher did up to format 5."""
+    CheckpointCopy(directory).save_update("attempt", {}, pack_checkpoint(source, {}))
