@@ -257,7 +257,7 @@ class RemoteJob:
     def _collect_sources(self, attempt: Attempt) -> bool:
         """Return whether one of them had the job's result. Otherwise store their checkpoints."""
         for source in attempt.sources:
-            with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # Its files stay there.
+            with contextlib.suppress(ScratchError, *tasks.WORKER_LOSS_ERRORS):  # Its files stay.
                 if self._collect_source(attempt, source):
                     return True
         return False
