@@ -240,3 +240,27 @@ def test_result_in_many_parts_arrives_whole(start_cluster, scenario_path, tmp_pa
     assert sum(path.stat().st_size for path in tmp_path.glob("run/**/*.*")) > 500_000
     assert orbitsplit.verify_run(tmp_path / "run").passed
     wait_until(lambda: not cluster.list_scratch_paths())
+
+
+def test_former_attempt_is_deleted_once_a_later_checkpoint_has_arrived(
+    cluster, scenario_path, version_gate, tmp_path
+):
+    version_gate.allow_versions(20)
+    overrides = ["stop.max_versions=150", "runtime.checkpoint_interval_s=0.2"]
+    arguments = [*write_sweep(tmp_path, scenario_path, [1]), *format_settings(overrides)]
+    launcher = cluster.start_command(*arguments, "--processes=1")
+    [worker] = wait_until(lambda: find_busy_workers(cluster))
+    wait_for_version(list_job_directories(cluster, worker)[0], 19)
+    launcher.kill()
+    version_gate.advance_until(
+        lambda: list(cluster.directory.glob("*/*/orbitsplit/retained-*")),
+        range(20, 70),
+        WAIT_TIMEOUT_S,
+    )
+    [retained] = cluster.directory.glob("*/*/orbitsplit/retained-*")
+    launcher = cluster.start_command(*arguments, "--processes=1")
+    version_gate.advance_until(lambda: not retained.exists(), range(70, 140), WAIT_TIMEOUT_S)
+    assert list(tmp_path.glob(f"sweep/jobs/*/{COPY_PATTERN}"))
+    assert not list(tmp_path.glob("sweep/jobs/*/summary.json"))
+    version_gate.allow_versions()
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0

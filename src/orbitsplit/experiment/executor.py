@@ -77,7 +77,6 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     cluster_timeout_s: float = 0.0  # For a job: how long it may wait for a cluster's worker.
     resume: bool = False
     stored_directory: str = ""  # For a check: the job that the scenario would continue.
-    archive_directory: str = ""  # For `unpack`: the staged run, from a cluster's worker.
     draft_directory: str = ""  # For a sweep's report: it gets the files in place of `directory`.
     simulated_s: float | None = None  # For a plan: how long its protocol runs.
     is_in_sweep: bool = False

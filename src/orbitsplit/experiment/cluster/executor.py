@@ -116,19 +116,19 @@ class ClusterExecutor:
             if job.list_attempts():
                 continue
             self._jobs.remove(job)
+            job.delete_uploads()
             for worker in job.list_lost_workers():
                 self._lost_machine_count += 1
                 self._matcher.record_loss(job.task, worker)
             if self._spanning and self._spanning.needs_more_memory(job, self._local):
                 self.start_task(job.task)
                 continue
-            if archive := job.archive_directory:
+            if job.result_attempt_id:
                 unpack_task = msgspec.structs.replace(
                     job.task,
                     kind="unpack",
                     hosts_key="",
                     is_verified=False,
-                    archive_directory=str(archive),
                 )
                 self._packed_jobs.append((unpack_task, job))
             else:
@@ -240,7 +240,8 @@ class ClusterExecutor:
                 self._workers.open_session(attempt.worker)  # again, through a new connection
             elif not self._workers.may_return(attempt.worker):
                 job.handle_lost_worker(attempt, "has left, or is silent")
-        attempts = job.list_attempts()
+        self._retained.remove_attempts(job.request.key, list(job.released_ids))
+        attempts, job.former_attempts = job.list_attempts(), self._list_sources(job)
         timely = [attempt for attempt in attempts if not self._workers.is_late(attempt.worker)]
         for attempt in sorted(timely, key=Attempt.get_rank, reverse=True)[1:]:
             job.end_attempt(attempt)
@@ -248,7 +249,7 @@ class ClusterExecutor:
             self._start_attempt(job, worker)
         elif timely and any(
             source.attempt_id not in job.source_ids and job.is_behind(source)
-            for source in self._list_sources(job)
+            for source in job.former_attempts
         ):  # A worker has returned with more than the job has computed since.
             job.end_attempts()
             if not job.result:
@@ -275,7 +276,7 @@ class ClusterExecutor:
         self._retained.add_attempt(worker, attempt.progress.attempt_id, job.request.key)
 
     def _start_unpacking(self) -> None:
-        """Each result gets a process, so that the launcher's own only receives bytes."""
+        """Each staged result gets a process, which checks and installs it."""
         while self._packed_jobs and self._local.has_capacity(self._packed_jobs[0][0]):
             task, job = self._packed_jobs.popleft()
             require_own_directory(Path(task.directory))

@@ -23,7 +23,6 @@ from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.cluster.transfers import Channel, Download, Upload
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.output_directory import require_own_directory
-from orbitsplit.experiment.pooling.remaining_time import RemainingTime
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import (
     CACHE_DIRECTORY,
@@ -104,16 +103,11 @@ class RemoteJob:
         self._all_attempts = attempts
         self._attempts: list[Attempt] = []
         self._directory = Path(request.task.directory)
-        self.remaining_time = RemainingTime(self._directory)
         self._lock = threading.RLock()  # of the directory
         self._copy = RecordCopy(self._directory)
         self._downloader: Attempt | None = None  # the only one that may write to the copy
         self._uploads: dict[str, Upload] = {}  # by worker, until an attempt takes one
         self._stored_metrics: tuple[bytearray, int] | None = None  # whose prefix is in the file
-
-    @property
-    def archive_directory(self) -> Path | None:
-        return self._directory / STAGING_DIRECTORY if self.result_attempt_id else None
 
     def list_attempts(self) -> list[Attempt]:
         return [attempt for attempt in self._attempts if not attempt.is_ended]
