@@ -18,6 +18,12 @@ SLOT_US = 500_000
 HOUR_US = 3600 * SECOND_US
 
 
+@pytest.fixture(autouse=True)
+def limit_blocks_to_one_hour(monkeypatch):
+    """The times in these tests then span several blocks."""
+    monkeypatch.setattr(attachments, "_MAX_BLOCK_S", 3600)
+
+
 def build_mobility(cache_directory=None, *, seed=1, relay_count=RELAY_COUNT, **settings):
     if "trace_path" not in settings:
         settings = {"mobile_fraction": 0.5, "mean_dwell_s": 600, **settings}

@@ -154,7 +154,9 @@ def test_seeds_predict_every_kind_of_round(refusing_sensors, monkeypatch):
 
     def record_step(links, *arguments):
         step = transmit_step(links, *arguments)
-        cases.add(("one event" if step else "events", bool(links._losses)))
+        cases.add(
+            ("one event" if step else "events", bool(links._losses and links._losses.loss_fraction))
+        )
         return step
 
     monkeypatch.setattr(Host, "deliver_to_sensors", record_schedule)

@@ -29,12 +29,13 @@ def test_losses_of_each_frame_are_geometric(world, loss_fraction):
     offsets = range(0, size, SENSOR_FRAME_BYTE_COUNT)
     lost_counts, repeated_counts = Counter(), Counter()
     for sensor in range(SENSOR_COUNT):
-        if lost := losses.get_losses(sensor).get(2):  # the first gradient
-            sizes = [min(SENSOR_FRAME_BYTE_COUNT, size - offset) for offset in lost.offsets]
-            assert lost.byte_count == sum(sizes) + len(sizes) * FRAME_OVERHEAD_BYTES
-            assert losses.count_repeated_bytes(sensor, 1, False)[0] == lost.byte_count
-            lost_counts.update(set(lost.offsets))
-            repeated_counts.update(lost.offsets)
+        if lost := losses.draw_offsets(sensor).get(2):  # the first gradient
+            sizes = [min(SENSOR_FRAME_BYTE_COUNT, size - offset) for offset in lost]
+            byte_count = sum(sizes) + len(sizes) * FRAME_OVERHEAD_BYTES
+            assert losses.count_repeated_bytes([sensor])[sensor][2] == byte_count
+            assert losses.get_transfers(sensor, 100.0)[0][2][1] == byte_count
+            lost_counts.update(set(lost))
+            repeated_counts.update(lost)
     assert len(offsets) > 2 and sorted(lost_counts) == list(offsets)
     expected_count = SENSOR_COUNT * loss_fraction
     for offset in offsets:
@@ -46,7 +47,7 @@ def test_losses_of_each_frame_are_geometric(world, loss_fraction):
 def test_losses_differ_between_rounds_and_vanish_with_their_fraction(world):
     def list_losses(loss_fraction, invited_us):
         losses = RoundLosses(world, loss_fraction, StepTag(0, 0, invited_us, 0))
-        return [losses.get_losses(sensor) for sensor in range(100)]
+        return [losses.draw_offsets(sensor) for sensor in range(100)]
 
     assert list_losses(0.1, 0) == list_losses(0.1, 0) != list_losses(0.1, 500_000)
     assert not any(list_losses(5e-324, 0))

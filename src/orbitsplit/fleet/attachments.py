@@ -23,7 +23,7 @@ _FORMAT_VERSION = 2
 _HEADER_BYTES = 8  # A block's file has the number of rows, and then the rows.
 _RESIDENT_BLOCK_COUNT = 4
 _WORKING_BLOCK_COUNT = 4  # the temporary arrays while one block is computed and stored
-_MIN_BLOCK_S, _MAX_BLOCK_S = 300, 3600
+_MIN_BLOCK_S, _MAX_BLOCK_S = 300, 14_400
 _TARGET_MOVES_PER_BLOCK = 500_000
 
 # Rows are sorted by sensor and start_us. relay_order is the permutation that sorts them by relay.

@@ -153,14 +153,15 @@ class Mobility:
     def list_attached(self, relay: int, time_us: int) -> list[int]:
         """Return the sensors that `relay` believes attached, in ascending order."""
         first, end = self._fixed_offsets.item(relay), self._fixed_offsets.item(relay + 1)
-        sensors: set[int] = set(self._fixed_sensors[first:end].tolist())
+        sensors: list[int] = self._fixed_sensors[first:end].tolist()
         if self._has_schedule:
-            sensors.update(self._blocks.get_block(time_us).list_attached(relay, time_us))
+            sensors += set(self._blocks.get_block(time_us).list_attached(relay, time_us))
         if self._forced_moves:
-            forced = {sensor for sensor in sensors if sensor in self._forced_moves}
-            forced.update(self._forced_sensors.get(relay, ()))
-            sensors -= forced
-            sensors.update(sensor for sensor in forced if self._is_listed(sensor, relay, time_us))
+            forced = (self._forced_moves.keys() & sensors).union(
+                self._forced_sensors.get(relay, ())
+            )
+            sensors = [sensor for sensor in sensors if sensor not in forced]
+            sensors += [sensor for sensor in forced if self._is_listed(sensor, relay, time_us)]
         return sorted(sensors)
 
     def find_next_arrival_us(self, relay: int, after_us: int, until_us: int) -> int:

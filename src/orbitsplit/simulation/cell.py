@@ -75,16 +75,16 @@ class Cell:
         if not sensors:
             self.hold_us, self.result_us = now_us, now_us + self._slot_us
             return
-        self._departures, earliest_end_us = [], now_us
+        self._departures, has_reached_sensor = [], False
         first_us = now_us + self._slot_us  # No message reaches a sensor that has left by then.
         links.open_links(now_us, world, sensors)
         for sensor in sensors:
             self._schedule_departure(sensor)
+            end_us = links.by_sensor[sensor].end_us
             if links.get_kbit_s(sensor, now_us):
                 silent.discard(sensor)
-                if links.by_sensor[sensor].end_us > first_us:
-                    earliest_end_us = trainer.earliest_end_us
-            elif now_us < links.by_sensor[sensor].end_us:  # The invitation gets no acknowledgement.
+                has_reached_sensor |= end_us > first_us
+            elif now_us < end_us:  # The invitation gets no acknowledgement.
                 heapq.heappush(self._departures, (now_us + world.timing.link_timeout_us, sensor))
                 self.has_new_candidates |= sensor not in silent
                 silent.add(sensor)
@@ -98,6 +98,10 @@ class Cell:
             if earliest_end_us <= limit_us:  # The result's slot is the only one that waits.
                 self.hold_us = earliest_end_us
                 return
+        else:
+            earliest_end_us = (
+                trainer.find_earliest_end_us(sensors) if has_reached_sensor else now_us
+            )
         hold_us = min(earliest_end_us, limit_us)
         # Cells share the slots at which they hold the clock.
         self.hold_us = hold_us - hold_us % world.timing.poll_us
@@ -204,9 +208,9 @@ class Cell:
             return True
         self._transmit_sends()
         if times_us := links.find_first_arrivals(self._get_limit_us()):
-            probe = ScheduledRound(
-                dict.fromkeys(times_us, UNKNOWN_ATTACHMENT), invitation.tag, [], True
-            )
+            attachments, tag = dict.fromkeys(times_us, UNKNOWN_ATTACHMENT), invitation.tag
+            repeated_bytes = links.get_losses(tag).count_repeated_bytes(times_us)
+            probe = ScheduledRound(attachments, tag, [], True, repeated_bytes)
             probe.deliveries.append((replace(invitation, expires_us=NEVER_US), times_us))
             self._open_exchange([(now_us, probe)])
         return False
@@ -217,7 +221,7 @@ class Cell:
         start_us, row_count = self._time_us if sends else self._get_pending_us(), len(history)
         if start_us > self._get_limit_us():
             return
-        self.links.find_steady_links(start_us, schedule.willing)
+        self.links.find_steady_links(start_us, schedule.tag, schedule.willing)
         self._unconfirmed = schedule
         self._transmit_sends()
         while self._run_to_exchange():
@@ -226,7 +230,8 @@ class Cell:
                 if reply := schedule.deliver_message(time_us, cast(ToSensor, message)):
                     replies.append((index, reply))
             self._transmit_replies(exchange, replies)
-        if scheduled := schedule.create_message(start_us, history, row_count):
+        losses = self.links.get_losses(schedule.tag)
+        if scheduled := schedule.create_message(start_us, history, row_count, losses):
             self._open_exchange([(start_us, scheduled)])
         else:
             self._unconfirmed = None

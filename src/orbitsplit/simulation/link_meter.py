@@ -10,7 +10,7 @@ class LinkMeter:
         self.busy_us = 0  # during which any link carried a message, or any sensor computed
         self._busy_until_us = 0
         # By sensor, in the open step: the last `end_us` of `add_message`, and the sums of the others.
-        self.exchanges: dict[int, tuple[int, int, int]] = {}
+        self._exchanges: dict[int, tuple[int, int, int]] = {}
 
     def add_busy_time(self, now_us: int, until_us: int) -> None:
         self.busy_us += max(until_us - max(now_us, self._busy_until_us), 0)
@@ -21,8 +21,8 @@ class LinkMeter:
 
         `delay_us` is by how much lost frames and lateness exceeded the link's `mean_loss_us`.
         """
-        _, earlier_delay_us, earlier_loss_us = self.exchanges.get(sensor, (0, 0, 0))
-        self.exchanges[sensor] = (
+        _, earlier_delay_us, earlier_loss_us = self._exchanges.get(sensor, (0, 0, 0))
+        self._exchanges[sensor] = (
             end_us,
             earlier_delay_us + delay_us,
             earlier_loss_us + mean_loss_us,
@@ -33,9 +33,9 @@ class LinkMeter:
 
         If none has ended, the mean loss is a delay too: the availability log ignores it for a timeout.
         """
-        if not self.exchanges:
+        if not self._exchanges:
             return []
-        exchanges, self.exchanges = self.exchanges.values(), {}
+        exchanges, self._exchanges = self._exchanges.values(), {}
         first_us = min(exchanges)[0]
         has_timed_out, first_us = first_us > now_us, min(first_us, now_us)
         due_us = min([end - delay - has_timed_out * mean for end, delay, mean in exchanges])

@@ -21,6 +21,7 @@ from orbitsplit.protocol.training.steps import (
     create_reply,
 )
 from orbitsplit.records.events import GradientsScheduled, GradientsSent, Row
+from orbitsplit.simulation.sensor_losses import RoundLosses
 
 NO_STEP = -1
 
@@ -29,7 +30,7 @@ class RoundSchedule:
     def __init__(self, environment: Environment, tag: StepTag, willing: set[int]) -> None:
         """The sensors of `willing` accept an invitation that has not expired."""
         self._environment = environment
-        self._tag = tag
+        self.tag = tag
         self.willing = willing
         self._deliveries: list[tuple[ToSensor, ArrivalTimes]] = []
         self._steps: dict[int, int] = {}  # by sensor that has joined: the gradient that it awaits
@@ -56,31 +57,36 @@ class RoundSchedule:
 
     def deliver_message(self, time_us: int, message: ToSensor) -> FromSensor | None:
         times_us = dict.fromkeys(message.attachments, time_us)
-        return self.add_delivery(message, times_us, self.list_receivers(message, times_us))
-
-    def add_delivery(
-        self, message: ToSensor, times_us: ArrivalTimes, receivers: list[int]
-    ) -> FromSensor | None:
-        """Return the reply of `receivers`, which are those of `list_receivers`."""
-        self._deliveries.append((message, times_us))
-        if isinstance(message, (Invitation, RoundExtension)):
-            for sensor in receivers:
-                self._expiries_us[sensor] = max(
-                    self._expiries_us.get(sensor, 0), message.expires_us
-                )
-        if isinstance(message, RoundExtension) or not receivers:
-            return None
-        reply, step = None, NO_STEP
-        if isinstance(message, (Invitation, Gradient)):
+        receivers, reply = self.list_receivers(message, times_us), None
+        if receivers and isinstance(message, (Invitation, Gradient)):
             reply = create_reply(self._environment, message, receivers)
-            for sensor in receivers:
-                reply.attachments[sensor] = self._attachments.get(sensor, UNKNOWN_ATTACHMENT)
-            step = reply.tag.step
-        self._steps.update(dict.fromkeys(receivers, step))
+        self.add_delivery(message, times_us, receivers, reply)
         return reply
 
+    def add_delivery(
+        self,
+        message: ToSensor,
+        times_us: ArrivalTimes,
+        receivers: list[int],
+        reply: FromSensor | None,
+    ) -> None:
+        """Add `receivers`, which are those of `list_receivers`, to their `reply`."""
+        self._deliveries.append((message, times_us))
+        if isinstance(message, (Invitation, RoundExtension)):
+            expires_us, expiries_us = message.expires_us, self._expiries_us
+            for sensor in receivers:
+                if expires_us >= expiries_us.get(sensor, 0):
+                    expiries_us[sensor] = expires_us
+        if reply:
+            attachments, step = reply.attachments, reply.tag.step
+            for sensor in receivers:
+                attachments[sensor] = self._attachments.get(sensor, UNKNOWN_ATTACHMENT)
+                self._steps[sensor] = step
+        elif not isinstance(message, RoundExtension):
+            self._steps.update(dict.fromkeys(receivers, NO_STEP))
+
     def create_message(
-        self, start_us: int, history: list[Row], row_count: int
+        self, start_us: int, history: list[Row], row_count: int, losses: RoundLosses
     ) -> ScheduledRound | None:
         """Return the deliveries since `start_us`, if any.
 
@@ -94,7 +100,8 @@ class RoundSchedule:
             history.append(_create_conditional_row(start_us, steps))
         sensors = {sensor for _, times_us in self._deliveries for sensor in times_us}
         attachments = dict.fromkeys(sorted(sensors), UNKNOWN_ATTACHMENT) | self._attachments
-        return ScheduledRound(attachments, self._tag, self._deliveries, False)
+        repeated_bytes = losses.count_repeated_bytes(sensors)
+        return ScheduledRound(attachments, self.tag, self._deliveries, False, repeated_bytes)
 
     def confirm_deliveries(self, attachments: dict[int, int]) -> set[int]:
         """Take the sensors' reply. Return those that should be in it, but are not."""

@@ -9,13 +9,14 @@ from msgspec.structs import replace
 
 from orbitsplit.protocol.training.batteries import Batteries
 from orbitsplit.protocol.training.effects import TrainingEffects
-from orbitsplit.protocol.training.sensor import RepeatLookup, Sensor, deliver_message
+from orbitsplit.protocol.training.sensor import Sensor, deliver_message
 from orbitsplit.protocol.training.steps import (
     UNKNOWN_ATTACHMENT,
     ArrivalTimes,
     FromSensor,
     Gradient,
     Invitation,
+    RepeatedBytes,
     RoundExtension,
     ScheduledRound,
     ScheduleReply,
@@ -49,8 +50,7 @@ class SensorGroup:
         self._boot_us: dict[int, int] = {}  # of the sensors that are up
         self._sensors: dict[int, Sensor] = {}  # created on first use
         self._expiries: deque[tuple[int, list[int]]] = deque()
-        # By relay: the loss fraction of its links, and the losses of its last round.
-        self._losses: dict[int, tuple[float, RoundLosses | None]] = {}
+        self._losses: dict[int, RoundLosses] = {}  # by relay: of its last unscheduled round
         self._has_read_log = False
         is_limited = world.scenario.energy.deplete_batteries
         self._batteries = Batteries(world, self._effects) if is_limited else None
@@ -99,14 +99,13 @@ class SensorGroup:
             for sensor in message.attachments
             if time_us >= boot_times_us.get(sensor, NEVER_US)
         ]
-        losses = self._get_losses(message.tag)
-        count_repeats = losses.count_repeated_bytes if losses else None
         if not isinstance(message, ScheduledRound):
             times_us = dict.fromkeys(message.attachments, time_us)
-            return self._deliver_to_sensors(sensors, message, times_us, count_repeats)
+            repeated_bytes = self._get_losses(message.tag).count_repeated_bytes(times_us)
+            return self._deliver_to_sensors(sensors, message, times_us, repeated_bytes)
         if message.is_probe:
-            return self._answer_probe(sensors, message, count_repeats)
-        return self._take_schedule(time_us, sensors, message, count_repeats)
+            return self._answer_probe(sensors, message)
+        return self._take_schedule(time_us, sensors, message)
 
     def finish_exchange(self, global_us: int) -> None:
         """Time out the rounds that no cell can still reach, and write the history."""
@@ -131,17 +130,15 @@ class SensorGroup:
         sensors: list[Sensor],
         message: ToSensor,
         times_us: ArrivalTimes,
-        count_repeats: RepeatLookup | None,
+        repeated_bytes: RepeatedBytes,
     ) -> FromSensor | None:
         if isinstance(message, (Invitation, RoundExtension)):
             self._expiries.append((message.expires_us, list(times_us)))
         if self._batteries:
-            return self._batteries.deliver_message(sensors, message, times_us, count_repeats)
-        return deliver_message(self._world, sensors, message, times_us, count_repeats)
+            return self._batteries.deliver_message(sensors, message, times_us, repeated_bytes)
+        return deliver_message(self._world, sensors, message, times_us, repeated_bytes)
 
-    def _answer_probe(
-        self, sensors: list[Sensor], probe: ScheduledRound, count_repeats: RepeatLookup | None
-    ) -> ScheduleReply:
+    def _answer_probe(self, sensors: list[Sensor], probe: ScheduledRound) -> ScheduleReply:
         [(invitation, times_us)] = probe.deliveries
         attachments = {
             sensor.index: sensor.attachment
@@ -150,19 +147,15 @@ class SensorGroup:
         }
         if batteries := self._batteries:
             for index in batteries.list_short_sensors(
-                list(attachments), times_us, probe.tag, count_repeats
+                list(attachments), times_us, probe.tag, probe.repeated_bytes
             ):
                 del attachments[index]
         return ScheduleReply(attachments, probe.tag, {})
 
     def _take_schedule(
-        self,
-        start_us: int,
-        sensors: list[Sensor],
-        scheduled: ScheduledRound,
-        count_repeats: RepeatLookup | None,
+        self, start_us: int, sensors: list[Sensor], scheduled: ScheduledRound
     ) -> ScheduleReply:
-        tag, known = scheduled.tag, scheduled.attachments
+        tag, known, repeated_bytes = scheduled.tag, scheduled.attachments, scheduled.repeated_bytes
         joined = {
             sensor.index: known[sensor.index]
             for sensor in sensors
@@ -175,7 +168,7 @@ class SensorGroup:
                 receivers = [sensor for sensor in receivers if sensor.index in joined]
                 message = replace(message, attachments=joined)
             if receivers and (
-                reply := self._deliver_to_sensors(receivers, message, times_us, count_repeats)
+                reply := self._deliver_to_sensors(receivers, message, times_us, repeated_bytes)
             ):
                 joined |= reply.attachments
                 if reply.battery_levels:
@@ -193,14 +186,11 @@ class SensorGroup:
             if self._batteries:
                 self._batteries.apply_history(self._storage.read_log(self._log_name))
 
-    def _get_losses(self, tag: StepTag) -> RoundLosses | None:
-        if tag.relay not in self._losses:
+    def _get_losses(self, tag: StepTag) -> RoundLosses:
+        losses = self._losses.get(tag.relay)
+        if losses is None or losses.invited_us != tag.invited_us:
             loss_fraction = get_sensor_link_quality(self._world, tag.relay).loss_fraction
-            self._losses[tag.relay] = (loss_fraction, None)
-        loss_fraction, losses = self._losses[tag.relay]
-        if loss_fraction and (losses is None or losses.invited_us != tag.invited_us):
-            losses = RoundLosses(self._world, loss_fraction, tag)
-            self._losses[tag.relay] = (loss_fraction, losses)
+            losses = self._losses[tag.relay] = RoundLosses(self._world, loss_fraction, tag)
         return losses
 
     def _get_sensor(self, sensor: int) -> Sensor:

@@ -20,18 +20,17 @@ from orbitsplit.protocol.training.steps import (
     StepTag,
     ToSensor,
     create_reply,
-    measure_step_message,
+    get_message_index,
 )
 from orbitsplit.protocol.training.trainer import Trainer
 from orbitsplit.simulation.conditions import DOWN, Conditions
-from orbitsplit.simulation.exchange_times import compute_mean_loss_us
 from orbitsplit.simulation.link_meter import LinkMeter
 from orbitsplit.simulation.link_quality import LinkQuality
 from orbitsplit.simulation.round_schedule import RoundSchedule
-from orbitsplit.simulation.sensor_losses import RoundLosses
+from orbitsplit.simulation.sensor_losses import RoundLosses, Transfers
 from orbitsplit.simulation.sensor_transfer import SensorTransfer, add_sleep_time
 from orbitsplit.simulation.world import World
-from orbitsplit.units import compute_transmission_us, round_up
+from orbitsplit.units import NEVER_US, round_up
 
 _Message = TypeVar("_Message", bound=StepMessage)
 
@@ -56,7 +55,8 @@ class SensorLinks:
         self._conditions = conditions
         self._relay = relay
         self._node = world.node_table.get_relay_node(relay)
-        self._slot_us, self._timeout_us = world.timing.slot_us, world.timing.link_timeout_us
+        self._first_sensor_node = world.node_table.get_sensor_node(0)
+        self._slot_us = world.timing.slot_us
         self._generator = create_generator(world.scenario.seed, "cell", relay, boot_us)
         self._quality = quality
         self._trainer = trainer  # It is told the bytes that its links carry.
@@ -67,14 +67,11 @@ class SensorLinks:
         self._counter = 0
         self._transfers: dict[int, SensorTransfer] = {}
         self._losses: RoundLosses | None = None
-        # By size and rate: what `_measure_transfer` returns for a message without a lost frame.
-        self._planned_transfers: dict[tuple[int, float], tuple[int, int, int, int]] = {}
-        self._steady_links: dict[int, tuple[int, float, int]] = {}
+        self._steady_links: dict[int, tuple[int, int, Transfers]] = {}
 
     def start_round(self, base_version: int, kept_sensors: set[int]) -> None:
         """Forget the links that carry nothing, except those of `kept_sensors`."""
         self.meter, self._transfers = LinkMeter(self._relay, base_version), {}
-        self._planned_transfers = {}
         linked = [sensor for _, _, message in self.events for sensor in message.attachments]
         self.by_sensor = {item: self.by_sensor[item] for item in (*linked, *sorted(kept_sensors))}
 
@@ -170,8 +167,8 @@ class SensorLinks:
     ) -> None:
         """Send `message` at `time_us`. Without `compute_us`, each sensor first computes its step."""
         slot_us, quality, tag = self._slot_us, self._quality, message.tag
-        byte_count, losses = measure_step_message(message, self._world), self._get_losses(tag)
-        index, repeated_count = losses.get_message_index(message) if losses else 0, 0
+        losses, index = self.get_losses(tag), get_message_index(message, self._world)
+        byte_count, repeated_count = losses.byte_counts[index], 0
         is_request, is_refusal = (
             isinstance(message, (Invitation, Gradient)),
             isinstance(message, StepRefusal),
@@ -184,9 +181,8 @@ class SensorLinks:
                 continue
             end_us, _, step_us = self.by_sensor[sensor]
             start_us = time_us + (step_us if compute_us is None else compute_us)
-            link_us, count, lost_us, mean_us = self._measure_transfer(
-                losses, sensor, index, byte_count, kbit_s
-            )
+            lossy, planned = losses.get_transfers(sensor, kbit_s)
+            link_us, count, excess_us, mean_us = lossy.get(index) or planned[byte_count]
             repeated_count += count
             finish_us = add_sleep_time(self._world.sensors, sensor, start_us, start_us + link_us)
             delays_us = quality.draw_delays_us(self._generator)
@@ -199,9 +195,8 @@ class SensorLinks:
                 )
                 late_us = min(delays_us) - quality.latency_us
                 self.meter.add_busy_time(now_us, busy_us + late_us)
-                if losses or quality.late_fraction:
-                    delay_us = lost_us - mean_us + late_us
-                    self.meter.add_message(sensor, busy_us + late_us, delay_us, mean_us)
+                if quality.loss_fraction or quality.late_fraction:
+                    self.meter.add_message(sensor, busy_us + late_us, excess_us + late_us, mean_us)
             for copy, delay_us in enumerate(delays_us):
                 arrival_us = round_up(finish_us + delay_us, slot_us) + copy * slot_us
                 if arrival_us < end_us:
@@ -231,84 +226,62 @@ class SensorLinks:
         if self.events or quality.duplicate_fraction or quality.late_fraction:
             return None
         reply = create_reply(world, request, request.attachments)
-        request_size, reply_size = (
-            measure_step_message(request, world),
-            measure_step_message(reply, world),
-        )
-        losses = self._get_losses(request.tag)
-        index, has_step = 2 * reply.tag.step, isinstance(reply, Activations)
-        reply_index = losses.get_message_index(reply) if losses else 0
-        start_us, latency_us = now_us + compute_us, quality.latency_us
+        byte_counts = self.get_losses(request.tag).byte_counts
+        index, reply_index = 2 * reply.tag.step, get_message_index(reply, world)
+        request_size, reply_size = byte_counts[index], byte_counts[reply_index]
+        has_step, latency_us = type(reply) is Activations, quality.latency_us
+        start_us, steady_links = now_us + compute_us + latency_us, self._steady_links
         times_us: ArrivalTimes = {}
-        exchanges, sent_count, received_count, last_us, link = {}, 0, 0, now_us, (0.0, 0)
+        sent_count, received_count, last_us = 0, 0, now_us
+        first_us = due_us = NEVER_US  # the first reply, with and without its delay
         for sensor in request.attachments:
-            end_us, kbit_s, step_us = self._steady_links.get(sensor, (0, 0.0, 0))
-            if not kbit_s:
+            if sensor not in steady_links:
                 return None
-            if losses or (kbit_s, step_us) != link:  # Equal links without loss have equal times.
-                link = (kbit_s, step_us)
-                link_us, sent, lost_us, mean_us = self._measure_transfer(
-                    losses, sensor, index, request_size, kbit_s
-                )
-                arrival_us = round_up(start_us + link_us + latency_us, slot_us)
-                link_us, received, reply_lost_us, reply_mean_us = self._measure_transfer(
-                    losses, sensor, reply_index, reply_size, kbit_s
-                )
-                reply_us = round_up(arrival_us + has_step * step_us + link_us + latency_us, slot_us)
-                last_us = max(last_us, reply_us)
-            if reply_us >= end_us:
+            end_us, step_us, (lossy, planned) = steady_links[sensor]
+            link_us, sent, excess_us, _ = lossy.get(index) or planned[request_size]
+            time_us = start_us + link_us
+            times_us[sensor] = time_us = time_us + -time_us % slot_us  # `round_up`, without a call
+            link_us, received, reply_excess_us, _ = lossy.get(reply_index) or planned[reply_size]
+            time_us += has_step * step_us + link_us + latency_us
+            if (time_us := time_us + -time_us % slot_us) >= end_us:
                 return None
-            times_us[sensor] = arrival_us
-            if losses:
-                sent_count, received_count = sent_count + sent, received_count + received
-                mean_us += reply_mean_us
-                exchanges[sensor] = (reply_us, lost_us + reply_lost_us - mean_us, mean_us)
+            if time_us > last_us:
+                last_us = time_us
+            if time_us < first_us:
+                first_us = time_us
+            if (time_us := time_us - (excess_us + reply_excess_us)) < due_us:
+                due_us = time_us
+            sent_count += sent
+            received_count += reply_size + received
         receivers = schedule.list_receivers(request, times_us)
-        if last_us > limit_us or len(receivers) < len(times_us):
+        if last_us > limit_us or not receivers or len(receivers) < len(times_us):
             return None
-        self.meter.exchanges |= exchanges
+        if first_us > due_us:  # No reply times out, so one exchange stands for all.
+            self.meter.add_message(receivers[0], first_us, first_us - due_us, 0)
         self.meter.add_busy_time(now_us, last_us)
-        self._trainer.count_bytes(
-            request.tag, sent_count, received_count + len(times_us) * reply_size
-        )
-        replies = schedule.add_delivery(request, times_us, receivers)
-        return (last_us, replies) if replies else None
+        self._trainer.count_bytes(request.tag, sent_count, received_count)
+        schedule.add_delivery(request, times_us, receivers, reply)
+        return last_us, reply
 
-    def find_steady_links(self, now_us: int, sensors: Iterable[int]) -> None:
-        """Note for `transmit_step` each link's rate, and when a move or a sleep next closes it."""
-        traits, self._steady_links = self._world.sensors, {}
+    def find_steady_links(self, now_us: int, tag: StepTag, sensors: Iterable[int]) -> None:
+        """Note for `transmit_step` each open link's times, and when a move or a sleep next closes it."""
+        traits, losses, self._steady_links = self._world.sensors, self.get_losses(tag), {}
         for sensor in sensors:
             end_us, _, step_us = self.by_sensor[sensor]
             if traits.has_duty_cycle:
                 end_us = min(end_us, traits.find_next_sleep_us(sensor, now_us))
-            self._steady_links[sensor] = (end_us, self.get_kbit_s(sensor, now_us), step_us)
+            if kbit_s := self.get_kbit_s(sensor, now_us):
+                self._steady_links[sensor] = (end_us, step_us, losses.get_transfers(sensor, kbit_s))
 
-    def _measure_transfer(
-        self, losses: RoundLosses | None, sensor: int, index: int, byte_count: int, kbit_s: float
-    ) -> tuple[int, int, int, int]:
-        """Return a message's link time and repeated bytes, the repeats' time, and the mean of that."""
-        if (planned := self._planned_transfers.get((byte_count, kbit_s))) is None:
-            lossless_us, timeout_us = compute_transmission_us(byte_count, kbit_s), self._timeout_us
-            mean_us = int(
-                compute_mean_loss_us(lossless_us, self._quality.loss_fraction, timeout_us)
-            )
-            planned = self._planned_transfers[byte_count, kbit_s] = (lossless_us, 0, 0, mean_us)
-        if losses is None or (lost := losses.get_losses(sensor).get(index)) is None:
-            return planned
-        link_us = compute_transmission_us(byte_count + lost.byte_count, kbit_s)
-        link_us += losses.compute_delay_us(lost, index, kbit_s)
-        return link_us, lost.byte_count, link_us - planned[0], planned[3]
-
-    def _get_losses(self, tag: StepTag) -> RoundLosses | None:
-        loss_fraction, losses = self._quality.loss_fraction, self._losses
-        if loss_fraction and (losses is None or losses.invited_us != tag.invited_us):
-            self._losses = RoundLosses(self._world, loss_fraction, tag)
+    def get_losses(self, tag: StepTag) -> RoundLosses:
+        if self._losses is None or self._losses.invited_us != tag.invited_us:
+            self._losses = RoundLosses(self._world, self._quality.loss_fraction, tag)
         return self._losses
 
     def _get_awake_kbit_s(self, sensor: int) -> float:
         """Return the rate that the faults leave to the link, while `sensor` is awake and attached."""
         return self.by_sensor[sensor].kbit_s * self._conditions.get_rate_factor(
-            self._node, self._world.node_table.get_sensor_node(sensor)
+            self._node, self._first_sensor_node + sensor
         )
 
     def _delay_arrivals(self, sensor: int, sent: ToSensor | FromSensor, delay_us: int) -> None:

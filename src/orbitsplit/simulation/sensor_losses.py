@@ -4,107 +4,115 @@ They follow from the round's tag, so a relay and a battery count the same ones. 
 distance to the next lost frame, so its cost follows the losses. See journal/field-rounds.md.
 """
 
+import functools
 import hashlib
 import itertools
 import math
 import struct
 from bisect import bisect_right
-
-import msgspec
+from collections.abc import Iterable
 
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.protocol.training.steps import (
-    FrontWeights,
-    Gradient,
-    Invitation,
-    StepMessage,
-    StepRefusal,
+    MessageSizes,
+    RepeatedBytes,
     StepTag,
     measure_round_messages,
 )
+from orbitsplit.simulation.exchange_times import compute_mean_loss_us
 from orbitsplit.simulation.selective_repeat import compute_repeat_delay_us, count_repeat_bytes
 from orbitsplit.simulation.world import World
+from orbitsplit.units import compute_transmission_us
 
 SENSOR_FRAME_BYTE_COUNT = 2048
 _unpack_words = struct.Struct("<16I").unpack
 
-
-class LostFrames(msgspec.Struct, gc=False):
-    byte_count: int  # of their repeats
-    offsets: list[int]  # in their message, once for each loss
-
-
-Losses = dict[int, LostFrames]  # by message index
+# A message's link time, its repeated bytes, the repeats' time less its mean, and that mean.
+Transfer = tuple[int, int, int, int]
+# Those of one link: by index for the messages that lose a frame, and by size for the others.
+Transfers = tuple[dict[int, Transfer], dict[int, Transfer]]
 
 
 class RoundLosses:
-    """Message `2 * step` of a sensor is the request of that step, and the next is its reply.
-
-    The front layers have the index of the longest round's last reply. The refusals follow that.
-    """
+    """Messages are numbered by `get_message_index`."""
 
     def __init__(self, world: World, loss_fraction: float, tag: StepTag) -> None:
-        self._world = world
-        self.invited_us = tag.invited_us
-        self._key = f"{world.scenario.seed}/lost frames/{tag.relay}/{tag.invited_us}"
-        self._log_survival = math.log1p(-loss_fraction)
-        self._step_count = world.get_phase(tag.base_version).scenario.training.steps_per_round
-        sizes = measure_round_messages(tag, world)
-        self._byte_counts = [
-            sizes.invitation,
-            *[sizes.activations, sizes.gradient] * self._step_count,
-            sizes.front_weights,
-            *[STEP_HEADER_BYTES] * self._step_count,
-        ]
-        frame_counts = [-(-size // SENSOR_FRAME_BYTE_COUNT) for size in self._byte_counts]
-        self._first_frames = list(itertools.accumulate(frame_counts, initial=0))
-        self._losses: dict[int, Losses] = {}  # by sensor
+        self.invited_us, self.loss_fraction = tag.invited_us, loss_fraction
+        self._timing = world.timing
+        self._key = f"{world.scenario.seed}/lost frames/{tag.relay}/{tag.invited_us}".encode()
+        step_count = world.get_phase(tag.base_version).scenario.training.steps_per_round
+        self._sizes = measure_round_messages(tag, world)
+        self.byte_counts, self._first_frames = _list_messages(self._sizes, step_count)
+        self._repeated_bytes: RepeatedBytes = {}
+        self._transfers: dict[tuple[int, float], Transfers] = {}  # by sensor and rate
 
-    def get_message_index(self, message: StepMessage) -> int:
-        step = message.tag.step
-        if isinstance(message, StepRefusal):
-            return 2 * self._step_count + 2 + step
-        if isinstance(message, Invitation):
-            return 0
-        if isinstance(message, FrontWeights):
-            return 2 * self._step_count + 1
-        return 2 * step + (2 if isinstance(message, Gradient) else 1)
+    def count_repeated_bytes(self, sensors: Iterable[int]) -> RepeatedBytes:
+        """The result can have further sensors, and has none if the links lose no frame."""
+        for sensor in sensors if self.loss_fraction else ():
+            if sensor not in self._repeated_bytes:
+                self.draw_offsets(sensor)
+        return self._repeated_bytes
 
-    def get_losses(self, sensor: int) -> Losses:
-        if (losses := self._losses.get(sensor)) is None:
-            losses = self._losses[sensor] = self._draw_losses(sensor)
-        return losses
+    def get_transfers(self, sensor: int, kbit_s: float) -> Transfers:
+        if transfers := self._transfers.get((sensor, kbit_s)):
+            return transfers
+        timing, lossy = self._timing, {}
+        planned = _plan_transfers(self._sizes, kbit_s, self.loss_fraction, timing.link_timeout_us)
+        for index, offsets in self.draw_offsets(sensor).items() if self.loss_fraction else ():
+            size, repeated_count = self.byte_counts[index], self._repeated_bytes[sensor][index]
+            lossless_us, _, _, mean_us = planned[size]
+            link_us = compute_transmission_us(size + repeated_count, kbit_s)
+            link_us += compute_repeat_delay_us(
+                offsets, timing, kbit_s, size, SENSOR_FRAME_BYTE_COUNT
+            )
+            lossy[index] = (link_us, repeated_count, link_us - lossless_us - mean_us, mean_us)
+        transfers = self._transfers[sensor, kbit_s] = (lossy, planned)
+        return transfers
 
-    def compute_delay_us(self, lost: LostFrames, index: int, kbit_s: float) -> int:
-        """Return for how long an idle link awaits the repeats of message `index`."""
-        timing = self._world.timing
-        return compute_repeat_delay_us(
-            lost.offsets, timing, kbit_s, self._byte_counts[index], SENSOR_FRAME_BYTE_COUNT
-        )
+    def draw_offsets(self, sensor: int) -> dict[int, list[int]]:
+        """Return by message the offset of a frame for each time that it is lost.
 
-    def count_repeated_bytes(self, sensor: int, step: int, is_last: bool) -> tuple[int, int]:
-        """Return those of the request of `step`, and of its reply."""
-        losses = self.get_losses(sensor)
-        request = losses.get(2 * step)
-        reply = losses.get(2 * (self._step_count if is_last else step) + 1)
-        return request.byte_count if request else 0, reply.byte_count if reply else 0
-
-    def _draw_losses(self, sensor: int) -> Losses:
-        """A hash gives the uniform values, because seeding a `random.Random` takes ten times as long."""
-        losses: Losses = {}
+        A hash gives the uniform values, because seeding a `random.Random` takes ten times as long.
+        """
+        offsets: dict[int, list[int]] = {}
+        counts = self._repeated_bytes[sensor] = {}
         frame, block, first_frames = 0, 0, self._first_frames
+        log_survival, frame_count = math.log1p(-self.loss_fraction), first_frames[-1]
         while True:
-            key = f"{self._key}/{sensor}/{block}".encode()
+            key = b"%b/%d/%d" % (self._key, sensor, block)
             for word in _unpack_words(hashlib.blake2b(key).digest()):
-                distance = math.log((word + 1) / 2**32) / self._log_survival  # 0 for a lost repeat
-                if distance >= first_frames[-1] - frame:
-                    return losses
+                distance = math.log((word + 1) / 2**32) / log_survival  # 0 for a lost repeat
+                if distance >= frame_count - frame:
+                    return offsets
                 frame += int(distance)
                 index = bisect_right(first_frames, frame) - 1
                 offset = (frame - first_frames[index]) * SENSOR_FRAME_BYTE_COUNT
-                lost = losses.get(index) or losses.setdefault(index, LostFrames(0, []))
-                lost.offsets.append(offset)
-                lost.byte_count += count_repeat_bytes(
-                    offset, self._byte_counts[index], SENSOR_FRAME_BYTE_COUNT
-                )
+                count = count_repeat_bytes(offset, self.byte_counts[index], SENSOR_FRAME_BYTE_COUNT)
+                if index in offsets:
+                    offsets[index].append(offset)
+                    counts[index] += count
+                else:
+                    offsets[index], counts[index] = [offset], count
             block += 1
+
+
+@functools.lru_cache(maxsize=16)
+def _list_messages(sizes: MessageSizes, step_count: int) -> tuple[list[int], list[int]]:
+    """Return by index each message's bytes and first frame. The frames' total follows the last."""
+    byte_counts = [sizes.invitation, *[sizes.activations, sizes.gradient] * step_count]
+    byte_counts += [sizes.front_weights, *[STEP_HEADER_BYTES] * step_count]
+    frame_counts = [-(-size // SENSOR_FRAME_BYTE_COUNT) for size in byte_counts]
+    return byte_counts, list(itertools.accumulate(frame_counts, initial=0))
+
+
+@functools.lru_cache(maxsize=512)  # the sensors of one relay in a few jobs
+def _plan_transfers(
+    sizes: MessageSizes, kbit_s: float, loss_fraction: float, timeout_us: int
+) -> dict[int, Transfer]:
+    """Return by size the transfer of a message without a lost frame."""
+    transfers = {}
+    for size in {*sizes, STEP_HEADER_BYTES}:
+        link_us = compute_transmission_us(size, kbit_s)
+        mean_us = int(compute_mean_loss_us(link_us, loss_fraction, timeout_us))
+        transfers[size] = (link_us, 0, -mean_us, mean_us)
+    return transfers

@@ -21,15 +21,17 @@ from orbitsplit.protocol.training.round_costs import (
     compute_round_costs,
     is_short,
 )
-from orbitsplit.protocol.training.sensor import RepeatLookup, Sensor, deliver_message
+from orbitsplit.protocol.training.sensor import Sensor, deliver_message
 from orbitsplit.protocol.training.steps import (
     Activations,
     ArrivalTimes,
     FromSensor,
     FrontWeights,
     Invitation,
+    RepeatedBytes,
     StepTag,
     ToSensor,
+    get_message_index,
 )
 from orbitsplit.records.events import (
     ActivationsUnsent,
@@ -97,7 +99,7 @@ class Batteries:
         sensors: list[Sensor],
         message: ToSensor,
         times_us: ArrivalTimes,
-        count_repeats: RepeatLookup | None,
+        repeated_bytes: RepeatedBytes,
     ) -> FromSensor | None:
         """Like `deliver_message`. The replies to an invitation and to a last gradient have levels."""
         reporting, tag = [], message.tag
@@ -107,16 +109,16 @@ class Batteries:
                 for sensor in sensors
                 if sensor.can_join(times_us[sensor.index], message)
             ]
-            short_sensors = self._detect_depletions(reporting, times_us, tag, count_repeats)
+            short_sensors = self._detect_depletions(reporting, times_us, tag, repeated_bytes)
             sensors = [
                 sensor
                 for sensor in sensors
                 if sensor.index not in self._depleted and sensor.index not in short_sensors
             ]
-        reply = deliver_message(self._environment, sensors, message, times_us, count_repeats)
+        reply = deliver_message(self._environment, sensors, message, times_us, repeated_bytes)
         if isinstance(reply, FrontWeights):
             reporting = list(reply.attachments)
-            self._detect_depletions(reporting, times_us, tag, None)
+            self._detect_depletions(reporting, times_us, tag, {})
         if not reporting:
             return reply
         self._apply_new_rows()
@@ -128,18 +130,20 @@ class Batteries:
         sensors: list[int],
         times_us: ArrivalTimes,
         tag: StepTag,
-        count_repeats: RepeatLookup | None,
+        repeated_bytes: RepeatedBytes,
     ) -> list[int]:
         """Return those of `sensors` that cannot pay for the round of `tag`, with its repeated frames."""
         self._apply_new_rows()
         costs, short_sensors = self._get_costs(tag.base_version), []
         phase, power = self._environment.get_phase(tag.base_version), self._environment.power
+        front_index = get_message_index(FrontWeights({}, tag), self._environment)
         for sensor in sensors:
             step_count = phase.get_step_count(sensor, tag.invited_us)
             cost_nj = costs.compute_required_nj(step_count)
-            if count_repeats and not power.has_panels:
+            if (counts := repeated_bytes.get(sensor)) and not power.has_panels:
                 for step in range(step_count + 1):
-                    byte_counts = count_repeats(sensor, step, step == step_count)
+                    reply_index = front_index if step == step_count else 2 * step + 1
+                    byte_counts = counts.get(2 * step, 0), counts.get(reply_index, 0)
                     cost_nj += compute_radio_nj(self._environment.scenario.energy, *byte_counts)
             deficit_nj = self._compute_deficit_nj(sensor, times_us[sensor])
             if (
@@ -179,10 +183,10 @@ class Batteries:
         sensors: list[int],
         times_us: ArrivalTimes,
         tag: StepTag,
-        count_repeats: RepeatLookup | None,
+        repeated_bytes: RepeatedBytes,
     ) -> list[int]:
         """Return the result of `list_short_sensors`."""
-        short_sensors = self.list_short_sensors(sensors, times_us, tag, count_repeats)
+        short_sensors = self.list_short_sensors(sensors, times_us, tag, repeated_bytes)
         for sensor in () if self._environment.power.has_panels else short_sensors:
             if sensor not in self._depleted:
                 self._depleted.add(sensor)

@@ -5,8 +5,6 @@ since, so its adopted number never falls. Its moves and timeouts send nothing, s
 applied when it next has a message, at their own times.
 """
 
-from collections.abc import Callable
-
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.steps import (
@@ -15,17 +13,16 @@ from orbitsplit.protocol.training.steps import (
     FromSensor,
     Gradient,
     Invitation,
+    RepeatedBytes,
     RoundExtension,
     StepRefusal,
     StepTag,
     ToSensor,
     create_reply,
+    get_message_index,
 )
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
-
-# By a sensor, a step and whether it returns the layers: the repeated bytes of request and reply.
-RepeatLookup = Callable[[int, int, bool], tuple[int, int]]
 
 
 class Sensor:
@@ -84,11 +81,11 @@ class Sensor:
             self._fail_step(events.StepAbandoned, time_us, self.tag, reason)
 
     def record_repeats(self, now_us: int, received_byte_count: int, sent_byte_count: int) -> None:
+        """Note the repeated bytes of the request that it has just accepted, and of its reply."""
         self._repeated_byte_count = sent_byte_count
-        if received_byte_count or sent_byte_count:
-            self._effects.history.append(
-                events.FramesRepeated(now_us, self.index, received_byte_count, sent_byte_count)
-            )
+        self._effects.history.append(
+            events.FramesRepeated(now_us, self.index, received_byte_count, sent_byte_count)
+        )
 
     def can_join(self, now_us: int, invitation: Invitation) -> bool:
         self.advance_time(now_us)
@@ -205,12 +202,9 @@ def deliver_message(
     sensors: list[Sensor],
     message: ToSensor,
     times_us: ArrivalTimes,
-    count_repeats: RepeatLookup | None,
+    repeated_bytes: RepeatedBytes,
 ) -> FromSensor | None:
-    """Give `message` to `sensors`. Return the reply of those that have one.
-
-    `count_repeats` is None if their links lose no frame.
-    """
+    """Give `message` to `sensors`. Return the reply of those that have one."""
     if isinstance(message, StepRefusal):
         for sensor in sensors:
             sensor.handle_refusal(times_us[sensor.index], message)
@@ -220,16 +214,20 @@ def deliver_message(
             sensor.extend_round(times_us[sensor.index], message)
         return None
     reply = create_reply(environment, message, times_us)
-    attachments, step = reply.attachments, reply.tag.step
-    next_tag = reply.tag if isinstance(reply, Activations) else None
+    attachments = reply.attachments
+    request_index, reply_index = 2 * reply.tag.step, get_message_index(reply, environment)
+    next_tag = reply.tag if type(reply) is Activations else None
     for sensor in sensors:
-        index = sensor.index
+        now_us = times_us[index := sensor.index]
         if (
-            sensor.accept_gradient(times_us[index], message, next_tag)
+            sensor.accept_gradient(now_us, message, next_tag)
             if isinstance(message, Gradient)
-            else sensor.accept_invitation(times_us[index], message)
+            else sensor.accept_invitation(now_us, message)
         ):
             attachments[index] = sensor.attachment
-            if count_repeats:
-                sensor.record_repeats(times_us[index], *count_repeats(index, step, not next_tag))
+            counts = repeated_bytes.get(index)
+            if counts and (request_index in counts or reply_index in counts):
+                sensor.record_repeats(
+                    now_us, counts.get(request_index, 0), counts.get(reply_index, 0)
+                )
     return reply if attachments else None

@@ -7,7 +7,6 @@ tensor is computed later, from the round's plan, and no state machine reads it.
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from orbitsplit.learning.learner import Learner
 from orbitsplit.protocol.consensus.record import Value
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.messages import Message
@@ -70,6 +69,7 @@ class FrontWeights(StepMessage, frozen=True):
 ToSensor = Invitation | Gradient | StepRefusal | RoundExtension
 FromSensor = Activations | FrontWeights
 ArrivalTimes = dict[int, int]  # of one message, by sensor
+RepeatedBytes = dict[int, dict[int, int]]  # of lost frames, by sensor and `get_message_index`
 
 
 class ScheduledRound(StepMessage, frozen=True):
@@ -80,6 +80,7 @@ class ScheduledRound(StepMessage, frozen=True):
 
     deliveries: list[tuple[ToSensor, ArrivalTimes]]
     is_probe: bool  # A group only replies which sensors would accept these invitations.
+    repeated_bytes: RepeatedBytes
 
 
 class ScheduleReply(StepMessage, frozen=True):
@@ -112,20 +113,29 @@ def create_reply(
     )
 
 
-def count_tensor_bytes(message: StepMessage, learner: Learner) -> int:
-    """Return the size of the tensor that `message` carries for each sensor."""
-    if isinstance(message, (Gradient, Activations)):
-        return learner.activation_byte_count
-    if isinstance(message, Invitation):
-        return learner.invitation_byte_count
-    return 0 if isinstance(message, StepRefusal) else learner.front_byte_count
+def get_message_index(message: StepMessage, environment: Environment) -> int:
+    """Message `2 * step` of a sensor is the request of that step, and the next is its reply.
+
+    The front layers have the index of the longest round's last reply. The refusals follow that.
+    """
+    kind, tag = type(message), message.tag
+    if kind is Invitation:
+        return 0
+    if kind is Gradient or kind is Activations:
+        return 2 * tag.step + (2 if kind is Gradient else 1)
+    step_count = environment.get_phase(tag.base_version).scenario.training.steps_per_round
+    return 2 * step_count + (1 if kind is FrontWeights else 2 + tag.step)
 
 
 def measure_step_message(message: StepMessage, environment: Environment) -> int:
     """Return the bytes that `message` occupies on each sensor's link."""
-    learner = environment.get_phase(message.tag.base_version).learner
-    label_bytes = learner.link_label_byte_count if isinstance(message, Activations) else 0
-    return STEP_HEADER_BYTES + label_bytes + count_tensor_bytes(message, learner)
+    kind, learner = type(message), environment.get_phase(message.tag.base_version).learner
+    if kind is Gradient or kind is Activations:
+        label_byte_count = learner.link_label_byte_count if kind is Activations else 0
+        return STEP_HEADER_BYTES + learner.activation_byte_count + label_byte_count
+    if kind is Invitation:
+        return STEP_HEADER_BYTES + learner.invitation_byte_count
+    return STEP_HEADER_BYTES + (0 if kind is StepRefusal else learner.front_byte_count)
 
 
 def measure_round_messages(tag: StepTag, environment: Environment) -> MessageSizes:

@@ -79,7 +79,7 @@ class TrainingRound:
 
     def take_early(self, attachments: dict[int, int], step_count: int) -> dict[int, int]:
         """Remove and return the stragglers that return their layers after `step_count` steps."""
-        limits = self.step_limits if self.returns_early else {}
+        limits = self.step_limits
         sensors = [item for item in limits if limits[item] == step_count and item in attachments]
         return {sensor: attachments.pop(sensor) for sensor in sensors}
 
@@ -111,7 +111,6 @@ class Trainer:
         self._slow_sensors: set[int] = set()  # passed over until a round completes a step
         self._tried_sensors: set[int] = set()  # invited in a usable wake since such a round
         self.timeout_us = NEVER_US
-        self.earliest_end_us = 0  # of the round, as long as one sensor's link stays open
         self.clip_count = 0  # of the last round that ended
         self.plan: RoundPlan | None = None  # of that round, until its arithmetic is done
         self.batteries = BatteryReports(environment, relay)
@@ -144,22 +143,15 @@ class Trainer:
             self._tried_sensors.update(item for item in times_us if times_us[item] == now_us)
         tag = StepTag(self._relay, info.number, now_us, 0)
         attachments = dict.fromkeys(sensors, UNKNOWN_ATTACHMENT)
-        slowest, fastest = self._find_extremes(sensors)
-        slowest_us = self._list_durations(*slowest, fastest[2])
-        fastest_us = slowest_us if fastest == slowest else self._list_durations(*fastest)
-        timeouts_us = self._convert_to_timeouts(slowest_us)
+        timeouts_us = self._list_timeouts(sensors)
         expires_us, back_seed = now_us + sum(timeouts_us), generator.getrandbits(63)
         self._round = TrainingRound(
             tag, now_us, timeouts_us, dict(attachments), back_seed, base.relay_state, expires_us
         )
         self.timeout_us = now_us + timeouts_us[0]
-        self.earliest_end_us = now_us + min(
-            sum(fastest_us), compute_step_timeout_us(environment.scenario, fastest_us[0])
-        )
         if step_limits:
             environment.branch_counts["straggler_limited"] += 1
             self._round.step_limits, self._round.returns_early = step_limits, returns_early
-            self.earliest_end_us = now_us + fastest_us[0]
         # Sensors that have stayed since the confirmation can have no later version than the relay.
         mobility, confirmed_us = environment.mobility, base.confirmed_us
         if not any(mobility.has_moved(sensor, confirmed_us, now_us) for sensor in sensors):
@@ -167,6 +159,14 @@ class Trainer:
         invitation = Invitation(attachments, tag, info.digest, confirmed_us, expires_us)
         self._send_message(self._round, 0, invitation)
         return sensors
+
+    def find_earliest_end_us(self, sensors: list[int]) -> int:
+        """Return that of the round that has just invited `sensors`, as long as one link stays open."""
+        fastest_us = self._list_durations(*self._find_extremes(sensors)[1])
+        if self._round and self._round.step_limits:
+            return self._invited_us + fastest_us[0]
+        timeout_us = compute_step_timeout_us(self._get_phase().scenario, fastest_us[0])
+        return self._invited_us + min(sum(fastest_us), timeout_us)
 
     def _select_sensors(
         self, now_us: int, generator: random.Random, closed_us: int
@@ -240,6 +240,10 @@ class Trainer:
             return
         if tag.step != current.tag.step:
             self._refuse_message(message, attachments, "late", current.step_counts)
+            return
+        if attachments == current.awaited and not current.received:
+            current.awaited, current.received = {}, current.awaited
+            self.complete_step(now_us)
             return
         for sensor, attachment in attachments.items():
             expected = current.awaited.get(sensor)
@@ -344,21 +348,25 @@ class Trainer:
         current = self._round
         if current is None:
             return
-        tag, received = current.tag, dict(sorted(current.received.items()))
-        phase = self._get_phase()
-        current.fronts += self._take_finished(received, tag.step) | current.take_early(
-            received, tag.step
-        )
+        tag, phase = current.tag, self._get_phase()
+        fronts, received = self._split_finished(dict(sorted(current.received.items())), tag.step)
+        current.fronts += fronts
+        if current.returns_early:
+            current.fronts += current.take_early(received, tag.step)
         if not (sensors := list(received)):
             self._finish_round(now_us, current)
             return
         current.steps.append(sensors)
-        compute_us, continuing = to_microseconds(phase.learner.relay_step_s), dict(received)
-        finishing = self._take_finished(continuing, tag.step + 1)
-        if early := current.take_early(continuing, tag.step + 1):
-            self._send_message(current, compute_us, Gradient(early, tag, is_early_last=True))
-        for attachments in filter(None, (finishing, continuing)):
-            self._send_message(current, compute_us, Gradient(attachments, tag))
+        compute_us = to_microseconds(phase.learner.relay_step_s)
+        finishing, continuing = self._split_finished(received, tag.step + 1)
+        early: dict[int, int] = {}
+        if current.returns_early:
+            continuing = dict(continuing)
+            if early := current.take_early(continuing, tag.step + 1):
+                self._send_message(current, compute_us, Gradient(early, tag, is_early_last=True))
+        for attachments in (finishing, continuing):
+            if attachments:
+                self._send_message(current, compute_us, Gradient(attachments, tag))
         self.effects.history.append(
             GradientsSent(
                 now_us, self._relay, tag.base_version, tag.step, sensors, list(received.values())
@@ -369,9 +377,9 @@ class Trainer:
             if step_limit == tag.step + 1 and sensor not in finishing and sensor not in early:
                 # Its next activations are refused as late.
                 current.departed.add(sensor)
-        remaining = {
-            sensor: received[sensor] for sensor in sensors if sensor not in current.departed
-        }
+        remaining = dict(received)
+        for sensor in current.departed:
+            remaining.pop(sensor, None)
         if not remaining:
             self._finish_round(now_us, current)
             return
@@ -381,17 +389,21 @@ class Trainer:
         current.awaited, current.received, current.step_started_us = remaining, {}, now_us
         self.timeout_us = now_us + current.timeouts_us[tag.step + 1]
 
-    def _take_finished(self, attachments: dict[int, int], step_count: int) -> dict[int, int]:
-        """Remove and return the sensors whose round has `step_count` steps."""
+    def _split_finished(
+        self, attachments: dict[int, int], step_count: int
+    ) -> tuple[dict[int, int], dict[int, int]]:
+        """Return those of the sensors whose round has `step_count` steps, and the others."""
         training = self._get_phase().scenario.training
-        if not (training.local_epochs or step_count == training.steps_per_round):
-            return {}
-        sensors = [
-            item
-            for item in attachments
-            if not training.local_epochs or self._get_step_count(item) == step_count
-        ]
-        return {sensor: attachments.pop(sensor) for sensor in sensors}
+        if not training.local_epochs:
+            return (
+                (attachments, {}) if step_count == training.steps_per_round else ({}, attachments)
+            )
+        finished, others = dict[int, int](), dict[int, int]()
+        for sensor, attachment in attachments.items():
+            (finished if self._get_step_count(sensor) == step_count else others)[sensor] = (
+                attachment
+            )
+        return finished, others
 
     def confirm_steps(self, attachments: dict[int, int], rows: list[Row]) -> None:
         """Log `rows`, which the last round has produced from predicted replies.
