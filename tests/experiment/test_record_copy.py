@@ -160,6 +160,19 @@ def test_moved_job_adds_only_what_is_new(sources, directory, tmp_path):
     assert_same_record(directory, sources / "expected")
 
 
+def test_continued_job_sends_none_of_the_launchers_versions(sources, tmp_path):
+    directory = shutil.copytree(sources / "early", tmp_path / "launcher")
+    byte_counts = receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    assert (
+        min(name for name in byte_counts if name.startswith("versions/")) == "versions/000009.json"
+    )
+    restore_checkpoint_copy(restored := shutil.copytree(directory, tmp_path / "restored"))
+    assert len(load_run(restored).manifests) == 19
+    receive_result(copy, sources / "finished")
+    assert install_result(directory)
+    assert_same_files(directory, sources / "finished")
+
+
 def test_attempt_with_other_records_replaces_them(sources, directory, tmp_path):
     run_until_killed(other := tmp_path / "other", 1200, [1100], overrides=[*SETTINGS, "seed=77"])
     receive_checkpoint(copy := RecordCopy(directory), other, "other")

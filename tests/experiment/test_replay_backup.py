@@ -12,7 +12,7 @@ from orbitsplit.experiment.capacity import count_stored_bytes, measure_machine
 from orbitsplit.experiment.continuation.backup import create_backup
 from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.job_limits import check_job_disk, fit_job
-from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
 from orbitsplit.simulation.world import build_world
 
@@ -88,3 +88,16 @@ def test_spread_job_needs_space_for_the_disks_that_it_collects(
     (directory / "cluster-agents.json").write_text("[]")
     with pytest.raises(InputError, match="of disk"):
         fit_job(world, task, measure_machine())
+
+
+def test_job_on_a_worker_needs_space_to_sort_its_archives(
+    complete_directory, tmp_path, monkeypatch
+):
+    world = build_world(load_scenario(complete_directory / "scenario.toml"), tmp_path)
+    size = measure_job_size(world)
+    limit_free_space(
+        monkeypatch, estimate_disk_bytes(world, size, count_certain_versions(world))[1]
+    )
+    check_job_disk(world, size, tmp_path, is_resumed=False)
+    with pytest.raises(InputError, match="of disk"):
+        check_job_disk(world, size, tmp_path, is_resumed=False, is_on_worker=True)

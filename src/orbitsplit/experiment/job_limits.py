@@ -132,9 +132,13 @@ def explain_slow_crosslinks(world: World) -> str | None:
     )
 
 
-def check_job_disk(world: World, size: JobSize, directory: Path, is_resumed: bool) -> None:
+def check_job_disk(
+    world: World, size: JobSize, directory: Path, is_resumed: bool, is_on_worker: bool = False
+) -> None:
     version_count = count_certain_versions(world)
     byte_count = estimate_disk_bytes(world, size, version_count)[1]
+    if is_on_worker:  # At its end, it writes its archives again beside the former ones.
+        byte_count += estimate_node_disk_bytes(size, version_count)
     if is_resumed:
         byte_count = max(byte_count - count_job_bytes(directory), _count_replay_bytes(directory))
     if (directory / CLUSTER_AGENTS_FILE).exists():
@@ -164,7 +168,7 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
     directory, size = Path(task.directory), measure_job_size(world)
     if not task.encoded_agents:  # Otherwise the nodes are on the cluster's machines.
         check_memory(size, machine)
-    check_job_disk(world, size, directory, task.resume)
+    check_job_disk(world, size, directory, task.resume, bool(task.source_digest))
     if task.encoded_agents or task.hosts_key:  # The limit is also the number of standing hosts.
         return limit_process_count(task.process_limit)
     return fit_process_count(size, task.process_limit, machine)

@@ -7,23 +7,28 @@ import msgspec
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
 from orbitsplit.experiment.continuation.received_records import accept_staged_records
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
-from orbitsplit.records.files import Stamp
+from orbitsplit.records.files import Stamp, link_or_copy_file
 from orbitsplit.records.layout import STAGING_DIRECTORY
 
 RECEIPT_FILE = f"{STAGING_DIRECTORY}/.receipt"
 
 
 class Receipt(msgspec.Struct):
-    """What the launcher knows of the staged files, so that none is read or synced again."""
+    """What the launcher knows of the result's files, so that none is read or synced again."""
 
     digests: dict[str, tuple[Stamp, str]]
-    synced_names: list[str]
+    sources: dict[str, str]  # the path in the checkpoint's copy of each file that is complete there
 
 
 def install_result(directory: Path) -> bool:
     """Return whether its verdict is current. Raise RestartError if the worker has lost a part of it."""
     receipt = msgspec.msgpack.decode((directory / RECEIPT_FILE).read_bytes(), type=Receipt)
     (directory / RECEIPT_FILE).unlink()
-    version_count = count_copied_versions(directory)
-    accept_staged_records(directory, version_count, receipt.digests, receipt.synced_names)
+    staging, version_count = directory / STAGING_DIRECTORY, count_copied_versions(directory)
+    linked_names = [
+        name
+        for name, path in receipt.sources.items()
+        if link_or_copy_file(path, f"{staging}/{name}")
+    ]
+    accept_staged_records(directory, version_count, receipt.digests, linked_names)
     return load_saved_verdict(directory, receipt.digests) is not None

@@ -24,7 +24,7 @@ Stamp = tuple[int, int, int]  # a file's inode, modification time and size
 KnownDigests = Mapping[str, tuple[Stamp, str]]  # by path in a run: the SHA-256 of a received file
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
-_renameat2 = ctypes.CDLL(None).renameat2
+_renameat2, _syncfs = ctypes.CDLL(None).renameat2, ctypes.CDLL(None).syncfs
 
 
 def format_version_stem(version: int) -> str:
@@ -216,6 +216,16 @@ def sync_paths(paths: Sequence[Path]) -> None:
     queue = get_sync_queue()
     with queue.lock:
         queue.wait_for_syncs([queue.start_path_sync(path) for path in paths])
+
+
+def flush_file_system(directory: Path) -> None:
+    """Write out all of its data in one transaction, so that the syncs of many files find them clean.
+
+    It waits for other programs' writes too, and replaces no sync: not every file system implements it.
+    """
+    descriptor = os.open(directory, os.O_RDONLY)
+    _syncfs(descriptor)
+    os.close(descriptor)
 
 
 def sync_tree(directory: Path, skipped_paths: Collection[str] = ()) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import threading
+import uuid
 from collections.abc import Callable
 from concurrent.futures import CancelledError, Future, wait
 from typing import Any
@@ -10,7 +11,12 @@ from typing import Any
 import distributed
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.cluster.tasks import read_tls_settings
+from orbitsplit.experiment.cluster.tasks import (
+    await_remote_job,
+    read_tls_settings,
+    run_pool,
+    run_remote_job,
+)
 
 RETRY_INTERVAL_S = 1.0
 CLOSE_TIMEOUT_S = 5.0
@@ -59,8 +65,16 @@ class SchedulerConnection:
         return sorted(self._await_client(lambda client: client.nthreads()))
 
     def submit(self, function: Any, *arguments: object, workers: list[str] | None) -> Any:
+        # The scheduler keeps each task group for ever, and starts another whenever one has emptied.
+        # So short calls share the group of the sessions, which last.
+        group = (
+            function.__name__
+            if function in (run_remote_job, await_remote_job, run_pool)
+            else "orbitsplit"
+        )
+        key = f"{group}-{uuid.uuid4().int}"
         return self._call_client(
-            lambda client: client.submit(function, *arguments, workers=workers, pure=False)
+            lambda client: client.submit(function, *arguments, workers=workers, key=key)
         )
 
     def scatter(self, content: bytes, worker: str) -> Any:

@@ -34,6 +34,7 @@ from orbitsplit.experiment.remote_result import RECEIPT_FILE, Receipt
 from orbitsplit.records import layout
 from orbitsplit.records.checksums import append_checksums, read_checksums
 from orbitsplit.records.files import (
+    flush_file_system,
     get_stamp,
     link_or_copy_file,
     sync_directory,
@@ -41,8 +42,10 @@ from orbitsplit.records.files import (
     unshare_files,
 )
 from orbitsplit.records.ownership import remove_entries
+from orbitsplit.records.run import Run
 
 DISK_DIRECTORY = "disks"
+MIN_FLUSHED_FILE_COUNT = 256  # Fewer are synced sooner one by one.
 
 
 class Source(Protocol):
@@ -75,9 +78,12 @@ class RecordCopy:
     def receive_checkpoint(self, source: Source, collect_side_files: Callable[[], None]) -> bool:
         """Return whether the source had a later checkpoint. `collect_side_files` precedes its commit."""
         former_tree, byte_counts = self._directory / self._tree_name, self._byte_counts
+        if not self._tree_name:  # A continued job has its first versions here.
+            former_tree = self._run_directory
+            byte_counts = {layout.VERSION_DIRECTORY: len(Run(former_tree).list_manifest_paths())}
         request = CheckpointRequest(self.name, self._tree_name, byte_counts, {})
         if source.attempt_id != self._attempt_id:
-            request.held = self._find_ranges(source)
+            request.held = self._find_ranges(source, former_tree, byte_counts)
             names = set(list_copied_names(byte_counts)) - request.held.keys()
             if lost_names := names - _list_optional_names(names, former_tree):
                 request.tree_name, request.byte_counts = "", omit_files(byte_counts, lost_names)
@@ -99,7 +105,10 @@ class RecordCopy:
         collect_side_files()
         paths = [tree / name for name in names]
         parents = {parent for name in names for parent in Path(name).parents}
-        _sync_unlocked(source, [*paths, *(tree / parent for parent in parents), self._directory])
+        with _unlock_directory(source):
+            if len(paths) >= MIN_FLUSHED_FILE_COUNT:
+                flush_file_system(tree)
+            sync_paths([*paths, *(tree / parent for parent in parents), self._directory])
         with source.lock_directory():
             append_checksums(tree, listing.checksums)
             self._commit_state(listing, source.attempt_id)
@@ -108,7 +117,8 @@ class RecordCopy:
 
     def stage_result(self, source: Source) -> None:
         """Fill the job's staging directory for `install_result`. The source's attempt has ended."""
-        tree, ranges = self._directory / self._tree_name, self._find_ranges(source)
+        tree = self._directory / self._tree_name
+        ranges = self._find_ranges(source, tree, self._byte_counts)
         held = {name: (f"{tree}/{name}", item) for name, item in ranges.items()}
         if layout.PARTIAL_CONTACTS_FILE in held:
             held[layout.CONTACTS_FILE] = held[layout.PARTIAL_CONTACTS_FILE]
@@ -119,7 +129,7 @@ class RecordCopy:
         )
         differences = msgspec.msgpack.decode(reply, type=dict[str, FileDifference | None])
         files = {name: item for name, item in differences.items() if item}
-        receipt = Receipt({}, [])
+        receipt = Receipt({}, {})
         with source.lock_directory():
             staging = create_staging_directory(self._run_directory)
             for name in {os.path.dirname(name) if name in files else name for name in differences}:
@@ -128,15 +138,13 @@ class RecordCopy:
             for name in (name for name, item in files.items() if item.has_held_range):
                 path, held_range = held[name]
                 stamp = self._digests.get_stamp(path)
-                is_final = stamp and stamp[2] == held_range.stop and not files[name].pieces
+                if stamp and stamp[2] == held_range.stop and not files[name].pieces:
+                    receipt.digests[name], receipt.sources[name] = (stamp, files[name].digest), path
+                    continue
                 if name in disks:
                     unshare_files([Path(path)])
-                is_linked = link_or_copy_file(path, f"{staging}/{name}")
-                if stamp and is_final and is_linked:
-                    receipt.digests[name] = stamp, files[name].digest
-                    receipt.synced_names.append(name)
-                else:
-                    os.truncate(f"{staging}/{name}", held_range.stop)
+                link_or_copy_file(path, f"{staging}/{name}")
+                os.truncate(f"{staging}/{name}", held_range.stop)
         for batch in source.read_pieces(
             [piece for item in files.values() for piece in item.pieces]
         ):
@@ -147,18 +155,23 @@ class RecordCopy:
             for name in files.keys() - receipt.digests.keys():
                 receipt.digests[name] = get_stamp(os.stat(f"{staging}/{name}")), files[name].digest
             (self._run_directory / RECEIPT_FILE).write_bytes(msgspec.msgpack.encode(receipt))
+        if len(files) - len(receipt.sources) >= MIN_FLUSHED_FILE_COUNT:
+            with _unlock_directory(source):
+                flush_file_system(staging)
 
-    def _find_ranges(self, source: Source) -> dict[str, HeldRange]:
+    def _find_ranges(
+        self, source: Source, tree: Path, byte_counts: Mapping[str, int]
+    ) -> dict[str, HeldRange]:
         """Return the files that the tree still has. No other run shares those that will grow."""
-        tree, byte_counts = self._directory / self._tree_name, self._byte_counts
         with source.lock_directory():
             self._remove_other_trees()
             remove_entries(self._run_directory, [layout.STAGING_DIRECTORY])
             unshare_files(tree / name for name in byte_counts if is_appended(name))
-        ranges = {
-            name: self._digests.find_range(f"{tree}/{name}", byte_counts.get(name))
-            for name in list_copied_names(byte_counts)
-        }
+        with _unlock_directory(source):
+            ranges = {
+                name: self._digests.find_range(f"{tree}/{name}", byte_counts.get(name))
+                for name in list_copied_names(byte_counts)
+            }
         return {name: item for name, item in ranges.items() if item}
 
     def _link_tree(self, former: Path, tree: Path, byte_counts: Mapping[str, int]) -> Iterator[str]:
@@ -214,10 +227,11 @@ def _list_optional_names(names: Iterable[str], tree: Path) -> set[str]:
     return {name for name in names if name.startswith(prefix) and name not in checksums}
 
 
-def _sync_unlocked(source: Source, paths: list[Path]) -> None:
-    """The launcher's main thread may need the lock meanwhile."""
+@contextlib.contextmanager
+def _unlock_directory(source: Source) -> Iterator[None]:
+    """Enclose a slow step that changes no file. The launcher's main thread may need the lock."""
     try:
-        sync_paths(paths)
+        yield
     except OSError:
         with source.lock_directory():  # It tells a storage error from the end of the transfer.
             raise

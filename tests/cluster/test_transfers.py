@@ -1,0 +1,64 @@
+"""The launcher's and the scheduler's memory depend neither on the number of jobs nor on their length."""
+
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+pytest.importorskip("distributed")
+
+import distributed
+
+from orbitsplit.experiment.cluster import tasks, transfers
+from orbitsplit.experiment.cluster.connection import SchedulerConnection
+from orbitsplit.experiment.cluster.file_pieces import divide_range
+from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+
+
+@pytest.mark.parametrize("attempt_count", [1, 3, 40, 200])
+def test_each_attempt_keeps_to_its_share_of_the_bytes_in_flight(attempt_count):
+    def read_batch(batch):
+        with lock:
+            counts.append(counts[-1] + sum(piece.byte_count for piece in batch))
+        return batch
+
+    pieces, received, counts, lock = divide_range("file", 0, 1 << 30), [], [0], threading.Lock()
+    channel = transfers.Channel(None, "worker", None, range(attempt_count))
+    for batch in channel.map_batches(read_batch, pieces):
+        received += batch
+        counts.append(counts[-1] - sum(piece.byte_count for piece in batch))
+    assert received == pieces
+    assert attempt_count * max(counts) <= transfers.MAX_IN_FLIGHT_BYTE_COUNT
+
+
+def test_calls_leave_no_task_group_in_the_scheduler(cluster):
+    def count_groups(dask_scheduler):
+        return sum(len(span.groups) for span in dask_scheduler.extensions["spans"].spans.values())
+
+    connection = SchedulerConnection(cluster.address)
+    workers = connection.list_workers()[:1]
+    session = connection.submit(tasks.serve_session, "", b"", workers=workers)
+    for _ in range(20):
+        future = connection.submit(tasks.stop_attempt, "absent", workers=workers)
+        assert connection.fetch_result(future) is False
+        future.release()
+    with distributed.Client(cluster.address, set_as_default=False) as client:
+        assert client.run_on_scheduler(count_groups) == 1
+    session.release()
+    connection.close()
+
+
+def test_rows_are_appended_to_the_launchers_metrics(tmp_path):
+    task = SimpleNamespace(directory=tmp_path, cache_directory=tmp_path)
+    job, attempt = RemoteJob(SimpleNamespace(task=task), None, {}, None), Attempt("worker")
+    for offset, rows in ((0, b"a\n"), (2, b"b\n")):
+        attempt.accept_progress(
+            tasks.Progress("", files={"metrics.csv": rows}, metrics_offset=offset)
+        )
+        job._save_progress(attempt)
+        if not offset:
+            (tmp_path / "link").hardlink_to(tmp_path / "metrics.csv")
+    assert (tmp_path / "link").read_bytes() == b"a\nb\n"
+    (other := Attempt("other")).accept_progress(tasks.Progress("", files={"metrics.csv": b"c\n"}))
+    job._save_progress(other)
+    assert (tmp_path / "metrics.csv").read_bytes() == b"c\n"
