@@ -45,6 +45,45 @@ class PendingRound:
     attempt_count: int = 0
 
 
+class RoundQueue:
+    """Serves all queued rounds of one job and base version before those of the next such group.
+
+    In order of arrival, jobs would end their training together, and then all leave the workers
+    idle (journal/pool-order.md). A group has about one round of each relay, so no job starves.
+    """
+
+    def __init__(self) -> None:
+        self._groups: dict[tuple[int, int], deque[PendingRound]] = {}  # none is empty
+        self._count = 0
+
+    def __len__(self) -> int:
+        return self._count
+
+    def add_round(self, entry: PendingRound, is_urgent: bool = False) -> None:
+        key = entry.request.job, entry.request.plan.base_version
+        group = self._groups.setdefault(key, deque())
+        self._count += 1
+        if is_urgent:
+            group.appendleft(entry)
+            self._groups = {key: group} | self._groups
+        else:
+            group.append(entry)
+
+    def pop_round(self) -> PendingRound:
+        key, group = next(iter(self._groups.items()))
+        if len(group) == 1:
+            del self._groups[key]
+        self._count -= 1
+        return group.popleft()
+
+    def remove_client(self, client: Client) -> None:
+        for key, group in list(self._groups.items()):
+            kept = self._groups[key] = deque(entry for entry in group if entry.client is not client)
+            self._count -= len(group) - len(kept)
+            if not kept:
+                del self._groups[key]
+
+
 @dataclass(slots=True, eq=False)
 class _Worker:
     versions: BaseVersionCache  # has the same contents as the worker's own
@@ -58,7 +97,7 @@ class Dispatcher:
         self._versions = BaseVersionCache(DISPATCHER_CACHE_BYTE_COUNT)
         # By digest, the rounds whose version is missing. The first one's client has been asked.
         self._incomplete: dict[bytes, list[PendingRound]] = {}
-        self._queue: deque[PendingRound] = deque()
+        self._queue = RoundQueue()
         self._workers: list[_Worker] = []
         self._kept_count: int | None = None
         # It gets each client's round with its version. A job on several machines replaces it.
@@ -99,7 +138,7 @@ class Dispatcher:
                 worker.connection.shut_down()
 
     def queue_round(self, entry: PendingRound) -> None:
-        self._queue.append(entry)
+        self._queue.add_round(entry)
 
     def assign_rounds(self) -> None:
         """Give each idle worker a round, and a second one while there are rounds for all.
@@ -112,7 +151,7 @@ class Dispatcher:
                 if len(queue) <= reserved_count:
                     break
                 if len(worker.rounds) == round_count:
-                    self._send_round(worker, queue.popleft())
+                    self._send_round(worker, queue.pop_round())
 
     def _accept_request(self, client: Connection, request: RoundRequest, file: memoryview) -> None:
         digest = request.version_digest
@@ -135,7 +174,7 @@ class Dispatcher:
                 client.send_frame(VersionRequest(request.key))
 
     def remove_client(self, client: Connection) -> None:
-        self._queue = deque(entry for entry in self._queue if entry.client is not client)
+        self._queue.remove_client(client)
         for digest, entries in list(self._incomplete.items()):
             remaining = self._incomplete[digest] = [e for e in entries if e.client is not client]
             if not remaining:
@@ -160,7 +199,7 @@ class Dispatcher:
             entries[0].attempt_count += 1  # The others had not begun.
         for entry in reversed(entries):
             if entry.attempt_count < MAX_ATTEMPT_COUNT:
-                self._queue.appendleft(entry)
+                self._queue.add_round(entry, is_urgent=True)
                 continue
             failure = (
                 f"{MAX_ATTEMPT_COUNT} processes died while they trained one round of "
