@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from orbitsplit.backends.forking import fork_child, kill_child
+from orbitsplit.backends.workers.priority import start_core_rotation
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.learning.memory import release_free_memory
@@ -64,6 +65,7 @@ def follow_job(run_directory: Path, is_enabled: bool) -> Iterator[Callable[[], b
 def _follow_until_end(run_directory: Path, stream: socket.socket) -> None:
     from orbitsplit.verify.follower import Follower
 
+    start_core_rotation()
     follower, timeout_s = Follower(run_directory), POLL_INTERVAL_S
     # The later verification reports such an error.
     with contextlib.suppress(InputError, OSError), collect_garbage_rarely():

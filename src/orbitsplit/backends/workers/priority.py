@@ -6,6 +6,7 @@ process cannot leave that policy. So a starved worker exits, and the pool replac
 """
 
 import contextlib
+import itertools
 import os
 import signal
 from pathlib import Path
@@ -13,6 +14,7 @@ from pathlib import Path
 MIN_IDLE_WORKER_COUNT = 8  # On fewer cores, a few other processes already starve the workers.
 CHECK_INTERVAL_S = 2.0
 MIN_RUNNING_FRACTION = 0.05  # of the time in which a worker is runnable
+ROTATION_INTERVAL_S = 0.02  # of CPU time
 _STATISTICS_PATH = Path("/proc/self/schedstat")
 
 
@@ -36,6 +38,24 @@ def lower_priority(idle_core: int | None) -> None:
                 _exit_when_starved()
                 os.register_at_fork(after_in_child=_exit_when_starved)
                 os.sched_setaffinity(0, [idle_core])
+
+
+def start_core_rotation() -> None:
+    """Move this process to the next core at every `ROTATION_INTERVAL_S` of its computation.
+
+    The kernel leaves it on one core for seconds. That core's worker would hold up a job's clock,
+    and then exit as starved.
+    """
+    indices = itertools.count(os.getpid())
+
+    def move_to_next_core(*_: object) -> None:
+        with contextlib.suppress(OSError):  # A container may forbid it.
+            cores = sorted(os.sched_getaffinity(0))
+            os.sched_setaffinity(0, [cores[next(indices) % len(cores)]])
+            os.sched_setaffinity(0, cores)
+
+    signal.signal(signal.SIGVTALRM, move_to_next_core)
+    signal.setitimer(signal.ITIMER_VIRTUAL, ROTATION_INTERVAL_S, ROTATION_INTERVAL_S)
 
 
 def _exit_when_starved() -> None:
