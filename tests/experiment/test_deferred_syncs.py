@@ -57,7 +57,7 @@ if (pid := os.fork()) == 0:
     SyncQueue.start_sync, SyncQueue.has_completed = start_sync, has_completed
     SyncQueue.wait_for_syncs = wait_for_syncs
     Peers.send_frame, RunFiles.append_log = send_frame, append_log
-    settings = StandingSettings(hosts_directory, 16, PoolSize(2, True), False)
+    settings = StandingSettings(hosts_directory, 16, PoolSize(2, True))
     run_standing_hosts(settings, load_dataset(scenario))
     os._exit(1)
 try:

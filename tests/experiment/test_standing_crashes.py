@@ -68,7 +68,7 @@ def start_shared_hosts(tmp_path):
     scenario = load_scenario("stop.max_versions=5000", "seed=2")
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(contextlib.closing(SocketDirectory())).path
-        settings = StandingSettings(directory, HOST_COUNT, PoolSize(2, False), False)
+        settings = StandingSettings(directory, HOST_COUNT, PoolSize(2, False))
         for main in (
             partial(run_standing_hosts, settings, load_dataset(scenario)),
             partial(run_shared_job, scenario, tmp_path / "neighbor", directory),

@@ -60,14 +60,13 @@ class StandingSettings(NamedTuple):
     directory: Path  # for the sockets and the jobs' assignments
     host_count: int
     pool_size: PoolSize
-    is_pool_lazy: bool  # A job with the user's code has workers of its own, so none may be needed.
     has_network: bool = False  # Other machines may compute the jobs' rounds.
 
 
 def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> None:
     """Start the hosts, and a pool for the jobs that train on `dataset`. Return when one exits."""
     forbid_factories()
-    directory, host_count, pool_size, is_lazy, has_network = settings
+    directory, host_count, pool_size, has_network = settings
     pool = dataset and WorkerPool(
         PoolSettings(
             directory,
@@ -75,7 +74,7 @@ def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> N
             LearnerReader(directory, dataset).get_learner,
             partial(StandingNetwork, directory) if has_network else None,
             has_blob_sharing(directory),
-            is_lazy,
+            is_lazy=True,  # The hosts' start would starve the workers, and jobs can have their own.
         ),
         Poller(),
     )

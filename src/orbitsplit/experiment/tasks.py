@@ -114,7 +114,7 @@ def preload_report() -> None:
 
 def run_hosts(task: Task, machine: Resources, directory: Path) -> None:
     """Run the standing hosts of `task`, and of every other job with its `hosts_key`."""
-    if (size := task.size) is None:
+    if task.size is None:
         raise JobError(f"the job in {task.directory} has a hosts_key, but no size")
     # On processes of its own, the job reports it.
     with contextlib.suppress(InputError, JobError, RestartError):
@@ -127,10 +127,7 @@ def run_hosts(task: Task, machine: Resources, directory: Path) -> None:
             choose_standing_pool(task, machine),
         )
         has_network = bool(task.encoded_pool_access)
-        run_standing_hosts(
-            StandingSettings(directory, host_count, pool_size, size.runs_user_code, has_network),
-            dataset,
-        )
+        run_standing_hosts(StandingSettings(directory, host_count, pool_size, has_network), dataset)
 
 
 def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
