@@ -38,12 +38,22 @@ def assert_same_job(directory, expected_directory):
     assert not (directory / "contacts.partial.csv").exists()
 
 
+def test_first_checkpoint_after_a_cold_start_is_kept():
+    entries = [
+        SimpleNamespace(version_count=count, is_stopped=False, has_unplanned_faults=count > 2)
+        for count in range(9)
+    ]
+    assert checkpoint_retention.select_start_points(entries) == [entries[3], entries[8]]
+
+
 @pytest.mark.parametrize("interval", [1, 7, 1000])
 def test_every_version_is_near_one_of_few_checkpoints(interval):
     kept = []
     for count in range(1, 20_000):
         if count % interval == 0 or checkpoint_retention.is_span_uncovered(kept, count):
-            checkpoint = SimpleNamespace(version_count=count, is_stopped=False)
+            checkpoint = SimpleNamespace(
+                version_count=count, is_stopped=False, has_unplanned_faults=False
+            )
             kept = checkpoint_retention.select_retained([*kept, checkpoint])
         counts = [0, *(entry.version_count for entry in kept), count]
         assert max(map(int.__sub__, counts[1:], counts)) <= max(48, count / 32)

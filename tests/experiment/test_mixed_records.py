@@ -25,6 +25,7 @@ from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.protocol.consensus.record import encode, prefix_digest
 from orbitsplit.protocol.stored import format_blob_key
+from orbitsplit.records.checksums import RecordChecker
 from orbitsplit.records.events import ReaderAdopted, SensorAvailability
 from orbitsplit.records.log import encode_frame, read_frames
 from orbitsplit.records.watermark import UNKNOWN_BOOT_ID, read_watermark
@@ -286,10 +287,43 @@ def test_recent_rows_that_a_disk_drops_with_their_length_are_no_violation(tmp_pa
     assert resume_job(directory).verdict.passed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the replay shows that it fails")
-def test_extension_whose_replay_fails_keeps_a_summary_without_a_clock(stages, tmp_path):
+@pytest.mark.parametrize("damage", ["flip", "read_error"])
+def test_extension_whose_replay_fails_needs_no_clock(stages, tmp_path, damage):
+    directories = [shutil.copytree(stages / "complete", tmp_path / name) for name in "ab"]
+    damage_file(directories[0] / "clock.json", damage)
+    for directory in directories:
+        request_cold_start(directory)
+        run = resume_job(directory, {"stop.max_versions": 8})
+        assert run.summary["cold_start_count"] == 1 and run.verdict.passed
+        assert not (directory / "former-summary.json").exists()
+    assert_same_record(*directories)
+
+
+def test_extension_that_fails_keeps_the_former_summary(stages, tmp_path):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    (directory / "clock.json").unlink()
+    damage_file(max(directory.glob("links/satellite-*"), key=os.path.getsize), "flip")
+    for max_versions in (8, 9):
+        request_cold_start(directory)
+        with contextlib.suppress(InputError, JobError):
+            resume_job(directory, {"stop.max_versions": max_versions})
+        expected = (stages / "complete/summary.json").read_bytes()
+        assert (directory / "former-summary.json").read_bytes() == expected
+
+
+@pytest.mark.parametrize("is_cold_start", [False, True])
+def test_extension_lists_the_files_whose_checksums_were_lost(stages, tmp_path, is_cold_start):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    (directory / "checksums.sha256").unlink()
+    if is_cold_start:
+        request_cold_start(directory)
+    resume_job(directory, {"stop.max_versions": 8})
+    assert RecordChecker(directory).list_defects() == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the replay shows that it fails")
+def test_extension_whose_replay_fails_leaves_a_run_with_a_damaged_log_complete(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    damage_file(max(directory.glob("links/satellite-*"), key=os.path.getsize), "flip")
     request_cold_start(directory)
     with contextlib.suppress(InputError, JobError):
         resume_job(directory, {"stop.max_versions": 8})

@@ -215,3 +215,11 @@ def test_edits_to_a_format_1_scenario_apply_to_a_new_run_and_refuse_a_resume(tmp
     with pytest.raises(InputError, match=r"fixed_point_bits|optimizer"):
         resume_run(directory, scenario_path=path)
     assert read_file_states(directory) == files
+
+
+def test_short_migrated_run_is_forked_after_its_cold_start(tmp_path):
+    overrides = {"stop.max_versions": 9}
+    source = resume_run(unpack_directory(5, "interrupted", tmp_path / "source"), overrides)
+    fork = resume_run(tmp_path / "fork", overrides, fork=source.path, at_version=5)
+    assert fork.verdict.passed
+    assert read_versions(fork.path) == read_versions(source.path)

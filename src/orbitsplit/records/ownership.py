@@ -23,7 +23,7 @@ _ROOT_NAMES = (
     *(layout.OPENED_FILE_LOG, layout.MACHINE_FILE, layout.FINAL_WATERMARK_FILE),
     *(layout.PROBE_CLIPS_FILE, layout.PROBE_LOGITS_FILE, layout.PARTIAL_CONTACTS_FILE),
     *(layout.UNPACKED_COPY_FILE, layout.MIGRATED_SUM_FILE, layout.WRITTEN_LENGTHS_FILE),
-    *(layout.ARRIVALS_FILE, layout.CHECKSUM_FILE),
+    *(layout.ARRIVALS_FILE, layout.CHECKSUM_FILE, layout.FORMER_SUMMARY_FILE),
 )
 # By each directory that may also hold the user's files: the names of the job's own entries. One
 # that is a directory, such as a node's disk, is the job's with all of its content.

@@ -27,6 +27,7 @@ class Watermark(msgspec.Struct):
     format_version: int = 3  # Earlier releases did not store it.
     # Of the written lengths, until a resume has compared the logs with them.
     length_record_id: str = ""
+    resume_us: int = 0  # of the clock, in a final watermark from format 6 on
 
     def has_frame_ends(self) -> bool:
         """Before format 4, a byte count could divide a frame that was still being written."""

@@ -39,6 +39,7 @@ from orbitsplit.experiment.job.durability import (
     mark_logs_synced,
     record_shortened_logs,
     replace_log,
+    restore_clock,
 )
 from orbitsplit.experiment.job.summary import is_unplanned_fault
 from orbitsplit.records import events, layout
@@ -177,6 +178,7 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
         write_atomically(run_directory / layout.REPLAY_FAILURE_FILE, divergence.encode(), sync=True)
     record_shortened_logs(run_directory)
     restore_backup(run_directory)
+    restore_clock(run_directory)
     restore_absent_versions(run_directory)
     repair_manifests(run_directory)
     discard_foreign_availability(run_directory, requires_length=False)

@@ -56,6 +56,12 @@ def apply_continuation(
             )
         lower_watermark(directory)
         _keep_replay_failure(directory)
+        if (
+            continuation.action == "extend"
+            and not (directory / layout.FORMER_SUMMARY_FILE).exists()
+        ):
+            with contextlib.suppress(FileNotFoundError):
+                (directory / layout.SUMMARY_FILE).rename(directory / layout.FORMER_SUMMARY_FILE)
         for name in _END_FILES:
             (directory / name).unlink(missing_ok=True)
         discard_final_checksums(directory)

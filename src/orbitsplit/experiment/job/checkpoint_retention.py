@@ -15,6 +15,7 @@ MAX_SPAN_COUNT = 64
 class Position(Protocol):
     version_count: int
     is_stopped: bool
+    has_unplanned_faults: bool
 
 
 _Checkpoint = TypeVar("_Checkpoint", bound=Position)
@@ -34,10 +35,16 @@ def is_span_uncovered(checkpoints: Sequence[Position], version_count: int) -> bo
 
 
 def select_start_points(checkpoints: Sequence[_Checkpoint]) -> list[_Checkpoint]:
-    """Return those that a complete job keeps: the first of each span, and the last before its stop."""
+    """Return those that a complete job keeps: the first of each span, and the last before its stop.
+
+    The first unplanned fault or cold start begins a span, because no replay repeats it.
+    """
     running = [entry for entry in checkpoints if not entry.is_stopped]
     length = compute_span_length(running[-1].version_count if running else 0)
-    spans = [0, *(entry.version_count // length for entry in running)]
+    spans = [
+        (0, False),
+        *((each.version_count // length, each.has_unplanned_faults) for each in running),
+    ]
     firsts = [entry for index, entry in enumerate(running[:-1]) if spans[index + 1] > spans[index]]
     return firsts + running[-1:]
 

@@ -98,6 +98,7 @@ from orbitsplit.records.layout import (
     CLOCK_FILE,
     EVENT_LOG,
     FINAL_WATERMARK_FILE,
+    FORMER_SUMMARY_FILE,
     HISTORY_DIRECTORY,
     LINK_DIRECTORY,
     NODE_DIRECTORY,
@@ -362,6 +363,7 @@ class JobCoordinator:
             final_digest = read_checksums(self._directory).get(FINAL_WATERMARK_FILE, DAMAGED)
             checksums |= {FINAL_WATERMARK_FILE: final_digest, SUMMARY_FILE: hash_bytes(content)}
             write_checksums(self._directory, checksums)
+            (self._directory / FORMER_SUMMARY_FILE).unlink(missing_ok=True)
         write_atomically(self._directory / SUMMARY_FILE, content, sync=True)
         return summary
 
@@ -376,7 +378,7 @@ class JobCoordinator:
         if is_unplanned_fault(row):
             self._has_unplanned_faults = True
             # No replay repeats the fault, and a cold start needs disks that are on other machines.
-            self._needs_checkpoint = self._cluster is not None
+            self._needs_checkpoint = self._cluster is not None or isinstance(row, ColdStarted)
             self._has_lost_disks |= isinstance(row, FaultFired) and row.disk == "empty"
             is_undone = self._is_in_sweep and not has_resumed_cold(self._events)
             if self._cluster and self._replay and isinstance(row, FaultFired):

@@ -11,7 +11,7 @@ import msgspec
 
 from orbitsplit.errors import JobError
 from orbitsplit.records.checksums import write_record
-from orbitsplit.records.clock import detach_clock, find_clock
+from orbitsplit.records.clock import Clock, detach_clock, find_clock
 from orbitsplit.records.files import (
     FORMAT_VERSION,
     sync_directory,
@@ -21,6 +21,7 @@ from orbitsplit.records.files import (
 )
 from orbitsplit.records.layout import (
     AUDIT_DIRECTORY,
+    CLOCK_FILE,
     EVENT_LOG,
     FINAL_WATERMARK_FILE,
     LOG_PATTERNS,
@@ -98,8 +99,9 @@ class LogSyncer:
         byte_counts = self.measure_logs()
         synced_logs = byte_counts.items() & self._watermark.byte_counts.items()
         final_counts = self._get_expected_counts() | self._measure_grown_logs(byte_counts)
+        resume_us = find_clock(self._directory).resume_us
         final = msgspec.structs.replace(
-            self._watermark, byte_counts=final_counts, length_record_id=""
+            self._watermark, byte_counts=final_counts, length_record_id="", resume_us=resume_us
         )
         write_record(self._directory, FINAL_WATERMARK_FILE, msgspec.json.encode(final))
         skipped_paths = [*SYNCED_DIRECTORY_NAMES, *(name for name, _ in synced_logs)]
@@ -176,6 +178,13 @@ class LogSyncer:
         # A sweep's jobs start together, and would leave the cores idle if all synced at once.
         interval_s = MIN_SYNC_INTERVAL_S * (1 - os.getpid() % 16 / 50)
         self._due_s = now_s + max(interval_s, SYNC_INTERVAL_FACTOR * (now_s - started_s))
+
+
+def restore_clock(run_directory: Path) -> None:
+    """Replace a damaged clock by the time with which the job ended, if it has."""
+    final = read_final_watermark(run_directory)
+    if final and final.resume_us and not find_clock(run_directory).resume_us:
+        write_atomically(run_directory / CLOCK_FILE, Clock(final.resume_us).encode(), sync=True)
 
 
 def mark_logs_synced(

@@ -14,7 +14,9 @@ from orbitsplit.records.checksums import (
     write_record,
 )
 from orbitsplit.records.disk_reader import DISK_FILE
+from orbitsplit.records.files import hash_file
 from orbitsplit.records.log import measure_valid_frames
+from orbitsplit.records.run import Run
 from orbitsplit.simulation.world import World
 
 # Every attempt writes these from their beginning.
@@ -28,7 +30,7 @@ _REPLAYED_PREFIXES = (*layout.REPLAYED_ENTRIES, layout.VERSION_DIRECTORY, layout
 def restore_fixed_files(world: World, run_directory: Path, run_file: bytes) -> None:
     """Repair the files that no later attempt would write. `run_file` is run.json at this one's start."""
     checker = RecordChecker(run_directory)
-    is_intact = checker.matches_checksum(layout.RUN_FILE, hash_bytes(run_file))
+    is_intact = read_checksums(run_directory).get(layout.RUN_FILE) in (None, hash_bytes(run_file))
     if is_intact and checker.hash_record(layout.RUN_FILE) != hash_bytes(run_file):
         write_record(run_directory, layout.RUN_FILE, run_file)
     if checker.hash_record(layout.ARRIVALS_FILE) == DAMAGED:
@@ -53,9 +55,25 @@ def check_final_records(
     damaged_names = (name for name, digest in checksums.items() if digest == DAMAGED)
     if not (names := [name for name in damaged_names if name.startswith(prefixes)]):
         recorded = read_checksums(run_directory)
-        return {name: recorded.get(name, digest) for name, digest in checksums.items()}
+        return {
+            name: recorded.get(name) or _hash_unlisted_file(Run(run_directory), name, digest)
+            for name, digest in checksums.items()
+        }
     # A replay cannot read past a damaged frame, but it writes the rows that a short log lacks.
     for path in (run_directory / name for name in names if name.endswith(".log")):
         if path.exists():
             os.truncate(path, measure_valid_frames(path.read_bytes()))
     raise RestartError(f"{names[0]} was damaged or deleted while the job ran")
+
+
+def _hash_unlisted_file(run: Run, name: str, checked_digest: str) -> str:
+    """A file of a version that lacks its line is hashed as it is, unless that version is damaged."""
+    path = run.path / name
+    if checked_digest == DAMAGED and path.suffix in (".json", ".safetensors") and path.is_file():
+        is_version = name.startswith(layout.VERSION_DIRECTORY)
+        return (
+            DAMAGED
+            if is_version and not run.has_intact_version(int(path.stem))
+            else hash_file(path)
+        )
+    return checked_digest

@@ -1,0 +1,23 @@
+# An extension of a damaged run could lose its summary
+
+## Found by
+
+A test of damaged records.
+
+## Symptom
+
+A complete run had a damaged `clock.json` or log. Its extension's replay failed, as on another CPU type, and then so did the cold start. That failure replaced `summary.json`.
+
+## Cause
+
+The extension deletes the summary first, and only a replay can write those files again.
+
+## Fix
+
+The final watermark also has the clock's time, so a cold start restores `clock.json` and gives the same result as with an intact one. The summary is renamed to `former-summary.json` until the extension is complete.
+
+With a damaged log the job still ends as failed. Refusing it beforehand would also refuse the replay that repairs the log. Undoing the attempt would need copies of the settings, the metrics and the contacts, and was not built.
+
+## Test
+
+`test_extension_whose_replay_fails_needs_no_clock` and `test_extension_that_fails_keeps_the_former_summary` in `tests/experiment/test_mixed_records.py`
