@@ -113,8 +113,9 @@ class RunFiles:
         self, node: int, time_us: int, stores: Mapping[str, bytes | None], needs_sync: bool
     ) -> None:
         node_disk = self._get_disk(node)
-        is_relay = self._world.node_table.is_relay(node)
-        if self._has_old_relay_disks if is_relay else self._keeps_snapshots:
+        if self._keeps_snapshots and (
+            self._has_old_relay_disks or not self._world.node_table.is_relay(node)
+        ):
             self._take_snapshot(node, node_disk, time_us // self._world.timing.round_us)
         node_disk.commit(stores, needs_sync)
         if needs_sync and self._request_wakeup:

@@ -5,6 +5,7 @@ or of the current one. It reuses all other blocks, so the file stops growing, an
 has no metadata to write.
 """
 
+import bisect
 import contextlib
 import os
 import shutil
@@ -62,25 +63,28 @@ class FreeBlocks:
         self._ranges = [(start, end) for start, end in ranges if start < end]
 
     def allocate_blocks(self, block_count: int) -> int:
-        index, start, end = next(
-            (index, start, end)
-            for index, (start, end) in enumerate(self._ranges)
-            if end - start >= block_count
-        )
-        self._ranges[index] = (start + block_count, end)
+        ranges = self._ranges
+        for index, (start, end) in enumerate(ranges):  # The last one always fits.
+            if (rest := start + block_count) <= end:
+                ranges[index : index + 1] = [(rest, end)] if rest < end else []
+                break
         return start
 
     def release_extents(self, extents: Iterable[Extent]) -> None:
-        merged: list[tuple[int, int]] = []
-        for start, end in sorted(self._ranges + [(item.block, item.end_block) for item in extents]):
-            if merged and merged[-1][1] == start:
-                merged[-1] = (merged[-1][0], end)
-            elif start < end:
-                merged.append((start, end))
-        self._ranges = merged
+        ranges = self._ranges
+        for extent in extents:
+            start, end = extent.block, extent.end_block
+            first = last = bisect.bisect_left(ranges, (start,))
+            if first and ranges[first - 1][1] == start:
+                first -= 1
+                start = ranges[first][0]
+            if ranges[last][0] == end:
+                end = ranges[last][1]
+                last += 1
+            ranges[first:last] = [(start, end)]
 
 
-class PendingCommit(NamedTuple):
+class PendingCommit(msgspec.Struct, gc=False):
     syncs: list[Sync]
     root: bytes
     marked_root: bytes  # It marks the commit as synced.
@@ -97,8 +101,11 @@ class ErrorTranslator(NamedTuple):
 
     def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
         if isinstance(error, OSError):
-            result_type = DiskLostError if isinstance(error, FileNotFoundError) else JobError
-            raise result_type(f"{self.path}: {error.strerror}") from error
+            raise self.translate_error(error) from error
+
+    def translate_error(self, error: OSError) -> Exception:
+        result_type = DiskLostError if isinstance(error, FileNotFoundError) else JobError
+        return result_type(f"{self.path}: {error.strerror}")
 
 
 class NodeDisk:
@@ -163,7 +170,8 @@ class NodeDisk:
 
     def commit(self, stores: Mapping[str, bytes | None], needs_sync: bool) -> None:
         """Apply `stores` atomically. With `needs_sync`, a finished commit survives a power loss."""
-        self.finish_commit()
+        if self._pending:
+            self.finish_commit()
         self._guard_write(self._write_commit, stores, needs_sync)
 
     def is_syncing(self) -> bool:
@@ -173,8 +181,10 @@ class NodeDisk:
     def finish_commit(self) -> None:
         """Wait for the last commit's sync. If that has failed, every later commit fails too."""
         if self._pending:
-            with self._error_translator:
+            try:
                 get_sync_queue().wait_for_syncs(self._pending.syncs)
+            except OSError as error:
+                raise self._error_translator.translate_error(error) from error
             self._guard_write(self._mark_commit_synced)
 
     def copy_to(self, path: Path) -> None:
@@ -254,49 +264,49 @@ class NodeDisk:
         if self._needs_initial_sync:
             os.fdatasync(self._get_descriptor())
             self._needs_initial_sync = False
-        added = {
-            key: None if value is None else self._write_extent(pack_value(value))
-            for key, value in stores.items()
-        }
-        replaced = [self._extents[key] for key in stores if key in self._extents]
-        sequence, index = self._root.sequence + 1, self._root.index
-        unindexed, changes = self._unindexed_keys, self._root.changes
-        unindexed.update(key for key in added if key not in self._extents and key not in changes)
-        changes = {
-            key: extent
-            for key, extent in (changes | added).items()
-            if extent or not (index is None or key in unindexed)
-        }
-        unindexed.intersection_update(changes)
-        root = Root(sequence, sequence if needs_sync else self._synced_sequence, index, changes)
+        extents, unindexed, index = self._extents, self._unindexed_keys, self._root.index
+        sequence, synced_sequence = self._root.sequence + 1, self._synced_sequence
+        changes, replaced = self._root.changes.copy(), []
+        added: dict[str, Extent | None] = {}
+        for key, value in stores.items():
+            if key in extents:
+                replaced.append(extents[key])
+            elif key not in changes:
+                unindexed.add(key)
+            added[key] = changes[key] = (
+                None if value is None else self._write_extent(pack_value(value))
+            )
+            if value is None and (index is None or key in unindexed):
+                del changes[key]
+                unindexed.discard(key)
+        root = Root(sequence, sequence if needs_sync else synced_sequence, index, changes)
         if len(block := encode_root(root)) > BLOCK_BYTES or (writes_index and index):
             unindexed.clear()
-            extents = dict(self._extents)
-            apply_changes(extents, added)
+            apply_changes(indexed := dict(extents), added)
             replaced += [index] if index else []
-            data = msgspec.msgpack.encode(extents)
+            data = msgspec.msgpack.encode(indexed)
             index = self._write_extent(PackedValue(data, zlib.crc32(data), len(data)))
             block = encode_root(root := Root(sequence, root.synced_sequence, index, {}))
         if needs_sync:
-            unmarked = encode_root(Root(sequence, self._synced_sequence, index, root.changes))
+            unmarked = encode_root(Root(sequence, synced_sequence, index, root.changes))
             self._write_blocks(1 - self._synced_root_block, unmarked)
             replaced += self._pinned_extents
             self._pending = PendingCommit(self._sync_file(), unmarked, block, replaced)
             self._synced_root_block, self._synced_sequence = 1 - self._synced_root_block, sequence
-            replaced, self._pinned_extents = [], []
+            self._pinned_extents = []
         else:
             self._write_blocks(1 - self._synced_root_block, block)
-            synced_sequence = self._synced_sequence
-            self._pinned_extents += [item for item in replaced if item.sequence <= synced_sequence]
-            replaced = [item for item in replaced if item.sequence > synced_sequence]
+            for extent in replaced:
+                if extent.sequence <= synced_sequence:
+                    self._pinned_extents.append(extent)
+                else:
+                    self._free_blocks.release_extents([extent])
         self._root = root
-        apply_changes(self._extents, added)
+        apply_changes(extents, added)
         for key, value in stores.items():
             self._shared_values.pop(key, None)
             if reference := create_weak_reference(value):
                 self._shared_values[key] = reference
-        if replaced:
-            self._free_blocks.release_extents(replaced)
         if not self._defers_syncs:
             self._mark_commit_synced()
 
@@ -323,8 +333,7 @@ class NodeDisk:
             if read_range(self._get_descriptor(), BLOCK_BYTES, offset) not in (pending.root, None):
                 raise DiskLostError(f"{self._directory} was overwritten during a write")
             self._pending = None
-            if pending.replaced_extents:
-                self._free_blocks.release_extents(pending.replaced_extents)
+            self._free_blocks.release_extents(pending.replaced_extents)
             self._write_blocks(1 - self._synced_root_block, pending.marked_root)
 
     def _write_extent(self, value: PackedValue) -> Extent:
@@ -363,8 +372,9 @@ class NodeDisk:
         self._check_fingerprint()
         previous = self._fingerprint
         try:
-            with self._error_translator:
-                write(*arguments)
+            write(*arguments)
+        except OSError as error:
+            raise self._error_translator.translate_error(error) from error
         finally:
             self._fingerprint = self._read_fingerprint()
         if self._fingerprint is None or (previous and previous[0] != self._fingerprint[0]):
