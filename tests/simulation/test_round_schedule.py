@@ -26,6 +26,7 @@ from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.host import Host
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.sensor_links import SensorLinks
+from orbitsplit.simulation.sensor_losses import RoundLosses
 from orbitsplit.units import SECOND_US
 
 SEED_COUNT = int(os.environ.get("ROUND_SCHEDULE_SEED_COUNT", "60"))
@@ -282,3 +283,24 @@ def test_armed_fault_of_a_relay_limits_only_its_own_cell(tmp_path, kind):
         if isinstance(row, events.GradientsScheduled) and len(row.steps_us) == 2
     )
     assert min(whole_counts[1], whole_counts[2]) > max(whole_counts[0], len(trial.versions) // 2)
+
+
+def test_scheduled_round_draws_its_losses_once_and_keeps_no_table(tmp_path, monkeypatch):
+    draw_counts, draw_offsets, cells = Counter(), RoundLosses.draw_offsets, []
+    confirm_schedule = Cell._confirm_schedule
+
+    def count_draw(losses, sensor):
+        draw_counts[losses._key, sensor] += 1
+        return draw_offsets(losses, sensor)
+
+    def record_tables(cell, *arguments):
+        cells.append((cell.trainer.is_training(), cell.links._losses, cell.links._steady_links))
+        confirm_schedule(cell, *arguments)
+
+    monkeypatch.setattr(RoundLosses, "draw_offsets", count_draw)
+    monkeypatch.setattr(Cell, "_confirm_schedule", record_tables)
+    trial = run_job(create_ring_scenario(tmp_path, overrides={"links.loss_fraction": 0.05}), 1200)
+    assert any(isinstance(row, events.FramesRepeated) for row in trial.read_history())
+    assert set(draw_counts.values()) == {1}
+    ended = [tables for is_training, *tables in cells if not is_training]
+    assert ended and all(tables == [None, {}] for tables in ended)

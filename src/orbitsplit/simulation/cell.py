@@ -231,6 +231,8 @@ class Cell:
                     replies.append((index, reply))
             self._transmit_replies(exchange, replies)
         losses = self.links.get_losses(schedule.tag)
+        if self._has_ended:
+            self.links.release_tables()
         if scheduled := schedule.create_message(start_us, history, row_count, losses):
             self._open_exchange([(start_us, scheduled)])
         else:

@@ -273,6 +273,10 @@ class SensorLinks:
             if kbit_s := self.get_kbit_s(sensor, now_us):
                 self._steady_links[sensor] = (end_us, step_us, losses.get_transfers(sensor, kbit_s))
 
+    def release_tables(self) -> None:
+        """Drop what `get_losses` and `find_steady_links` derive, so that no checkpoint holds it."""
+        self._losses, self._steady_links = None, {}
+
     def get_losses(self, tag: StepTag) -> RoundLosses:
         if self._losses is None or self._losses.invited_us != tag.invited_us:
             self._losses = RoundLosses(self._world, self._quality.loss_fraction, tag)
