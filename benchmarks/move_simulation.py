@@ -47,15 +47,17 @@ class Case:
     stolen_fraction: float = 0.17  # of the workers' time
     has_target: bool = False
     is_lockstep: bool = True  # A worker's jobs get equal numbers of versions, not equal times.
-    transfer_s: float = 0.04  # These two are for each version that a moved job has.
-    restore_s: float = 0.01
+    # For each version that a moved job has: the copy while it runs, that afterwards, and its restore
+    upload_s: float = 0.02
+    transfer_s: float = 0.003
+    restore_s: float = 0.015
     loss_time_s: float = math.inf  # of the first worker
     join_time_s: float = 0.0  # of the last worker
 
 
 CASES = {
     "week": Case(),
-    "slow-restore": Case(restore_s=0.045),
+    "slow-moves": Case(upload_s=0, transfer_s=0.05, restore_s=0.03),
     "equal": Case(speed_deviation=0, drift_deviation=0, stolen_fraction=0),
     "unequal": Case(speed_deviation=0.4, drift_deviation=0.15),
     "costs": Case(cost_deviation=0.5, is_lockstep=False),
@@ -181,6 +183,7 @@ def simulate_sweep(case: Case, create_planner: Callable[[], Any] | None, seed: i
     }
     late = [workers.popitem()] if case.join_time_s else []
     planner = create_planner() if create_planner else None
+    upload_ends_s: dict[Job, float] = {}
     idle_sums, move_count, futile_count, now_s = [(0.0, 0)], 0, 0, 0
     while pending or any(worker.jobs for worker in workers.values()):
         now_s += 1
@@ -203,14 +206,17 @@ def simulate_sweep(case: Case, create_planner: Callable[[], Any] | None, seed: i
             for job in jobs:
                 if now_s >= job.start_s:
                     job.publish_status(now_s)
-        machines = dict.fromkeys(workers, MACHINE)
-        while move := planner.choose_move(running, machines, lambda _: workers, now_s):
-            job, source, destination, *_ = move
-            running[source].remove(job)
-            running[destination].append(job)
-            move_count += 1
-            futile_count += job.attempt_count > 1 and job.version - job.start_version <= 10
-            job.start_attempt(case, now_s, move_generator)
+        planner.record_progress(running, dict.fromkeys(workers, MACHINE), now_s)
+        while move := planner.choose_move(lambda _: workers):
+            upload_ends_s[move.job] = now_s + case.upload_s * move.job.version
+        for job in [job for job, end_s in upload_ends_s.items() if end_s <= now_s]:
+            del upload_ends_s[job]
+            if move := planner.confirm_move(job, workers):
+                running[move.source].remove(job)
+                running[move.destination].append(job)
+                move_count += 1
+                futile_count += job.attempt_count > 1 and job.version - job.start_version <= 10
+                job.start_attempt(case, now_s, move_generator)
     ends_s = sorted(worker.end_s for worker in workers.values())
     cutoff_s = int(ends_s[math.ceil(0.9 * len(ends_s)) - 1])
     idle, total = idle_sums[cutoff_s]

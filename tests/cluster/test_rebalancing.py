@@ -109,9 +109,17 @@ def test_replicates_tell_a_slow_machine_from_a_costly_job(create_job):
 
 @pytest.fixture
 def plan_move(create_job):
-    def choose_workers(versions, rates=(0.5, 0.5), core_counts=(8, 8), destinations="01"):
+    def choose_workers(
+        versions,
+        rates=(0.5, 0.5),
+        core_counts=(8, 8),
+        destinations="01",
+        later_version=0,
+        later_destinations="01",
+    ):
         """Return the moved job's version and its new worker. A job at `VERSION_COUNT` has just ended.
 
+        The `later_` values apply after the copy of its records.
         Each of a worker's jobs has committed `rates` versions a second, and one at None has not begun.
         """
         jobs = {
@@ -126,11 +134,15 @@ def plan_move(create_job):
             for job, (worker, version) in jobs.items():
                 if version:
                     write_status(job, 1000 + time_s, version + rates[worker] * time_s)
-            allowed = () if time_s else destinations
-            move = planner.choose_move(
-                running, machines, lambda _, own=allowed: own, 1e4 + 20 * time_s
-            )
-        return move and (jobs[move.job][1], int(move.destination))
+            planner.record_progress(running, machines, time_s)
+        if (move := planner.choose_move(lambda _: destinations)) is None:
+            return None
+        assert planner.choose_move(lambda _: destinations) is None
+        if later_version:
+            write_status(move.job, 1000 + (later_version - jobs[move.job][1]) / 0.3, later_version)
+            planner.record_progress(running, machines, 1)
+        is_confirmed = planner.confirm_move(move.job, later_destinations)
+        return (jobs[move.job][1], int(move.destination)) if is_confirmed else "cancelled"
 
     return choose_workers
 
@@ -149,6 +161,8 @@ def plan_move(create_job):
         ([[500, 500], [None]], {}, None),
         ([[500, 500], []], {"core_counts": (8, 2)}, None),
         ([[500, 500], []], {"destinations": "0"}, None),
+        ([[500, 500], []], {"later_destinations": "0"}, "cancelled"),
+        ([[850], [1000]], {"rates": (0.3, 0.8), "later_version": 995}, "cancelled"),
     ],
     ids=[
         "idle_worker",
@@ -162,6 +176,8 @@ def plan_move(create_job):
         "unmeasured_destination",
         "small_destination",
         "other_type",
+        "destination_lost_during_copy",
+        "gain_lost_during_copy",
     ],
 )
 def test_job_moves_only_if_that_gains_more_than_it_costs(plan_move, versions, options, expected):
@@ -169,7 +185,7 @@ def test_job_moves_only_if_that_gains_more_than_it_costs(plan_move, versions, op
 
 
 def test_unequal_workers_end_together_after_few_moves():
-    case = dataclasses.replace(move_simulation.CASES["slow-restore"], version_count=400)
+    case = dataclasses.replace(move_simulation.CASES["slow-moves"], version_count=400)
     outcomes = [move_simulation.simulate_sweep(case, MovePlanner, seed) for seed in range(3)]
     assert statistics.fmean(outcome.tail_fraction for outcome in outcomes) <= 0.03
     assert max(outcome.move_count for outcome in outcomes) <= 1.25 * case.job_count

@@ -1,5 +1,6 @@
-"""Tells the `MovePlanner` where a sweep's jobs run, and where they may move."""
+"""Tells the `MovePlanner` where a sweep's jobs run, and copies a job's records ahead of its move."""
 
+import threading
 import time
 from collections.abc import Sequence
 
@@ -15,6 +16,7 @@ class JobMover:
         self._workers = workers
         self._matcher = matcher
         self._planner = MovePlanner()
+        self._uploads: dict[JobProgress, threading.Thread] = {}
         self.progress: dict[RemoteJob, JobProgress] = {}
 
     def choose_move(self, jobs: Sequence[RemoteJob]) -> tuple[RemoteJob, str] | None:
@@ -29,11 +31,20 @@ class JobMover:
                 running[worker].append(self.progress[job])
 
         def list_destinations(progress: JobProgress) -> list[str]:
-            size = progress.task.size  # Central training saves no checkpoint.
-            if size is None or size.is_central or len(owners[progress].list_attempts()) != 1:
+            job, size = owners.get(progress), progress.task.size
+            # Central training saves no checkpoint.
+            if not (job and size) or size.is_central or len(job.list_attempts()) != 1:
                 return []
             return self._matcher.list_equal_workers(progress.task)
 
-        machines, now_s = self._workers.machines, time.monotonic()
-        move = self._planner.choose_move(running, machines, list_destinations, now_s)
-        return move and (owners[move.job], move.destination)
+        self._planner.record_progress(running, self._workers.machines, time.monotonic())
+        for progress in [key for key, thread in self._uploads.items() if not thread.is_alive()]:
+            del self._uploads[progress]
+            if move := self._planner.confirm_move(progress, list_destinations(progress)):
+                return owners[progress], move.destination
+            if progress in owners:
+                owners[progress].delete_uploads()
+        if move := self._planner.choose_move(list_destinations):
+            self._workers.open_session(move.destination)
+            self._uploads[move.job] = owners[move.job].send_records_ahead(move.destination)
+        return None
