@@ -30,7 +30,9 @@ class Backoff(Generic[Peer]):
         self._timeouts.pop(peer, None)
 
     def count_timeouts(self, peer: Peer) -> int:
-        context, (count, retry_us) = self._context, self._timeouts.get(peer, (0, 0))
+        if peer not in self._timeouts:
+            return 0
+        context, (count, retry_us) = self._context, self._timeouts[peer]
         return count if context.now_us < retry_us + 3 * context.timing.pass_window_us else 0
 
     def get_factor(self, peer: Peer) -> int:

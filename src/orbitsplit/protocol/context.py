@@ -201,15 +201,13 @@ class NodeContext:
             self._timers.pop(callback, None)
 
     def get_next_timer_us(self) -> int:
-        return min(self._timers.values(), default=NEVER_US)
+        return min(self._timers.values()) if self._timers else NEVER_US
 
     def run_timers(self) -> None:
         """Run every timer that is due, earliest first, including those that they set."""
         timers = self._timers
-        while timers:
+        while timers and min(timers.values()) <= self.now_us:
             callback = min(timers, key=timers.__getitem__)
-            if timers[callback] > self.now_us:
-                return
             del timers[callback]
             callback()
 

@@ -12,24 +12,24 @@ class FailedLinks:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._expiries_us: dict[Link, int] = {}
+        self.expiries_us: dict[Link, int] = {}
 
     def record_failures(self, links: Iterable[Link]) -> None:
         context = self._context
         for link in links:
-            self._expiries_us[link] = context.now_us + 3 * context.timing.pass_window_us
+            self.expiries_us[link] = context.now_us + 3 * context.timing.pass_window_us
 
     def record_reply(self, neighbor: int) -> None:
-        if self._expiries_us:
-            self._expiries_us.pop((self._context.node, neighbor), None)
-            self._expiries_us.pop((neighbor, self._context.node), None)
+        if self.expiries_us:
+            self.expiries_us.pop((self._context.node, neighbor), None)
+            self.expiries_us.pop((neighbor, self._context.node), None)
 
     def list_links(self) -> frozenset[Link]:
         now_us = self._context.now_us
-        if self._expiries_us:
-            self._expiries_us = {
+        if self.expiries_us:
+            self.expiries_us = {
                 link: expiry_us
-                for link, expiry_us in self._expiries_us.items()
+                for link, expiry_us in self.expiries_us.items()
                 if now_us < expiry_us
             }
-        return frozenset(self._expiries_us)
+        return frozenset(self.expiries_us)

@@ -592,6 +592,7 @@ LinkMessage = RelayMessage | GatewayMessage | Packet | CarrierMessage
 FRAME_OVERHEAD_BYTES = 24
 MIN_BULK_BYTES = 1 << 16  # From this size on, MessagePack gives bytes a length field of 4 bytes.
 _LENGTH_FIELD_GROWTH = 3  # against the length field of no bytes
+_HEADER_TYPES = frozenset((UploadRequest, CustodyRequest, UploadPart, Submission))
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -618,10 +619,10 @@ def map_bulk(message: Any, convert: Callable[[bytes], bytes]) -> Any:
 
 def measure_message(message: LinkMessage | SatelliteMessage) -> int:
     """Return the bytes that `message` occupies on a link."""
-    if isinstance(message, Packet):
+    if type(message) is Packet:
         return message.byte_count
     byte_count = FRAME_OVERHEAD_BYTES
-    if isinstance(message, UploadRequest | UploadPart | Submission) and not message.header.entries:
+    if type(message) in _HEADER_TYPES and not message.header.entries:  # type: ignore[union-attr]
         byte_count -= 1  # Only a partial sum's header has that field on a link.
 
     def count_bulk(data: bytes) -> bytes:

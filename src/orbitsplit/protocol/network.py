@@ -21,7 +21,7 @@ from orbitsplit.contacts.route import Route
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.failed_links import FailedLinks, Link
-from orbitsplit.protocol.invariants import check_invariant
+from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.protocol.messages import (
     BULK_KINDS,
     Branch,
@@ -111,28 +111,28 @@ class Network:
 
     def receive_packet(self, neighbor: int, packet: Packet) -> bool:
         """Forward `packet` unless it is a duplicate. Return whether to deliver its body here."""
-        check_invariant(
-            packet.branch.satellite == self._context.node,
-            "a packet arrived at another satellite than the root of its branch",
-        )
+        context, branch = self._context, packet.branch
+        if branch.satellite != context.node:
+            raise InvariantError(
+                "a packet arrived at another satellite than the root of its branch"
+            )
         self._backoff.record_reply(neighbor)
-        self._failed_links.record_failures(packet.failed_links)
-        self._failed_links.record_reply(neighbor)
-        if self._context.now_us >= self._period_end_us:
-            self._start_period()
+        if packet.failed_links or self._failed_links.expiries_us:
+            self._failed_links.record_failures(packet.failed_links)
+            self._failed_links.record_reply(neighbor)
+        if context.now_us >= self._period_end_us:
+            self._period_end_us = context.now_us + self._period_us
+            self._previously_received, self._received = self._received, set()
         key = (neighbor, packet.hop_id)
         if key in self._received or key in self._previously_received:
-            self._context.count_branch("duplicate_packet_dropped")
+            context.count_branch("duplicate_packet_dropped")
             return False
         self._received.add(key)
-        self._forward_packet(packet)
-        if packet.avoided and packet.branch.is_destination:
+        if branch.children:
+            self._forward_packet(packet)
+        if packet.avoided and branch.is_destination:
             self._record_detour(packet)
-        return packet.branch.is_destination
-
-    def _start_period(self) -> None:
-        self._period_end_us = self._context.now_us + self._period_us
-        self._previously_received, self._received = self._received, set()
+        return branch.is_destination
 
     def _forward_packet(self, packet: Packet) -> None:
         context = self._context

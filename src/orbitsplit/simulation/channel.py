@@ -12,6 +12,7 @@ import msgspec
 
 from orbitsplit.protocol.messages import LinkMessage, TrafficKind
 from orbitsplit.records.events import Row, Transmission
+from orbitsplit.simulation.link_quality import PERFECT_QUALITY, LinkQuality
 from orbitsplit.simulation.selective_repeat import Repeats
 from orbitsplit.units import NEVER_US, compute_transmission_us
 
@@ -29,6 +30,8 @@ class Transfer(msgspec.Struct, eq=False, gc=False):
     link_kbit_s: float
     close_us: int  # when the contact, or its current row, really ends
     light_us: int
+    quality: LinkQuality = PERFECT_QUALITY
+    frame_byte_count: int = 0  # at the `link_kbit_s` with which it was queued
     repeats: Repeats | None = None  # None if a loss would lose the whole message
     byte_count: float = 0  # on the link, with the repeats
     kbit_s: float = 0.0
@@ -48,43 +51,27 @@ class Channel:
     def __init__(self, budget_kbit_s: float, log: list[Row]) -> None:
         self._budget_kbit_s = budget_kbit_s
         self._log = log
-        self._queue: list[Transfer] = []
-        self._active: list[Transfer] = []
+        self.queue: list[Transfer] = []  # in the order of service
+        self.active: list[Transfer] = []  # those of `queue` that have a rate
         self.next_event_us = NEVER_US
-
-    def is_empty(self) -> bool:
-        return not self._queue
-
-    def has_only(self, kind: TrafficKind) -> bool:
-        return bool(self._queue) and self._queue[0].kind == kind == self._queue[-1].kind
-
-    def count_transfers(self) -> int:
-        return len(self._queue)
-
-    def is_polled(self) -> bool:
-        return bool(self._queue) and all(transfer.is_polled for transfer in self._queue)
 
     def estimate_drain_us(self) -> int:
         """Return when a channel with a single link will have sent its queue."""
-        head = self._queue[0]
-        byte_count = sum(transfer.remaining_bytes for transfer in self._queue)
+        head = self.queue[0]
+        byte_count = sum(transfer.remaining_bytes for transfer in self.queue)
         return head.segment_us + compute_transmission_us(byte_count, head.link_kbit_s)
 
     def add_transfer(self, time_us: int, transfer: Transfer) -> None:
         """Queue `transfer`. The channel must have been advanced to `time_us`."""
-        bisect.insort(self._queue, transfer, key=_get_priority)
+        bisect.insort(self.queue, transfer, key=_get_priority)
         self.next_event_us = time_us
 
     def list_transfers(self, source: int, destination: int) -> list[Transfer]:
         return [
             transfer
-            for transfer in self._queue
+            for transfer in self.queue
             if transfer.source == source and transfer.destination == destination
         ]
-
-    def list_slowed_transfers(self) -> list[Transfer]:
-        """Return the transfers in progress on links below their planned rate."""
-        return [item for item in self._active if item.link_kbit_s < item.planned_kbit_s]
 
     def update_remaining_bytes(self, time_us: int, transfer: Transfer) -> None:
         """Count the bytes of `transfer` until `time_us`, to which the channel has been advanced."""
@@ -95,13 +82,13 @@ class Channel:
     def cancel_transfer(self, time_us: int, transfer: Transfer) -> None:
         """Drop `transfer` without a completion. The channel must have been advanced to `time_us`."""
         self._set_rate(transfer, time_us, 0.0)
-        self._queue.remove(transfer)
-        self._active = [other for other in self._active if other is not transfer]
+        self.queue.remove(transfer)
+        self.active = [other for other in self.active if other is not transfer]
         self.next_event_us = time_us
 
     def update_rates(self, time_us: int, get_rate_factor: Callable[[int, int], float]) -> None:
         """Apply a change of the links' rates. A transfer whose link is cut fails."""
-        for transfer in self._queue:
+        for transfer in self.queue:
             factor = get_rate_factor(transfer.source, transfer.destination)
             if factor:
                 transfer.link_kbit_s = transfer.planned_kbit_s * factor
@@ -124,23 +111,17 @@ class Channel:
         completions: list[Completion],
         enter_adjacent_row: Callable[[Transfer], bool],
     ) -> None:
-        def is_closed(transfer: Transfer) -> bool:
-            while transfer.close_us <= time_us:  # A queued transfer can be several rows behind.
-                if transfer.is_cut or not enter_adjacent_row(transfer):
-                    return True
-            return False
-
-        for transfer in self._active:
+        for transfer in self.active:
             if transfer.finish_us <= time_us or transfer.close_us <= time_us:
                 is_complete = transfer.finish_us <= time_us
                 self._set_rate(transfer, time_us, 0.0)
-                if is_complete or is_closed(transfer):
-                    self._queue.remove(transfer)
+                if is_complete or _is_closed(transfer, time_us, enter_adjacent_row):
+                    self.queue.remove(transfer)
                     completions.append((transfer, time_us, is_complete))
-        free_kbit_s, active, closed = self._budget_kbit_s, [], []
+        free_kbit_s, next_event_us, active, closed = self._budget_kbit_s, NEVER_US, [], []
         used_kbit_s: dict[tuple[int, int], float] = {}
-        for transfer in self._queue:
-            if is_closed(transfer):
+        for transfer in self.queue:
+            if transfer.close_us <= time_us and _is_closed(transfer, time_us, enter_adjacent_row):
                 closed.append(transfer)
                 continue
             link = (transfer.source, transfer.destination)
@@ -150,20 +131,18 @@ class Channel:
                 if kbit_s != transfer.kbit_s:
                     self._set_rate(transfer, time_us, kbit_s)
                 active.append(transfer)
+                next_event_us = min(next_event_us, transfer.finish_us, transfer.close_us)
                 used_kbit_s[link] = used + kbit_s
                 free_kbit_s -= kbit_s
                 if free_kbit_s <= MIN_KBIT_S:
                     break
-        for transfer in self._active:
+        for transfer in self.active:
             if transfer.kbit_s and transfer not in active:
                 self._set_rate(transfer, time_us, 0.0)
         for transfer in closed:
-            self._queue.remove(transfer)
+            self.queue.remove(transfer)
             completions.append((transfer, time_us, False))
-        self._active = active
-        self.next_event_us = min(
-            [min(transfer.finish_us, transfer.close_us) for transfer in active], default=NEVER_US
-        )
+        self.active, self.next_event_us = active, next_event_us
 
     def _set_rate(self, transfer: Transfer, time_us: int, kbit_s: float) -> None:
         if transfer.kbit_s and time_us > transfer.segment_us:
@@ -186,3 +165,12 @@ class Channel:
             transfer.finish_us = time_us + max(
                 compute_transmission_us(transfer.remaining_bytes, kbit_s), 1
             )
+
+
+def _is_closed(
+    transfer: Transfer, time_us: int, enter_adjacent_row: Callable[[Transfer], bool]
+) -> bool:
+    while transfer.close_us <= time_us:  # A queued transfer can be several rows behind.
+        if transfer.is_cut or not enter_adjacent_row(transfer):
+            return True
+    return False

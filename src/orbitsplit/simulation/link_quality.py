@@ -22,6 +22,8 @@ class LinkQuality:
 
     def draw_delays_us(self, generator: random.Random) -> list[int]:
         """Return the delay of each copy of a message that is not lost."""
+        if not (self.duplicate_fraction or self.late_fraction):
+            return [self.latency_us]
         is_duplicated = self.duplicate_fraction and generator.random() < self.duplicate_fraction
         delays_us = [self.latency_us] * (2 if is_duplicated else 1)
         for index in range(len(delays_us) if self.late_fraction else 0):

@@ -27,9 +27,12 @@ A downlink checks a whole version against its digest, once for all of the relays
 
 import math
 from collections.abc import Mapping
+from operator import attrgetter
 
+import msgspec
 from msgspec.structs import replace
 
+from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.rows import Contact
 from orbitsplit.protocol.messages import (
     BULK_KINDS,
@@ -46,10 +49,10 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.records.events import ContactFailed, Row, Transmission, TransmissionLost
 from orbitsplit.scenario.sections.network import ROUTER_TIERS
-from orbitsplit.simulation.channel import Channel, Completion, Transfer
+from orbitsplit.simulation.channel import Channel, Transfer
 from orbitsplit.simulation.conditions import RUNNING, Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Undelivered, UplinkOffer
-from orbitsplit.simulation.link_quality import PERFECT_QUALITY, LinkQuality, get_link_quality
+from orbitsplit.simulation.link_quality import LinkQuality, get_link_quality
 from orbitsplit.simulation.repeated_messages import remove_queued_content
 from orbitsplit.simulation.selective_repeat import compute_frame_byte_count, draw_repeats
 from orbitsplit.simulation.world import World
@@ -60,7 +63,20 @@ MIN_POLLED_RELAY_COUNT = 16  # In a smaller fleet, few events would share a poll
 SEGMENTS_PER_PASS_WINDOW = 32
 MIN_SEGMENT_BYTE_COUNT = 256
 REPEAT_PRIORITY = TRAFFIC_PRIORITIES["upload"] + 1
+MAX_EVENT_US = NEVER_US // 2
 Send = tuple[int, LinkMessage, TrafficKind]
+_is_polled = attrgetter("is_polled")
+
+
+class OpenLink(msgspec.Struct, frozen=True, gc=False):
+    """What the transfers share that start in one direction of a link before `valid_until_us`."""
+
+    valid_until_us: int
+    kbit_s: float
+    close_us: int
+    delay_us: int
+    quality: LinkQuality
+    frame_byte_count: int  # at `kbit_s`
 
 
 class Links:
@@ -139,7 +155,7 @@ class Links:
                         factor,
                     )
                 )
-                if isinstance(message, UploadPart):
+                if type(message) is UploadPart:
                     self._record_upload(now_us, satellite, message)
             elif not self._repeat_request(now_us, (satellite, message, kind)):
                 self._report_undelivered(now_us, self._node, satellite, message)
@@ -200,25 +216,26 @@ class SatelliteLinks(Links):
         self._region_qualities = [
             get_link_quality(links, "relay", region) for region in world.relays.region_names
         ]
-        qualities = (*self._router_qualities.values(), *self._region_qualities)
-        self._is_perfect = all(quality == PERFECT_QUALITY for quality in qualities)
+        self._open_links: dict[tuple[int, int], OpenLink] = {}  # by source and destination
+        self._block_end_us = 0  # of the contact plan's block that they are from
         self._poll_period = (-1, 0)  # the index of a pass window, and the period in it
-        self._has_contact_faults = links.has_contact_faults()
         self._failed_ends_us: dict[tuple[int, int], int] = {}  # by link, of the last logged contact
         self._segment_us = world.timing.pass_window_us // SEGMENTS_PER_PASS_WINDOW
         self._next_split_us = NEVER_US  # of the segments on slowed uplinks
 
     def get_wake_us(self) -> int:
-        outgoing_us = self._downlink.next_event_us
-        if outgoing_us != NEVER_US and self._downlink.is_polled():
-            outgoing_us = round_up(outgoing_us, self._world.timing.poll_us)
+        wake_us, downlink, uplink = self._next_split_us, self._downlink, self._uplink
+        if (event_us := downlink.next_event_us) != NEVER_US:
+            if downlink.queue and all(map(_is_polled, downlink.queue)):
+                event_us = round_up(event_us, self._world.timing.poll_us)
+            wake_us = min(wake_us, event_us - self._slot_us)
         for channel in self._crosslinks.values():
-            outgoing_us = min(outgoing_us, channel.next_event_us)
-        incoming_us = self._uplink.next_event_us
-        if incoming_us != NEVER_US and self._uplink.has_only("upload"):
-            incoming_us = round_up(incoming_us, self._get_poll_us(incoming_us))
-        event_us = min(outgoing_us - self._slot_us, incoming_us, self._next_split_us)
-        return event_us if event_us < NEVER_US // 2 else NEVER_US
+            wake_us = min(wake_us, channel.next_event_us - self._slot_us)
+        if (event_us := uplink.next_event_us) != NEVER_US:
+            if uplink.queue and uplink.queue[0].kind == "upload" == uplink.queue[-1].kind:
+                event_us = round_up(event_us, self._get_poll_us(event_us))
+            wake_us = min(wake_us, event_us)
+        return wake_us if wake_us < MAX_EVENT_US else NEVER_US
 
     def get_backlog(self) -> Mapping[int, int]:
         if not self._crosslinks:
@@ -252,7 +269,8 @@ class SatelliteLinks(Links):
                     self._queue_segments(self._uplink, offered_us, transfer)
         if self._uplink.next_event_us <= now_us:
             self._advance_channel(now_us, self._uplink, now_us)
-        if now_us >= self._next_split_us or self._next_split_us == NEVER_US:
+        split_us = self._next_split_us
+        if now_us >= split_us or (self._uplink.active and split_us == NEVER_US):
             self._split_slowed_segments(now_us)
 
     def update_rates(self, now_us: int) -> None:
@@ -294,12 +312,12 @@ class SatelliteLinks(Links):
             if destination in self._node_table.relays:
                 transfer.is_polled = (
                     kind == "version"
-                    and self._downlink.count_transfers() >= UNPOLLED_DOWNLOAD_COUNT
+                    and len(self._downlink.queue) >= UNPOLLED_DOWNLOAD_COUNT
                     and self._get_poll_us(now_us) > self._slot_us
                 )
                 self._queue_segments(self._downlink, now_us, transfer)
                 continue
-            if not self._is_perfect:
+            if transfer.quality.loss_fraction:
                 self._draw_repeats(transfer)
             start_us = free_us.get(destination, now_us)
             if destination not in self._crosslinks:
@@ -319,7 +337,7 @@ class SatelliteLinks(Links):
                             transfer.kind,
                         )
                     )
-                    self._complete_transfers(now_us, [(transfer, finish_us, True)])
+                    self._complete_transfer(now_us, transfer, finish_us, True)
                     if (
                         factor < 1
                         and isinstance(message, Packet)
@@ -331,30 +349,34 @@ class SatelliteLinks(Links):
             self._crosslinks[destination].add_transfer(start_us, transfer)
             if factor < 1:
                 self._report_delay(now_us, transfer)
-        for channel in (self._downlink, *self._crosslinks.values()):
-            if channel.next_event_us <= slot_end_us:
-                self._advance_channel(now_us, channel, slot_end_us)
+        if self._downlink.next_event_us <= slot_end_us:
+            self._advance_channel(now_us, self._downlink, slot_end_us)
         if self._crosslinks:
+            for channel in self._crosslinks.values():
+                if channel.next_event_us <= slot_end_us:
+                    self._advance_channel(now_us, channel, slot_end_us)
             self._remove_empty_channels()
 
     def _split_slowed_segments(self, now_us: int) -> None:
         """Deliver what has crossed of the segment on each slowed uplink, and schedule the next split."""
         self._next_split_us = NEVER_US
-        for transfer in self._uplink.list_slowed_transfers():
-            if not isinstance(transfer.message, UploadPart):
+        for transfer in self._uplink.active:
+            is_slowed = transfer.link_kbit_s < transfer.planned_kbit_s
+            if not (is_slowed and isinstance(transfer.message, UploadPart)):
                 continue
             self._uplink.update_remaining_bytes(now_us, transfer)
             crossed, rest = self._split_part(transfer)
             if isinstance(crossed, UploadPart) and len(crossed.data) >= MIN_SEGMENT_BYTE_COUNT:
                 transfer.whole_message = transfer.whole_message or transfer.message
                 transfer.message = rest
-                quality = self._get_quality(transfer.source, transfer.destination)
-                delays_us = quality.draw_delays_us(self._generator)
-                self._deliver_message(now_us, transfer, crossed, now_us, delays_us)
+                self._deliver_message(now_us, transfer, crossed, now_us)
             self._next_split_us = now_us + self._segment_us
 
     def _advance_channel(self, now_us: int, channel: Channel, until_us: int) -> None:
-        self._complete_transfers(now_us, channel.advance_time(until_us, self._enter_adjacent_row))
+        for transfer, finish_us, is_complete in channel.advance_time(
+            until_us, self._enter_adjacent_row
+        ):
+            self._complete_transfer(now_us, transfer, finish_us, is_complete)
 
     def _enter_adjacent_row(self, transfer: Transfer) -> bool:
         """Move `transfer` to its link's next row, at `close_us`. Return whether that is open."""
@@ -404,10 +426,10 @@ class SatelliteLinks(Links):
                     return
                 transfer.message, transfer.remaining_bytes = rest, measure_message(rest)
         part, segments = transfer.message, [transfer]
-        if isinstance(part, VersionPart | UploadPart):
-            others = channel.list_transfers(transfer.source, transfer.destination)
-            for other in _list_replaced_transfers(part, others):
-                channel.cancel_transfer(time_us, other)
+        if type(part) is VersionPart or type(part) is UploadPart:
+            if others := channel.list_transfers(transfer.source, transfer.destination):
+                for other in _list_replaced_transfers(part, others):
+                    channel.cancel_transfer(time_us, other)
             kbit_s = transfer.planned_kbit_s
             if self._node_table.has_carriers and channel is self._uplink:
                 # Each segment has a receipt, and the last one of a pass can be too late.
@@ -421,25 +443,23 @@ class SatelliteLinks(Links):
                     segments.append(replace(transfer, message=segment, remaining_bytes=len(data)))
                 segments[0].remaining_bytes += transfer.remaining_bytes - len(part.data)
         for segment_transfer in segments:
-            if not self._is_perfect:
+            if transfer.quality.loss_fraction:
                 self._draw_repeats(segment_transfer)
             channel.add_transfer(time_us, segment_transfer)
 
     def _draw_repeats(self, transfer: Transfer) -> None:
         """A control message of one frame is not repeated: its sender notices the loss."""
-        loss_fraction = self._get_quality(transfer.source, transfer.destination).loss_fraction
-        timing, kbit_s = self._world.timing, transfer.link_kbit_s
-        byte_count = int(transfer.remaining_bytes)
-        if loss_fraction and (
-            byte_count > (frame_size := compute_frame_byte_count(timing, kbit_s))
-            or isinstance(transfer.message, VersionPart | UploadPart)
-        ):
-            repeats = draw_repeats(
+        timing, kbit_s, kind = self._world.timing, transfer.link_kbit_s, type(transfer.message)
+        byte_count, frame_size = int(transfer.remaining_bytes), transfer.frame_byte_count
+        if byte_count > frame_size or kind is VersionPart or kind is UploadPart:
+            loss_fraction = transfer.quality.loss_fraction
+            transfer.repeats = repeats = draw_repeats(
                 self._generator, timing, loss_fraction, kbit_s, byte_count, frame_size
             )
-            transfer.remaining_bytes += sum(size for _, size in repeats.lost_frames)
-            transfer.repeats, transfer.byte_count = repeats, transfer.remaining_bytes
-            transfer.light_us += repeats.delay_us
+            if repeats.lost_frames:
+                transfer.remaining_bytes += repeats.count_bytes()
+                transfer.light_us += repeats.delay_us
+            transfer.byte_count = transfer.remaining_bytes
 
     def _get_poll_us(self, time_us: int) -> int:
         """After a gap in all coverage a version may be overdue, so an upload waits for no poll."""
@@ -457,9 +477,7 @@ class SatelliteLinks(Links):
 
     def _remove_empty_channels(self) -> None:
         self._crosslinks = {
-            neighbor: channel
-            for neighbor, channel in self._crosslinks.items()
-            if not channel.is_empty()
+            neighbor: channel for neighbor, channel in self._crosslinks.items() if channel.queue
         }
 
     def _get_quality(self, source: int, destination: int) -> LinkQuality:
@@ -480,17 +498,16 @@ class SatelliteLinks(Links):
         factor: float,
     ) -> Transfer | None:
         """Return None if the link is closed at `time_us`."""
-        plan = self._world.plan
-        contact = plan.get_contact(source, destination, time_us)
-        if contact is None or not factor:
+        if not factor:
             return None
-        close_us = contact.end_us
-        if self._has_contact_faults:
-            close_us = plan.find_close_us(contact, time_us)
-            if self._node_table.has_carriers:
-                self._log_failed_contact(time_us, contact)
-        if close_us <= time_us:
-            return None
+        link = self._open_links.get((source, destination))
+        if link is None or time_us >= link.valid_until_us:
+            link = self._find_open_link(time_us, source, destination)
+            if link is None:
+                return None
+        kbit_s, frame_size = link.kbit_s * factor, link.frame_byte_count
+        if factor != 1:
+            frame_size = compute_frame_byte_count(self._world.timing, kbit_s)
         return Transfer(
             source,
             destination,
@@ -498,11 +515,36 @@ class SatelliteLinks(Links):
             LOGGED_KINDS.get(kind, kind),
             TRAFFIC_PRIORITIES[kind],
             measure_message(message),
+            link.kbit_s,
+            kbit_s,
+            link.close_us,
+            link.delay_us,
+            link.quality,
+            frame_size,
+        )
+
+    def _find_open_link(self, time_us: int, source: int, destination: int) -> OpenLink | None:
+        """Look up the link in the plan, and keep it in `_open_links` unless it is closed."""
+        plan = self._world.plan
+        contact = plan.get_contact(source, destination, time_us)
+        if contact is None:
+            return None
+        if self._node_table.has_carriers:
+            self._log_failed_contact(time_us, contact)
+        close_us = plan.find_close_us(contact, time_us)
+        if close_us <= time_us:
+            return None
+        if (block_end_us := round_up(time_us + 1, BLOCK_US)) != self._block_end_us:
+            self._open_links, self._block_end_us = {}, block_end_us
+        link = self._open_links[source, destination] = OpenLink(
+            min(close_us, block_end_us),  # The next block has its own row of the contact.
             contact.kbit_s,
-            contact.kbit_s * factor,
             close_us,
             contact.delay_us,
+            self._get_quality(source, destination),
+            compute_frame_byte_count(self._world.timing, contact.kbit_s),
         )
+        return link
 
     def _log_failed_contact(self, time_us: int, contact: Contact) -> None:
         link = contact.source, contact.destination
@@ -544,40 +586,32 @@ class SatelliteLinks(Links):
                 return replace(part, data=part.data[:count]), rest
         return None, part
 
-    def _complete_transfers(self, now_us: int, completions: list[Completion]) -> None:
-        for transfer, finish_us, is_complete in completions:
-            source, destination = transfer.source, transfer.destination
-            crossed, rest = (transfer.message, None) if is_complete else self._split_part(transfer)
-            if self._is_perfect:
-                delays_us = [0] if crossed else []
-            else:
-                quality = self._get_quality(source, destination)
-                self._log_lost_frames(transfer, finish_us)
-                is_lost = not crossed or (
-                    not transfer.repeats and quality.draw_loss(self._generator)
-                )
-                delays_us = [] if is_lost else quality.draw_delays_us(self._generator)
-            if undelivered := rest if delays_us else transfer.message:
-                self._report_undelivered(now_us, source, destination, undelivered)
-            if crossed is None:
-                continue
-            if not delays_us:
+    def _complete_transfer(
+        self, now_us: int, transfer: Transfer, finish_us: int, is_complete: bool
+    ) -> None:
+        quality, repeats = transfer.quality, transfer.repeats
+        crossed, rest = (transfer.message, None) if is_complete else self._split_part(transfer)
+        if repeats and repeats.lost_frames:
+            self._log_lost_frames(transfer, finish_us)
+        if crossed is None or (not repeats and quality.draw_loss(self._generator)):
+            rest = transfer.message
+            if crossed is not None:
                 self._log_loss(transfer, finish_us, measure_message(crossed))
-            self._deliver_message(now_us, transfer, crossed, finish_us, delays_us)
+            crossed = None
+        if rest is not None:
+            self._report_undelivered(now_us, transfer.source, transfer.destination, rest)
+        if crossed is not None:
+            self._deliver_message(now_us, transfer, crossed, finish_us)
 
     def _deliver_message(
-        self,
-        now_us: int,
-        transfer: Transfer,
-        message: LinkMessage,
-        finish_us: int,
-        delays_us: list[int],
+        self, now_us: int, transfer: Transfer, message: LinkMessage, finish_us: int
     ) -> None:
-        is_polled = transfer.kind == "upload" and self._node_table.is_relay(transfer.source)
-        period_us = self._get_poll_us(finish_us) if is_polled else self._slot_us
+        period_us = self._slot_us
         if transfer.is_polled:
             period_us = self._world.timing.poll_us
-        for index, delay_us in enumerate(delays_us):
+        elif transfer.destination == self._node and transfer.kind == "upload":
+            period_us = self._get_poll_us(finish_us)
+        for index, delay_us in enumerate(transfer.quality.draw_delays_us(self._generator)):
             arrival_us = round_up(finish_us + transfer.light_us + delay_us, period_us)
             arrival_us += index * self._slot_us
             self._counter += 1

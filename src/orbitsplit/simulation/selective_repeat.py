@@ -29,6 +29,9 @@ class Repeats(NamedTuple):
         return sum(min(max(sent_count - end + size, 0), size) for end, size in self.lost_frames)
 
 
+NO_REPEATS = Repeats((), 0)
+
+
 def compute_frame_byte_count(timing: Timing, kbit_s: float) -> int:
     byte_count = int(kbit_s * timing.pass_window_us / FRAMES_PER_PASS_WINDOW / 8000)
     return min(max(byte_count, MIN_FRAME_BYTE_COUNT), MAX_FRAME_BYTE_COUNT)
@@ -49,6 +52,8 @@ def draw_repeats(
             lost_count += size
             offsets.append(offset)
             lost_frames.append((offset + lost_count, size))
+    if not offsets:
+        return NO_REPEATS
     delay_us = compute_repeat_delay_us(offsets, timing, kbit_s, byte_count, frame_size)
     return Repeats(tuple(lost_frames), delay_us)
 
