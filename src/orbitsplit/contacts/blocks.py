@@ -19,6 +19,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from orbitsplit.attributes import InlineAttributes
 from orbitsplit.contacts.adjacency import Adjacency, encode_adjacency
 from orbitsplit.contacts.rows import (
     CONTACT_DTYPE,
@@ -141,7 +142,7 @@ def retain_entry(
     return entry
 
 
-class BlockStore:
+class BlockStore(InlineAttributes):
     """Blocks by index: from memory, else from the cache directory, else computed."""
 
     def __init__(

@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from orbitsplit.attributes import InlineAttributes
 from orbitsplit.contacts import graph
 from orbitsplit.contacts.blocks import BLOCK_US, Block, BlockStore, retain_entry
 from orbitsplit.contacts.core_schedule import CoreSchedule
@@ -74,7 +75,7 @@ FALLBACK_PASS_WINDOW_US = 480 * SECOND_US
 PassesByLink = dict[tuple[int, int], list[Contact]]
 
 
-class ContactPlan:
+class ContactPlan(InlineAttributes):
     """Parameters named `relay` and `satellite` are indices in the tier; others are node numbers."""
 
     def __init__(

@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.attributes import InlineAttributes
 from orbitsplit.fleet.moves import Integers, KeyedStream, MoveSource, compute_cache_key
 from orbitsplit.records.files import write_atomically
 from orbitsplit.scenario import Scenario
@@ -67,7 +68,7 @@ class AttachmentBlock:
         ]
 
 
-class AttachmentBlocks:
+class AttachmentBlocks(InlineAttributes):
     """Computes, stores and loads blocks, and keeps the most recently used few in memory."""
 
     def __init__(

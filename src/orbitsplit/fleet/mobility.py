@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from orbitsplit.attributes import InlineAttributes
 from orbitsplit.fleet.attachments import AttachmentBlocks
 from orbitsplit.fleet.moves import Integers, KeyedStream, MoveSource, RandomWalk, Trace
 from orbitsplit.fleet.neighbors import NO_RELAY, find_nearest_relays
@@ -22,7 +23,7 @@ from orbitsplit.units import NEVER_US, round_up
 ForcedMoves = dict[int, list[tuple[int, int, int]]]
 
 
-class Mobility:
+class Mobility(InlineAttributes):
     """Every process gets the same answers, with or without `cache_directory`.
 
     `is_mobile` marks the sensors that have scheduled moves; forced moves do not change it.

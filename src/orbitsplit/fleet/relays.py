@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
+from orbitsplit.attributes import InlineAttributes
 from orbitsplit.fleet.geodesy import (
     MEAN_RADIUS_KM,
     FloatArray,
@@ -30,7 +31,7 @@ _MOTION_STREAM = int.from_bytes(b"relay-motion")
 
 
 @dataclasses.dataclass(frozen=True)
-class Relays:
+class Relays(InlineAttributes):
     """Each array has one entry per relay. Positions are those at time 0."""
 
     count: int

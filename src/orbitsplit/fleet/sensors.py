@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitsplit.attributes import InlineAttributes
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
 from orbitsplit.fleet.relays import Relays
@@ -28,7 +29,7 @@ _TRAIT_RANGES = {
 
 
 @dataclass(frozen=True, eq=False)
-class Sensors:
+class Sensors(InlineAttributes):
     """Arrays indexed by sensor. Sensors are numbered in the order of their home relays."""
 
     count: int

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from orbitsplit.attributes import InlineAttributes
 from orbitsplit.errors import InputError, JobError, format_user_error
 from orbitsplit.learning.plugins.witness_pool import create_plugin
 from orbitsplit.learning.seeding import save_generators
@@ -137,7 +138,7 @@ class CheckedPolicy(Policy):
 
 
 @dataclass(frozen=True)
-class Policies:
+class Policies(InlineAttributes):
     admission: Policy
     is_just_in_time: bool
     selector: Policy | None  # None: uniform

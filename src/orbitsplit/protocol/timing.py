@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from orbitsplit.attributes import InlineAttributes
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.data.partition import Partition
 from orbitsplit.fleet.geodesy import FloatArray
@@ -34,7 +35,7 @@ SHORT_ROUTE_HOP_COUNT = 8
 
 
 @dataclass(frozen=True)
-class Timing:
+class Timing(InlineAttributes):
     slot_us: int
     pass_window_us: int
     # From one round's close to the next, where coverage allows. A commit rule may close it earlier.

@@ -18,6 +18,7 @@ from typing import Any, Protocol
 import msgspec
 import numpy as np
 
+from orbitsplit.attributes import list_attribute_names
 from orbitsplit.protocol.messages import Packet
 from orbitsplit.simulation.control import DetachedBody, decode_detached_body
 from orbitsplit.simulation.world import World
@@ -154,8 +155,7 @@ class _Encoder:
             return [_GENERATOR, version, struct.pack(f"<{len(words)}I", *words), next_gauss]
         tag, names = _VALUE, _list_state_fields(kind)
         if names is None:
-            tag = _INSTANCE
-            names = tuple(getattr(value, "__dict__", ())) + tuple(getattr(kind, "__slots__", ()))
+            tag, names = _INSTANCE, list_attribute_names(value)
         index = self.class_indices.setdefault((kind, names), len(self.class_indices))
         return [tag, index, *self._encode_items([getattr(value, name) for name in names])]
 
