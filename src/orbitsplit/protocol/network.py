@@ -90,13 +90,12 @@ class Network:
         if remote:
             byte_count = measure_message(body) + ADDRESS_BYTES * len(remote)
             packet = Packet(self._context.node, body, kind, byte_count, self._here, (), 0)
-            self._route_packet(self._inherit_detour(packet, remote), remote)
+            if len(remote) == 1 and self._detours_us == self._context.now_us:
+                packet = self._inherit_detour(packet, *remote)
+            self._route_packet(packet, remote)
 
-    def _inherit_detour(self, packet: Packet, destinations: set[int]) -> Packet:
+    def _inherit_detour(self, packet: Packet, destination: int) -> Packet:
         """Let a reply avoid the slow or silent satellites that only its request's hops know of."""
-        if len(destinations) > 1 or self._detours_us != self._context.now_us:
-            return packet
-        (destination,) = destinations
         if avoided := self._detours.get(destination):
             detour = replace(packet, avoided=avoided)
             if self._find_departures(detour, (destination,)):
@@ -319,19 +318,19 @@ class Network:
         slow = self.list_slow_satellites() if self.slow_until_us and is_bulk else ()
         known_links = self._failed_links.list_links()
         key = (destinations, size_class, packet.avoided, slow, packet.failed_links, known_links)
-        # A queue matters once it is long enough for another route to be faster.
-        busy_until_us = {
-            neighbor: time_us
-            for neighbor, time_us in context.device.get_link_backlog().items()
-            if is_bulk
-            and time_us > now_us + 2 * context.timing.link_timeout_us
-            and not self._is_slow(neighbor)  # then all its links may be, so it is bypassed whole
-        }
+        busy_until_us = {}
+        if is_bulk:
+            for neighbor, time_us in context.device.get_link_backlog().items():
+                # A queue matters once it is long enough for another route to be faster.
+                is_long = time_us > now_us + 2 * context.timing.link_timeout_us
+                # If it is slow, all the neighbor's links may be, so it is bypassed whole.
+                if is_long and not self._is_slow(neighbor):
+                    busy_until_us[neighbor] = time_us
         for neighbor in self._backoff.list_delayed():  # It is tried only for lack of another route.
             busy_until_us[neighbor] = now_us + context.timing.pass_window_us // 2
         departures, valid_until_us = self._routes.get(key, ([], -1))
-        if now_us <= valid_until_us and not any(
-            branch.satellite in busy_until_us for branch, _ in departures
+        if now_us <= valid_until_us and not (
+            busy_until_us and any(branch.satellite in busy_until_us for branch, _ in departures)
         ):
             return departures
 

@@ -1,11 +1,11 @@
 """When a round is overdue, and when P4 requires its commit."""
 
-from typing import NamedTuple
+import msgspec
 
 COMMIT_WINDOW_COUNT = 3
 
 
-class RoundDeadline(NamedTuple):
+class RoundDeadline(msgspec.Struct, frozen=True, gc=False):
     """The deadline of the round that opened at `opened_us`, the close of its parent version."""
 
     opened_us: int
@@ -18,7 +18,7 @@ class RoundDeadline(NamedTuple):
     @property
     def overdue_us(self) -> int:
         """After this time, the commit may be due as soon as a first contribution can arrive."""
-        return self.commit_us - self.pass_window_us
+        return self.opened_us + (COMMIT_WINDOW_COUNT - 1) * self.pass_window_us
 
     def is_overdue(self, time_us: int) -> bool:
         return time_us > self.overdue_us

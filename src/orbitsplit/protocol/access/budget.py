@@ -5,15 +5,19 @@ from dataclasses import dataclass
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
+import msgspec
+
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.context import Environment, NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.policies import AdmissionRequest, Policies, rank_option
-from orbitsplit.units import NEVER_US, compute_transmission_us, to_seconds
+from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us
 
 MIN_KBIT_S = 1e-6
+ROUNDING_MARGIN_US = 2  # by which floating-point sums can shorten a planned transfer
 Request = TypeVar("Request", m.DownloadRequest, m.UploadRequest)
+_get_rank, _get_end_us, _get_kbit_s = map(attrgetter, ("rank", "end_us", "kbit_s"))
 
 
 @dataclass(eq=False, slots=True)
@@ -34,18 +38,17 @@ def rank_relay(
     is_upload = isinstance(request, m.UploadRequest)
     option = AdmissionRequest(
         index,
-        int(environment.relays.region_index[index]),
+        environment.relays.region_index.item(index),
         "upload" if is_upload else "download",
-        to_seconds(relay.arrived_us),
-        to_seconds(request.last_served_us),
+        relay.arrived_us / SECOND_US,
+        request.last_served_us / SECOND_US,
         relay.kbit_s,
         (request.header.byte_count if is_upload else version_byte_count) - request.offset,
     )
     return rank_option(policies.admission, option)
 
 
-@dataclass(slots=True)
-class Booking:
+class Booking(msgspec.Struct, gc=False):
     version: int  # of a download, or the base of an upload
     byte_count: int  # that fit the pass
     kbit_s: float  # with the whole budget
@@ -55,38 +58,41 @@ class Booking:
     is_urgent: bool
 
 
+_ENDLESS_BOOKING = Booking(0, 0, 0.0, NEVER_US, 0, NEVER_US, False)
+
+
 class Budget(Generic[Request]):
     """One direction's shared rate. As on the real link, a transfer gets what earlier ones leave."""
 
     def __init__(self, context: NodeContext, is_upload: bool) -> None:
         links, learner = context.environment.scenario.links, context.environment.learner
         self._context = context
+        self._plan = context.environment.plan
+        self._is_upload = is_upload
         self.kbit_s = (
             links.satellite_uplink_kbit_s if is_upload else links.satellite_downlink_kbit_s
         )
         self.byte_count = learner.update_byte_count if is_upload else learner.version_byte_count
         self.transfer_us = compute_transmission_us(self.byte_count, self.kbit_s)
+        self._relay_count = context.environment.relays.count
+        self._is_long = self._relay_count * self.transfer_us > context.timing.tick_us // 2
         self.bookings: dict[int, Booking] = {}  # the last one of each node
         self.booked_until_us = 0  # no rate is free before this time
         self.waiting: dict[int, WaitingRelay[Request]] = {}
 
     def get_pass(self, source: int, destination: int, time_us: int) -> Contact | None:
         """Return the link's pass, with the mean rate of a whole transfer from `time_us`."""
-        plan = self._context.environment.plan
-        return plan.get_pass(source, destination, time_us, self.byte_count)
+        return self._plan.get_pass(source, destination, time_us, self.byte_count)
 
-    def get_request_pass(self, node: int, request: Request) -> Contact | None:
-        """Return the gateway's open pass with `node`, in the direction of the requested transfer."""
+    def get_relay_pass(self, node: int) -> Contact | None:
+        """Return the gateway's open pass with `node`, in this budget's direction."""
         context = self._context
-        if isinstance(request, m.UploadRequest):
-            return self.get_pass(node, context.node, context.now_us)
-        return self.get_pass(context.node, node, context.now_us)
+        source, destination = (node, context.node) if self._is_upload else (context.node, node)
+        return self._plan.get_pass(source, destination, context.now_us, self.byte_count)
 
     def is_contended(self, link_kbit_s: float) -> bool:
         """Return whether all relays together, on such links, could fill the budget."""
-        relay_count = self._context.environment.relays.count
-        is_long = relay_count * self.transfer_us > self._context.timing.tick_us // 2
-        return is_long and relay_count * link_kbit_s > self.kbit_s
+        return self._is_long and self._relay_count * link_kbit_s > self.kbit_s
 
     def is_full(self) -> bool:
         return self.booked_until_us - self._context.now_us > self._context.timing.tick_us // 2
@@ -107,7 +113,7 @@ class Budget(Generic[Request]):
         """Yield the relays by rank until the budget is full. Drop those whose pass has ended."""
         if not self.waiting or self.is_full():
             return
-        for relay in sorted(self.waiting.values(), key=attrgetter("rank")):
+        for relay in sorted(self.waiting.values(), key=_get_rank):
             if self.is_full():
                 return
             if relay.node not in self.waiting:
@@ -121,30 +127,40 @@ class Budget(Generic[Request]):
         """Return whether the link of `relay` is open and contended."""
         return relay.pass_end_us > self._context.now_us and self.is_contended(relay.kbit_s)
 
+    def plan_ideal_transfer(self, relay: WaitingRelay[Request], byte_count: int) -> Booking:
+        """Return a booking that ends no later than that of `plan_transfer` with its `rest_us`."""
+        link_kbit_s = self._update_rate(relay)
+        end_us = self._context.now_us + compute_transmission_us(byte_count, link_kbit_s)
+        end_us -= ROUNDING_MARGIN_US
+        return Booking(0, byte_count, link_kbit_s, end_us, 0, relay.pass_end_us, True)
+
+    def _update_rate(self, relay: WaitingRelay[Request]) -> float:
+        """Return the rate of `relay` within the budget. A plan file can change it during a pass."""
+        if contact := self.get_relay_pass(relay.node):
+            relay.kbit_s = contact.kbit_s
+        return min(relay.kbit_s, self.kbit_s)
+
     def plan_transfer(
         self, relay: WaitingRelay[Request], version: int, byte_count: int, is_urgent: bool
     ) -> Booking:
         """Return how much of `byte_count` would fit the pass, and when that would end."""
         check_invariant(byte_count > 0, "a relay requests a transfer without any byte")
-        if contact := self.get_request_pass(relay.node, relay.request):
-            relay.kbit_s = contact.kbit_s  # The planned rate may have changed since the request.
-        link_kbit_s, time_us = min(relay.kbit_s, self.kbit_s), self._context.now_us
-        running = self._list_running(relay.node)
+        link_kbit_s, time_us = self._update_rate(relay), self._context.now_us
+        ahead = self._list_running(relay.node)
         # A transfer that needs no preemption gets no priority, so a better one can still preempt it.
-        is_urgent &= link_kbit_s + sum(item.kbit_s for item in running) > self.kbit_s
-        ahead = [item for item in running if item.is_urgent or not is_urgent]
-        free_kbit_s = self.kbit_s - sum(item.kbit_s for item in ahead)
-        rest_count = float(byte_count)
-        releases: list[tuple[int, float]] = [(item.end_us, item.kbit_s) for item in ahead]
-        for end_us, released_kbit_s in [*releases, (NEVER_US, 0.0)]:
-            end_us, kbit_s = min(end_us, relay.pass_end_us), min(link_kbit_s, free_kbit_s)
+        is_urgent = is_urgent and link_kbit_s + sum(map(_get_kbit_s, ahead)) > self.kbit_s
+        if is_urgent:
+            ahead = [item for item in ahead if item.is_urgent]
+        free_kbit_s, rest_count = self.kbit_s - sum(map(_get_kbit_s, ahead)), float(byte_count)
+        for item in (*ahead, _ENDLESS_BOOKING):
+            end_us, kbit_s = min(item.end_us, relay.pass_end_us), min(link_kbit_s, free_kbit_s)
             if kbit_s > MIN_KBIT_S:
                 capacity = max(end_us - time_us, 0) * kbit_s / 8000
                 if capacity >= rest_count:
                     time_us, rest_count = time_us + compute_transmission_us(rest_count, kbit_s), 0
                     break
                 rest_count -= capacity
-            time_us, free_kbit_s = end_us, free_kbit_s + released_kbit_s
+            time_us, free_kbit_s = end_us, free_kbit_s + item.kbit_s
         rest_us = compute_transmission_us(rest_count, link_kbit_s)
         count = int(byte_count - rest_count)
         return Booking(version, count, link_kbit_s, time_us, rest_us, relay.pass_end_us, is_urgent)
@@ -187,8 +203,9 @@ class Budget(Generic[Request]):
 
     def _list_running(self, excluded_node: int = -1) -> list[Booking]:
         """Return the bookings that have not ended, in the order of their ends."""
-        now_us, bookings = self._context.now_us, self.bookings.items()
-        running = [
-            item for node, item in bookings if item.end_us > now_us and node != excluded_node
-        ]
-        return sorted(running, key=attrgetter("end_us"))
+        now_us, running = self._context.now_us, []
+        for node, item in self.bookings.items():
+            if item.end_us > now_us and node != excluded_node:
+                running.append(item)
+        running.sort(key=_get_end_us)
+        return running

@@ -40,9 +40,12 @@ class DownloadServer:
         number = request.partial_version
         if is_urgent or number < request.minimum_version or not cache.can_complete(number):
             number = cache.latest
-        rest_count = cache.versions[number].byte_count - _get_offset(request, number)
-        rest_count += PART_HEADER_BYTE_COUNT
+        rest_count = self.count_missing_bytes(request, number)
         return self._downlink.plan_transfer(relay, number, rest_count, is_urgent)
+
+    def count_missing_bytes(self, request: DownloadRequest, number: int) -> int:
+        byte_count = self._cache.versions[number].byte_count + PART_HEADER_BYTE_COUNT
+        return byte_count - _get_offset(request, number)
 
     def start_download(
         self, relay: WaitingRelay[DownloadRequest], is_urgent: bool

@@ -33,6 +33,7 @@ from orbitsplit.protocol.access.version_cache import VersionCache
 from orbitsplit.protocol.consensus.record import Outcome
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.policies import Policies
+from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.timing import get_max_latency_us
 from orbitsplit.units import compute_transmission_us
 
@@ -54,6 +55,9 @@ class Gateway:
         self._outcomes: dict[int, tuple[Outcome, int]] = {}  # by node, until no query can cross it
         self._prefetches: dict[int, WaitingRelay[m.DownloadRequest]] = {}
         self._known_version = -1  # the latest known to exist; a fork changes admission by version
+        latency_us = get_max_latency_us(self._environment.scenario, "relay")
+        timeout_us = (MAX_REPEAT_COUNT + 1) * context.timing.link_timeout_us
+        self._grant_timeout_us = timeout_us + 2 * latency_us
 
     def handle_message(self, node: int, message: m.RelayMessage) -> None:
         self._postpone_eviction()
@@ -165,13 +169,16 @@ class Gateway:
     ) -> None:
         context, is_upload = self._context, isinstance(request, m.UploadRequest)
         budget: Budget[Any] = self._uplink if is_upload else self._downlink
-        contact = budget.get_request_pass(node, request)
+        contact = budget.get_relay_pass(node)
         if contact is None:
             return
         relay = WaitingRelay(node, request, context.now_us, contact.kbit_s, contact.end_us)
         if previous and previous.request == request and previous.pass_end_us == contact.end_us:
             relay.arrived_us = previous.arrived_us
-        if isinstance(request, m.UploadRequest):
+        if (
+            isinstance(request, m.UploadRequest)
+            and request.header.base_version > self._known_version
+        ):
             self._observe_version(request.header.base_version)
         self._update_rank(relay)
         self._get_queue(request)[node] = relay
@@ -195,29 +202,33 @@ class Gateway:
     def _serve_relays(self) -> None:
         context, cache, now_us = self._context, self._cache, self._context.now_us
         needs_version = False
-        self._cancel_unused_grants()
-        self._serve_urgent_upload()
-        for sender in self._uplink.iterate_waiting():
-            # On an uncontended link, a stale upload would delay no other.
-            if self._is_staleness_known(sender) or not self._uplink.is_contended(sender.kbit_s):
-                self._grant_upload(sender)
-                self._serve_urgent_upload()
-            else:
-                needs_version = True
-        self._serve_urgent_download()
-        for receiver in self._downlink.iterate_waiting():
-            if not cache.can_serve(receiver.request):
-                needs_version = True
-            elif self._is_uplink_oversubscribed(receiver.request):
-                context.advance_timer(self._serve_relays, now_us + context.timing.tick_us // 2)
-                break
-            else:
-                self._start_download(receiver)
-                self._serve_urgent_download()
-        for budget in (self._uplink, self._downlink):
+        uplink, downlink = self._uplink, self._downlink
+        if self._upload_due_us:
+            self._cancel_unused_grants()
+        if uplink.waiting:
+            self._serve_urgent_upload()
+            for sender in uplink.iterate_waiting():
+                # On an uncontended link, a stale upload would delay no other.
+                if self._is_staleness_known(sender) or not uplink.is_contended(sender.kbit_s):
+                    self._grant_upload(sender)
+                    self._serve_urgent_upload()
+                else:
+                    needs_version = True
+        if downlink.waiting or self._prefetches:
+            self._serve_urgent_download()
+            for receiver in downlink.iterate_waiting():
+                if not cache.can_serve(receiver.request):
+                    needs_version = True
+                elif self._is_uplink_oversubscribed(receiver.request):
+                    context.advance_timer(self._serve_relays, now_us + context.timing.tick_us // 2)
+                    break
+                else:
+                    self._start_download(receiver)
+                    self._serve_urgent_download()
+        for budget in (uplink, downlink):
             if budget.waiting and budget.is_full():
                 context.advance_timer(self._serve_relays, budget.get_refill_us())
-        if self._uplink.waiting:
+        if uplink.waiting:
             self._schedule_grant_check()
         if self._prefetches:
             needs_version |= self._serve_prefetches()
@@ -265,53 +276,56 @@ class Gateway:
         context, cache, uplink = self._context, self._cache, self._uplink
         if not uplink.waiting:
             return
-        closed_us = cache.get_closed_us()
+        closed_us, oldest_base = cache.get_closed_us(), cache.latest - cache.max_staleness
         bookings = [
             item
             for item in uplink.bookings.values()
             if item.end_us > (context.now_us if item.rest_us else closed_us)
-            and not cache.is_stale(item.version)
+            and item.version >= oldest_base
         ]
-
-        def can_serve(relay: WaitingRelay[m.UploadRequest]) -> bool:
-            return (
-                uplink.is_contending(relay)
-                and self._is_staleness_known(relay)
-                and not cache.is_stale(relay.request.header.base_version)
-            )
-
-        is_on_time = partial(is_upload_on_time, context, closed_us)
+        overdue_us = RoundDeadline(closed_us, context.timing.pass_window_us).overdue_us
+        is_on_time, waiting = (
+            partial(is_upload_on_time, context, overdue_us),
+            uplink.waiting.values(),
+        )
         if relay := choose_urgent_relay(
-            bookings, uplink.waiting.values(), can_serve, self._plan_upload, is_on_time, context
+            bookings, waiting, self._plan_ideal_upload, self._plan_upload, is_on_time, context
         ):
             self._grant_upload(relay, is_urgent=True)
 
-    def _serve_urgent_download(self) -> None:
-        context, cache, server = self._context, self._cache, self._server
+    def _plan_ideal_upload(self, relay: WaitingRelay[m.UploadRequest]) -> Booking | None:
+        header = relay.request.header
         if (
-            not (self._downlink.waiting or self._prefetches)
-            or context.now_us >= cache.current_until_us
+            self._uplink.is_contending(relay)
+            and self._is_staleness_known(relay)
+            and not self._cache.is_stale(header.base_version)
         ):
+            return self._uplink.plan_ideal_transfer(relay, header.byte_count - relay.request.offset)
+        return None
+
+    def _serve_urgent_download(self) -> None:
+        context, cache, downlink = self._context, self._cache, self._downlink
+        if not (downlink.waiting or self._prefetches) or context.now_us >= cache.current_until_us:
             return
-        bookings = [
-            item for item in self._downlink.bookings.values() if item.version == cache.latest
-        ]
-        waiting = chain(self._downlink.waiting.values(), self._prefetches.values())
-
-        def can_serve(relay: WaitingRelay[m.DownloadRequest]) -> bool:
-            """A download that outlasts the pass must not delay an earlier version that fits it."""
-            return (
-                self._downlink.is_contending(relay)
-                and cache.can_serve(relay.request)
-                and server.find_start_us(relay) <= context.now_us
-                and not server.plan_download(relay, is_urgent=True).rest_us
-            )
-
-        is_on_time = partial(is_download_on_time, context, cache.get_closed_us())
         if relay := choose_urgent_relay(
-            bookings, waiting, can_serve, server.plan_download, is_on_time, context
+            [item for item in downlink.bookings.values() if item.version == cache.latest],
+            chain(downlink.waiting.values(), self._prefetches.values()),
+            self._plan_ideal_download,
+            self._server.plan_download,
+            partial(is_download_on_time, context, cache.get_closed_us()),
+            context,
         ):
             self._start_download(relay, is_urgent=True)
+
+    def _plan_ideal_download(self, relay: WaitingRelay[m.DownloadRequest]) -> Booking | None:
+        if (
+            self._downlink.is_contending(relay)
+            and self._cache.can_serve(relay.request)
+            and self._server.find_start_us(relay) <= self._context.now_us
+        ):
+            byte_count = self._server.count_missing_bytes(relay.request, self._cache.latest)
+            return self._downlink.plan_ideal_transfer(relay, byte_count)
+        return None
 
     def _serve_prefetches(self) -> bool:
         """Serve the fastest relays until one gets the whole version. Return whether to query."""
@@ -361,9 +375,7 @@ class Gateway:
                 digest_prefix, booking.byte_count, booking.end_us, booking.is_urgent
             )
             self._context.send(relay.node, grant)
-            latency_us = get_max_latency_us(self._environment.scenario, "relay")
-            timeout_us = (MAX_REPEAT_COUNT + 1) * self._context.timing.link_timeout_us
-            self._upload_due_us[relay.node] = self._context.now_us + timeout_us + 2 * latency_us
+            self._upload_due_us[relay.node] = self._context.now_us + self._grant_timeout_us
 
     def _is_uplink_oversubscribed(self, request: m.DownloadRequest) -> bool:
         """Ignore the uploads of relays that were served over W after the sender of `request`.

@@ -10,6 +10,9 @@ class Parts:
         self._runs: list[tuple[int, bytes]] = []  # offsets and data, ascending and not adjacent
 
     def add_part(self, offset: int, data: bytes) -> None:
+        if not self._runs:
+            self._runs = [(offset, data)]
+            return
         runs: list[tuple[int, bytes]] = []
         for start, run in sorted([*self._runs, (offset, data)], key=lambda entry: entry[0]):
             if runs and start <= (end := runs[-1][0] + len(runs[-1][1])):

@@ -113,15 +113,16 @@ class Submitter:
 
     def is_disconnected(self) -> bool:
         """Return whether the queries have been unanswered for longer than a takeover takes."""
-        deadline_us = self._first_query_us + 2 * self._context.timing.failure_timeout_us
-        return self._is_querying() and self._context.now_us > deadline_us
+        context = self._context
+        silence_us = context.now_us - self._first_query_us
+        return silence_us > 2 * context.timing.failure_timeout_us and self._is_querying()
 
     def _is_querying(self) -> bool:
         context = self._context
         return 0 <= context.now_us - self._last_query_us <= context.timing.pass_window_us
 
     def cancel_search(self) -> None:
-        self._last_query_us = NEVER_US
+        self._first_query_us = self._last_query_us = NEVER_US
         self._context.cancel_timers(self.search_aggregator)
 
     def search_aggregator(self) -> None:

@@ -11,8 +11,7 @@ from collections.abc import Callable, Iterable
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.budget import Booking, Request, WaitingRelay
 from orbitsplit.protocol.context import NodeContext
-from orbitsplit.protocol.round_deadline import RoundDeadline
-from orbitsplit.units import compute_transmission_us
+from orbitsplit.units import NEVER_US, compute_transmission_us
 
 MARGIN_TICK_COUNT = 2  # for the round trips and the write that follow a transfer
 
@@ -27,46 +26,55 @@ def is_download_on_time(context: NodeContext, closed_us: int, booking: Booking) 
     return booking.end_us <= due_us
 
 
-def is_upload_on_time(context: NodeContext, closed_us: int, booking: Booking) -> bool:
+def is_upload_on_time(context: NodeContext, overdue_us: int, booking: Booking) -> bool:
     """Return whether it ends before the round is overdue, and well before the end of the pass."""
-    timing = context.timing
-    margin_us = MARGIN_TICK_COUNT * timing.tick_us
-    is_overdue = RoundDeadline(closed_us, timing.pass_window_us).is_overdue(booking.end_us)
-    return not is_overdue and booking.end_us <= booking.pass_end_us - margin_us
+    margin_us = MARGIN_TICK_COUNT * context.timing.tick_us
+    return booking.end_us <= overdue_us and booking.end_us <= booking.pass_end_us - margin_us
 
 
 def choose_urgent_relay(
     bookings: list[Booking],
     relays: Iterable[WaitingRelay[Request]],
-    can_serve: Callable[[WaitingRelay[Request]], bool],
+    plan_ideal_transfer: Callable[[WaitingRelay[Request]], Booking | None],
     plan_transfer: Callable[[WaitingRelay[Request], bool], Booking],
     is_on_time: Callable[[Booking], bool],
     context: NodeContext,
 ) -> WaitingRelay[Request] | None:
-    """Return the one of `relays` whose transfer is urgent, given the `bookings` for the same purpose."""
+    """Return the one of `relays` whose transfer is urgent, given the `bookings` for the same purpose.
+
+    `plan_ideal_transfer` returns None for a relay that cannot be served, and else a bound.
+    """
     if any(map(is_on_time, bookings)):
         return None
-    now_us, timing, margin_us = context.now_us, context.timing, context.timing.tick_us // 2
+    now_us, margin_us = context.now_us, context.timing.tick_us // 2
+    delay_us = context.timing.link_timeout_us
+    best_rank = min((_rank_booking(item, margin_us) for item in bookings), default=(True, NEVER_US))
 
     def can_be_on_time(pass_end_us: int) -> bool:
         return is_on_time(Booking(0, 0, math.inf, now_us, 0, pass_end_us, True))
 
-    if any(_rank_booking(item, margin_us) <= (False, now_us) for item in bookings):
+    if best_rank <= (False, now_us):
         # No transfer can end before that one, so only one that is on time is urgent.
         relays = (relay for relay in relays if can_be_on_time(relay.pass_end_us))
-    relays = filter(can_serve, relays)
-    plans = [(relay, plan_transfer(relay, True)) for relay in sorted(relays, key=_get_order)]
-    for relay, urgent in plans:
+    candidates = [
+        relay
+        for relay in relays
+        if (ideal := plan_ideal_transfer(relay))
+        and (is_on_time(ideal) or _rank_booking(ideal, margin_us, delay_us) < best_rank)
+    ]
+    first = None
+    for relay in sorted(candidates, key=_get_order):
+        urgent = plan_transfer(relay, True)
+        if urgent.rest_us and isinstance(relay.request, m.DownloadRequest):
+            continue  # It outlasts the pass, and must not delay an earlier version that fits it.
         if is_on_time(urgent):
             queued = plan_transfer(relay, False)
             if queued.version != urgent.version:  # The relay first finishes an earlier version.
                 queued.end_us += compute_transmission_us(urgent.byte_count, urgent.kbit_s)
             return None if is_on_time(queued) else relay
-    if not plans:
-        return None
-    relay, urgent = min(plans, key=lambda entry: _rank_booking(entry[1], margin_us))
-    rank = _rank_booking(urgent, margin_us, timing.link_timeout_us)
-    return relay if all(rank < _rank_booking(item, margin_us) for item in bookings) else None
+        if (rank := _rank_booking(urgent, margin_us, delay_us)) < best_rank:
+            first, best_rank = relay, rank
+    return first
 
 
 def _get_order(relay: WaitingRelay[Request]) -> tuple[bool, tuple[float, int]]:

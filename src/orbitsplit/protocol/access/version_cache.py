@@ -26,6 +26,7 @@ class VersionCache:
     def __init__(self, context: NodeContext, submitter: Submitter) -> None:
         self._context = context
         self._submitter = submitter
+        self.max_staleness = context.environment.scenario.round.get_max_staleness()
         self.delivered = -1  # the latest version whose last byte was booked for a relay
         self.evict_versions()
 
@@ -69,8 +70,7 @@ class VersionCache:
         return number == self.latest or (number in self.versions and self.is_complete(number))
 
     def is_stale(self, base_version: int) -> bool:
-        max_staleness = self._context.environment.scenario.round.get_max_staleness()
-        return self.latest - base_version > max_staleness
+        return self.latest - base_version > self.max_staleness
 
     def can_serve(self, request: m.DownloadRequest) -> bool:
         is_current = self._context.now_us < self.current_until_us

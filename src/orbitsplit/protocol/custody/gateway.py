@@ -138,7 +138,7 @@ class CarrierGateway:
 
     def _add_request(self, budget: Budget[Any], node: int, request: Any) -> None:
         context = self._context
-        if (contact := budget.get_request_pass(node, request)) is None:
+        if (contact := budget.get_relay_pass(node)) is None:
             return
         end_us = contact.end_us
         if budget is self._uplink:  # The receipt must reach the relay too.
