@@ -71,6 +71,8 @@ MIN_WINDOW_BLOCK_COUNT = 4
 SUFFICIENT_REGION_PASS_COUNT = 500
 # The pass window of `links.always_connected` if the constellation has no pass to measure.
 FALLBACK_PASS_WINDOW_US = 480 * SECOND_US
+DRAW_LIMIT = 2**32
+_CONTACT_KEY, _DRAWS = struct.Struct("<3q"), struct.Struct("<3I")
 
 PassesByLink = dict[tuple[int, int], list[Contact]]
 
@@ -103,6 +105,7 @@ class ContactPlan(InlineAttributes):
         self._failure_key = hashlib.sha256(f"contact-failures:{seed}".encode()).digest()
         self._failure_fraction = failure_fraction
         self._early_end_fraction = early_end_fraction
+        self._has_contact_faults = bool(failure_fraction or early_end_fraction)
         self._prepared_indices = range(0)
         self._block_index, self._block = 0, blocks.get_block(0)
         source = blocks.source
@@ -189,7 +192,7 @@ class ContactPlan(InlineAttributes):
 
     def find_continuation(self, source: int, destination: int, time_us: int) -> Contact | None:
         """Return the row in which a transfer continues at `time_us`, a result of `find_close_us`."""
-        if time_us % BLOCK_US or not self._has_contact_faults():
+        if time_us % BLOCK_US or not self._has_contact_faults:
             return self.find_adjacent_contact(source, destination, time_us)
         rows = self.blocks.get_block(time_us // BLOCK_US).list_link_contacts(source, destination)
         return next((row for row in rows if row.start_us <= time_us < row.end_us), None)
@@ -260,8 +263,15 @@ class ContactPlan(InlineAttributes):
 
     def list_relay_contacts(self, relay: int, time_us: int) -> list[Contact]:
         """Return the relay's uplinks that are open at `time_us`, in order of satellite."""
-        contacts = self._get_block(time_us).list_contacts(self.node_table.get_relay_node(relay))
+        contacts = self._get_block(time_us).list_contacts(self.node_table.relays[relay])
         return [contact for contact in contacts if contact.start_us <= time_us < contact.end_us]
+
+    def list_relay_passes(self, relay: int, time_us: int, byte_count: int) -> list[Contact]:
+        """Return `list_relay_contacts`, as `extend_to_pass` extends them."""
+        rows = self.list_relay_contacts(relay, time_us)
+        if self._table is None:
+            return rows
+        return [self.extend_to_pass(row, time_us, byte_count) for row in rows]
 
     def find_next_rise_us(self, relay: int, time_us: int) -> int:
         """Return the start of the next pass or, if none is near, a time at which to ask again."""
@@ -353,30 +363,28 @@ class ContactPlan(InlineAttributes):
 
     def get_real_end_us(self, contact: Contact) -> int:
         """Return when the contact really closes: its start if it never opens."""
-        if not self._has_contact_faults():
+        if not self._has_contact_faults:
             return contact.end_us
         source, destination, start_us = contact.source, contact.destination, contact.start_us
         failure_draw, early_draw, time_draw = _draw_contact_faults(
-            self._failure_key, source, destination, start_us
+            self._failure_key, min(source, destination), max(source, destination), start_us
         )
-        has_failed = failure_draw < self._failure_fraction
-        if not has_failed and early_draw >= self._early_end_fraction:
+        has_failed = failure_draw / DRAW_LIMIT < self._failure_fraction
+        if not has_failed and early_draw / DRAW_LIMIT >= self._early_end_fraction:
             return contact.end_us
         if self._is_permanent(source, destination):
             return contact.end_us  # It is not a scheduled contact.
-        return start_us if has_failed else start_us + int(time_draw * (contact.end_us - start_us))
+        open_us = int(time_draw / DRAW_LIMIT * (contact.end_us - start_us))
+        return start_us if has_failed else start_us + open_us
 
     def find_close_us(self, row: Contact, time_us: int) -> int:
         """Return until when `row`, of the block at `time_us`, is really open.
 
         Each block has its own row of a long contact, whose fault is drawn again.
         """
-        if not self._has_contact_faults():
+        if not self._has_contact_faults:
             return row.end_us
         return min(self.get_real_end_us(row), round_up(time_us + 1, BLOCK_US))
-
-    def _has_contact_faults(self) -> bool:
-        return bool(self._failure_fraction or self._early_end_fraction)
 
     def iterate_contacts(self, until_us: int, *, real: bool = False) -> Iterator[Rows]:
         """Yield, in batches of `CONTACT_DTYPE` rows, each contact that starts by `until_us`.
@@ -396,7 +404,7 @@ class ContactPlan(InlineAttributes):
         start_us, end_us = index * BLOCK_US, (index + 1) * BLOCK_US
         contacts = self.blocks.get_contacts(index)
         contacts = select_rows(contacts, contacts["start_us"] <= until_us)
-        has_faults = real and self._has_contact_faults()
+        has_faults = real and self._has_contact_faults
         if has_faults:
             contacts["end_us"] = [self.get_real_end_us(Contact(*r)) for r in contacts.tolist()]
         # The part of a contact before this block was described by the preceding blocks.
@@ -527,11 +535,10 @@ class ContactPlan(InlineAttributes):
 
 
 @functools.lru_cache(maxsize=4096)
-def _draw_contact_faults(key: bytes, source: int, destination: int, start_us: int) -> list[float]:
-    """Return three uniform values, which both directions of a contact share."""
-    identity = struct.pack("<3q", *sorted((source, destination)), start_us)
-    digest = hashlib.blake2b(identity, digest_size=12, key=key).digest()
-    return [word / 2**32 for word in struct.unpack("<3I", digest)]
+def _draw_contact_faults(key: bytes, lower: int, higher: int, start_us: int) -> tuple[int, ...]:
+    """Return three uniform values below `DRAW_LIMIT`, which both directions of a contact share."""
+    digest = hashlib.blake2b(_CONTACT_KEY.pack(lower, higher, start_us), digest_size=12, key=key)
+    return _DRAWS.unpack(digest.digest())
 
 
 def _index_joined_passes(contacts: Rows, node_table: NodeTable) -> PassesByLink:

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 import msgspec
 
@@ -109,7 +109,7 @@ class Device(Protocol):
         """Return whether the operator has stopped the job, which is now in its drain."""
 
 
-class AdoptedVersion(NamedTuple):
+class AdoptedVersion(msgspec.Struct, frozen=True, gc=False):
     """A version that a relay has downloaded, and that can be the base of its training."""
 
     info: VersionInfo

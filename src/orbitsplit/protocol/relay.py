@@ -16,11 +16,14 @@ If a commit may be overdue, there is no time to find a gateway slow or lost. On 
 other gateways then get a copy of the upload, and a later one gets its last bytes during the query.
 """
 
+from msgspec.structs import replace
+
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.contribution import (
     create_contribution,
     delete_contribution,
+    has_relay_state,
     load_relay_state,
     promote_relay_state,
     read_contribution,
@@ -63,6 +66,7 @@ class Relay:
         self._first_trainable_version = 0
         self._reservation: m.ReservationRequest | None = None  # for the attempt in progress
         self._gateways: list[int] = []  # they hold this relay's request
+        self._max_staleness = context.environment.scenario.round.get_max_staleness()
         self._selector = GatewaySelector(context, self._relay)
         self._download = Download()
         self._prefetch_contacts: list[Contact] = []  # they hold this relay's prefetch request
@@ -82,7 +86,9 @@ class Relay:
         contribution, payload = read_contribution(context.read)
         self.upload = Upload(context, contribution, payload) if contribution else None
         self._turns = Turns(context, is_provisioned, has_contribution=self.upload is not None)
-        self._report_local_state(None, load_relay_state(context))
+        self._has_relay_state = has_relay_state(context.environment)
+        if self._has_relay_state:
+            self._report_local_state(None, load_relay_state(context))
         self._report_payload()  # the observer may have died before it saved the first report
         self._report_activity()
         context.set_timer(self._send_request, context.now_us)
@@ -101,6 +107,8 @@ class Relay:
                 contact = self._selector.get_uplink(sender)
                 if contact and upload.has_unsent_bytes() and not self._selector.is_avoided(sender):
                     self._upload_part(upload, contact, message)
+            case m.OutcomeReply() if upload:
+                self._receive_outcome(upload, message)
             case m.SlowGateway():
                 self._selector.slow_until_us[sender] = message.until_us
                 if self._gateways == [sender]:
@@ -111,8 +119,6 @@ class Relay:
                 if is_expected and upload.add_missing_bytes(sender, message.start, message.end):
                     context.count_branch("missing_bytes_sent_again")
                     self._schedule_request(0)
-            case m.OutcomeReply() if upload:
-                self._receive_outcome(upload, message)
             case m.OutcomeReply() if message.outcome.version is not None and context.incarnation:
                 context.count_branch("late_acknowledgement_after_restart")
             case m.BootReply() if message.nonce == self._nonce_us:
@@ -236,7 +242,7 @@ class Relay:
 
     def _report_payload(self) -> None:
         context, upload = self._context, self.upload
-        if upload:
+        if upload and self._has_relay_state:
             key = upload.header.base_version, upload.header.payload_digest
             self._report_local_state(key, upload.contribution.relay_state)
         if upload and context.environment.scenario.record.payloads:
@@ -295,7 +301,8 @@ class Relay:
                 context.send(satellite, m.CancelRequest())
         kind: m.TrafficKind = "control"
         if self._nonce_us is None and (upload := self.upload):
-            best = min(contacts, key=lambda item: item.destination != upload.reporting_gateway)
+            reporter = upload.reporting_gateway
+            best = contacts[self._gateways.index(reporter) if reporter in self._gateways else 0]
             upload.announce_contribution(best.destination)
             if isinstance(request, m.Submission):
                 # Behind the parts, so that the reply does not list those that are still crossing.
@@ -365,7 +372,7 @@ class Relay:
         """End the training or the upload if a version that the relay has seen makes it stale."""
         context, base, upload = self._context, self._training_base, self.upload
         known_version = max(self._download.version, self._held.info.number if self._held else -1)
-        oldest_base = known_version - context.environment.scenario.round.get_max_staleness()
+        oldest_base = known_version - self._max_staleness
         if base and base.info.number < oldest_base and context.now_us >= self.abandon_us:
             context.count_branch("stale_training_abandoned")
             context.effects.ends_training = self._is_training_abandoned = True
@@ -375,9 +382,8 @@ class Relay:
 
     def _estimate_stale_us(self, upload: Upload) -> int:
         """Return when `upload` becomes stale if every round has its full duration."""
-        environment, closed_us = self._context.environment, upload.contribution.base_closed_us
-        round_count = environment.scenario.round.get_max_staleness() + 1
-        return closed_us + round_count * environment.timing.round_us
+        round_us = self._context.timing.round_us
+        return upload.contribution.base_closed_us + (self._max_staleness + 1) * round_us
 
     def _is_busy(self) -> bool:
         return bool(self._training_base or self.upload or self.is_stopped)
@@ -518,7 +524,7 @@ class Relay:
         is_awaiting_reply = self._reservation and self._nonce_us is not None
         if held and not (self._is_busy() or is_awaiting_reply or self._is_backing_off()):
             confirmed_us = max(held.confirmed_us, self._confirmed_us or 0)
-            self._start_training(held._replace(confirmed_us=confirmed_us))
+            self._start_training(replace(held, confirmed_us=confirmed_us))
             return
         self._schedule_request(request_us)
         if self._is_busy():
@@ -532,23 +538,22 @@ class Relay:
             self._training_base is None and self.upload is None,
             "a relay starts a round before its previous work has an outcome",
         )
-        base = base._replace(attempt=self._get_attempt(base.info.number))
+        base = replace(base, attempt=self._get_attempt(base.info.number))
         self._minimum_version = base.info.number + 1
         self._gateways, self._held, self._nonce_us = [], None, None
         self._context.cancel_timers(self._send_request)
         self._training_base, self._training_started_us = base, self._context.now_us
         self._is_training_abandoned = False
-        environment = self._context.environment
-        fresh_us = environment.scenario.round.get_max_staleness() * environment.timing.round_us
+        fresh_us = self._max_staleness * self._context.timing.round_us
         self.abandon_us = max(base.info.closed_us + fresh_us, self._next_version_us)
         self._report_activity()
         # By this time, an attempt that finds no sensor has ended.
         joined_us = self._context.now_us + self._context.timing.link_timeout_us
         self._schedule_prefetch(joined_us if self._has_failed else 0)
         self._lacks_sensors = False
-        self._context.effects.training_base = base._replace(
-            relay_state=load_relay_state(self._context)
-        )
+        if self._has_relay_state:
+            base = replace(base, relay_state=load_relay_state(self._context))
+        self._context.effects.training_base = base
 
     def _upload_part(self, upload: Upload, contact: Contact, grant: m.UploadGrant | None) -> None:
         """Send a part, and then the next one or a query for the outcome."""

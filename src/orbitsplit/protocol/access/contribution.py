@@ -13,7 +13,7 @@ from orbitsplit.protocol.consensus.record import (
     prefix_digest,
     strip_digest,
 )
-from orbitsplit.protocol.context import AdoptedVersion, NodeContext
+from orbitsplit.protocol.context import AdoptedVersion, Environment, NodeContext
 from orbitsplit.protocol.messages import ContributionHeader
 from orbitsplit.protocol.stored import Reader
 from orbitsplit.protocol.training.trainer import TrainingResult
@@ -93,12 +93,14 @@ def read_contribution(read: Reader) -> tuple[Contribution | None, bytes]:
     return (contribution, payload) if is_intact else (None, b"")
 
 
+def has_relay_state(environment: Environment) -> bool:
+    phases = environment.scenario.list_phases()
+    has_algorithm = any(phase.training.algorithm_factory for phase in phases)
+    return has_algorithm or environment.learner.local_byte_count > 0
+
+
 def load_relay_state(context: NodeContext) -> bytes:
     """Return the state after the last acknowledgement, or no bytes if the disk has lost it."""
-    phases = context.environment.scenario.list_phases()
-    has_algorithm = any(phase.training.algorithm_factory for phase in phases)
-    if not (has_algorithm or context.environment.learner.local_byte_count):
-        return b""
     return strip_digest(context.read(RELAY_STATE_KEY)) or b""
 
 

@@ -9,13 +9,14 @@ ask every gateway, and retry a silent one within eight slots. See journal/contro
 """
 
 import zlib
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.fleet.relays import Relays
-from orbitsplit.protocol.access.budget import Budget, Request
+from orbitsplit.protocol.access.budget import Budget
 from orbitsplit.protocol.backoff import MAX_BACKOFF_FACTOR, Backoff
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import DownloadRequest, UploadRequest
@@ -48,19 +49,19 @@ class GatewaySelector:
     def choose_gateways(self, is_download: bool) -> Selection:
         context, backoff = self._context, self.backoff
         now_us, timing = context.now_us, context.timing
-        in_view = self._list_uplinks(now_us)
+        in_view = self._plan.list_relay_passes(self._relay, now_us, self._uplink.byte_count)
         contacts, retries_us = [], []
         for contact in in_view:
             satellite = contact.destination
-            if backoff.is_delayed(satellite) and backoff.count_timeouts(satellite) > 1:
+            if backoff.count_timeouts(satellite) > 1 and backoff.is_delayed(satellite):
                 retry_us = backoff.get_retry_us(satellite)
                 is_distant = not self._is_prompt and retry_us > now_us + timing.poll_us
                 retries_us.append(round_up(retry_us, timing.poll_us) if is_distant else retry_us)
             else:
                 contacts.append(contact)
         candidates = contacts or list(in_view)
-        inferior = self._list_inferior(candidates, is_download)
-        is_uncontended = all(self._is_uncontended(item, is_download) for item in candidates)
+        inferior = self._list_inferior(candidates, is_download) if len(candidates) > 1 else []
+        is_uncontended = self._are_uncontended(candidates, is_download)
         is_broadcast = is_uncontended and self._is_prompt
         if is_broadcast:
             # Without another gateway, a repeat delays no one and finds a return at once.
@@ -78,14 +79,15 @@ class GatewaySelector:
             retries_us.append(self._plan.find_next_rise_us(self._relay, now_us))
         else:
             if contacts[1:]:
-                contacts = [max(contacts, key=lambda item: self._rank_contact(item, inferior))]
+                contacts = [max(contacts, key=partial(self._rank_contact, inferior))]
             retries_us = [now_us + timing.request_timeout_us]
             if self._is_slow(contacts[0].destination):
                 retries_us.append(self._plan.find_next_rise_us(self._relay, now_us))
         if contacts and not self._plan.get_contact(contacts[0].destination, context.node, now_us):
             retries_us += [self._plan.find_next_downlink_us(item, now_us) for item in in_view]
         # The last bytes of a download arrive one slot after the end of its contact.
-        retries_us += [contact.end_us + is_download * timing.slot_us for contact in contacts]
+        for contact in contacts:
+            retries_us.append(contact.end_us + is_download * timing.slot_us)
         return Selection(contacts, is_uncontended, min(retries_us))
 
     def is_avoided(self, satellite: int) -> bool:
@@ -106,7 +108,9 @@ class GatewaySelector:
         while max(time_us, min_end_us) < finish_us:
             in_view = [
                 item
-                for item in self._list_uplinks(time_us)
+                for item in self._plan.list_relay_passes(
+                    self._relay, time_us, self._uplink.byte_count
+                )
                 if not self._is_less_reliable(item.destination, uplink.destination)
             ]
             inferior = self._list_inferior(in_view, is_download=False)
@@ -121,10 +125,6 @@ class GatewaySelector:
     def get_downlink(self, satellite: int) -> Contact | None:
         return self._downlink.get_pass(satellite, self._context.node, self._context.now_us)
 
-    def _list_uplinks(self, time_us: int) -> list[Contact]:
-        rows = self._plan.list_relay_contacts(self._relay, time_us)
-        return [self._plan.extend_to_pass(row, time_us, self._uplink.byte_count) for row in rows]
-
     def _is_less_reliable(self, satellite: int, other: int) -> bool:
         if self._is_slow(satellite) and not self._is_slow(other):
             return True
@@ -132,31 +132,30 @@ class GatewaySelector:
 
     def _list_inferior(self, uplinks: list[Contact], is_download: bool) -> list[Contact]:
         """Return those whose transfer takes over a tick more than twice the fastest one's."""
-        if not uplinks[1:]:
-            return []
-        durations_us = {item: self._estimate_transfer_us(item, is_download) for item in uplinks}
-        limit_us = 2 * min(durations_us.values()) + self._context.timing.tick_us
-        return [item for item in uplinks if durations_us[item] > limit_us]
-
-    def _estimate_transfer_us(self, uplink: Contact, is_download: bool) -> int:
-        time_us = max(self._context.now_us, uplink.start_us)
-        downlink = self._downlink.get_pass(uplink.destination, uplink.source, time_us)
-        if downlink is None:
-            return NEVER_US
-        if is_download:
-            return _compute_transfer_us(self._downlink, downlink)
-        return _compute_transfer_us(self._uplink, uplink)
+        now_us, durations_us = self._context.now_us, []
+        budget = self._downlink if is_download else self._uplink
+        for uplink in uplinks:
+            time_us, byte_count = max(now_us, uplink.start_us), self._downlink.byte_count
+            downlink = self._plan.get_pass(uplink.destination, uplink.source, time_us, byte_count)
+            contact = downlink and (downlink if is_download else uplink)
+            durations_us.append(_compute_transfer_us(budget, contact) if contact else NEVER_US)
+        limit_us = 2 * min(durations_us, default=0) + self._context.timing.tick_us
+        pairs = zip(uplinks, durations_us, strict=True)
+        return [uplink for uplink, duration_us in pairs if duration_us > limit_us]
 
     def _is_slow(self, satellite: int) -> bool:
         return self._context.now_us < self.slow_until_us.get(satellite, 0)
 
-    def _is_uncontended(self, uplink: Contact, is_download: bool) -> bool:
-        if self._uplink.is_contended(uplink.kbit_s):
-            return False
-        downlink = is_download and self.get_downlink(uplink.destination)
-        return not (downlink and self._downlink.is_contended(downlink.kbit_s))
+    def _are_uncontended(self, uplinks: list[Contact], is_download: bool) -> bool:
+        for uplink in uplinks:
+            if self._uplink.is_contended(uplink.kbit_s):
+                return False
+            downlink = is_download and self.get_downlink(uplink.destination)
+            if downlink and self._downlink.is_contended(downlink.kbit_s):
+                return False
+        return True
 
-    def _rank_contact(self, contact: Contact, inferior: list[Contact]) -> tuple[int, ...]:
+    def _rank_contact(self, inferior: list[Contact], contact: Contact) -> tuple[int, ...]:
         """Rendezvous hashing spreads a region's relays over the satellites that answer."""
         context, satellite = self._context, contact.destination
         return (
@@ -179,5 +178,5 @@ def rank_by_hash(relay: int, satellite: int) -> int:
     return zlib.crc32(b"%d/%d" % (relay, satellite)) * 2654435761 % 2**32
 
 
-def _compute_transfer_us(budget: Budget[Request], contact: Contact) -> int:
+def _compute_transfer_us(budget: Budget[Any], contact: Contact) -> int:
     return compute_transmission_us(budget.byte_count, min(contact.kbit_s, budget.kbit_s))
