@@ -20,7 +20,8 @@ class InlineAttributes:
 
 def list_attribute_names(instance: object) -> tuple[str, ...]:
     """Return the data attributes of `instance`. A method of its class must name each of them."""
-    return tuple(name for name in _list_possible_names(type(instance)) if hasattr(instance, name))
+    kind: type = type(instance)
+    return tuple(name for name in _list_possible_names(kind) if hasattr(instance, name))
 
 
 @functools.cache

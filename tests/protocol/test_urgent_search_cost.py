@@ -7,7 +7,7 @@ from orbitsplit.protocol.access.budget import Budget
 from orbitsplit.scenario import load_scenario
 
 RELAY_COUNT = 200
-MAX_PLAN_COUNT_PER_RELAY = 80  # about three times the count of the case short_training
+MAX_PLAN_COUNT_PER_RELAY = 80
 SETTINGS = {
     "fleet.sensors_per_relay": 2,
     "fleet.regions": [
@@ -29,18 +29,13 @@ SETTINGS = {
     "training.batch_size": 2,
     "training.relay_step_s": 1,
 }
-REPEATED_SEARCH = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="if no download is on time, _serve_relays plans every waiting relay after each download",
-)
 
 
 @pytest.mark.parametrize(
     "sensor_step_s",
     [
         pytest.param(4, id="short_training"),
-        pytest.param(400, id="training_of_one_pass", marks=REPEATED_SEARCH),
+        pytest.param(400, id="training_of_one_pass"),
     ],
 )
 def test_transfer_plans_per_relay_are_bounded(monkeypatch, sensor_step_s):

@@ -1,14 +1,25 @@
+import gc
+import pickle
 import random
 import subprocess
 from collections import deque
+from copy import copy as copy_shallowly
 
 import msgspec
 import numpy as np
 import pytest
+from tests.protocol.harness import create_ground_scenario, create_ring_scenario, create_trial
 
+from orbitsplit.attributes import list_attribute_names
 from orbitsplit.simulation.progress import Progress
-from orbitsplit.simulation.state_codec import EncodedState, decode_state, encode_state
+from orbitsplit.simulation.state_codec import (
+    STATE_PACKAGES,
+    EncodedState,
+    decode_state,
+    encode_state,
+)
 from orbitsplit.simulation.state_files import StateReader, StateWriter
+from orbitsplit.simulation.world import build_world
 
 
 class MemoryFiles(dict):
@@ -70,3 +81,36 @@ def test_foreign_class_is_not_decoded():
     state = EncodedState([(subprocess.__name__, "Popen", ())], root)
     with pytest.raises(TypeError, match="cannot hold"):
         decode_state(state, {}, StateReader(MemoryFiles(), "checkpoint", {}))
+
+
+def has_dictionary(instance):
+    """Return whether the attributes of `instance` have moved into a `__dict__`."""
+    names = set(list_attribute_names(instance))
+    return any(type(item) is dict and names <= item.keys() for item in gc.get_referents(instance))
+
+
+def test_saving_and_restoring_create_no_instance_dictionary():
+    progress = Progress()
+    assert not any(map(has_dictionary, (copy_state(progress), progress)))
+
+
+def test_unpickled_and_copied_world_objects_have_no_instance_dictionary(tmp_path):
+    world = build_world(create_ring_scenario(tmp_path))
+    for instance in (world.timing, world.plan, world.mobility, world.relays, world.sensors):
+        copies = pickle.loads(pickle.dumps(instance, 5)), copy_shallowly(instance)
+        assert not any(map(has_dictionary, copies)), type(instance)
+
+
+@pytest.mark.parametrize("create_scenario", [create_ring_scenario, create_ground_scenario])
+def test_every_attribute_of_a_running_job_is_listed(tmp_path, create_scenario):
+    trial = create_trial(create_scenario(tmp_path), 600)
+    trial.simulate()
+    instances = [
+        item
+        for item in gc.get_objects()
+        if str(type(item).__module__).startswith(STATE_PACKAGES) and hasattr(item, "__dict__")
+    ]
+    mutable = [item for item in instances if type(item).__setattr__ is object.__setattr__]
+    assert {"Simulation", "Aggregator", "Cell"} <= {type(item).__name__ for item in mutable}
+    for item in mutable:
+        assert vars(item).keys() <= set(list_attribute_names(item)), type(item)

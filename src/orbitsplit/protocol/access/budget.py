@@ -1,6 +1,6 @@
 """A gateway's shared rate in one direction, and the relays that wait for it."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from operator import attrgetter
 from typing import Any, Generic, TypeVar
@@ -17,7 +17,8 @@ from orbitsplit.units import NEVER_US, SECOND_US, compute_transmission_us
 MIN_KBIT_S = 1e-6
 ROUNDING_MARGIN_US = 2  # by which floating-point sums can shorten a planned transfer
 Request = TypeVar("Request", m.DownloadRequest, m.UploadRequest)
-_get_rank, _get_end_us, _get_kbit_s = map(attrgetter, ("rank", "end_us", "kbit_s"))
+_get_rank, _get_end_us = attrgetter("rank"), attrgetter("end_us")
+_get_kbit_s: Callable[["Booking"], float] = attrgetter("kbit_s")
 
 
 @dataclass(eq=False, slots=True)
@@ -146,7 +147,7 @@ class Budget(Generic[Request]):
         """Return how much of `byte_count` would fit the pass, and when that would end."""
         check_invariant(byte_count > 0, "a relay requests a transfer without any byte")
         link_kbit_s, time_us = self._update_rate(relay), self._context.now_us
-        ahead = self._list_running(relay.node)
+        ahead: list[Booking] = self._list_running(relay.node)
         # A transfer that needs no preemption gets no priority, so a better one can still preempt it.
         is_urgent = is_urgent and link_kbit_s + sum(map(_get_kbit_s, ahead)) > self.kbit_s
         if is_urgent:
