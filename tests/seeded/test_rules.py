@@ -322,7 +322,7 @@ def test_relay_keeps_its_contribution_across_a_restart(world):
 def test_relay_uploads_nothing_before_it_has_asked_to(world, monkeypatch):
     """A late copy of a grant for an earlier, identical payload can arrive at any time."""
     monkeypatch.setattr(
-        GatewaySelector, "_is_uncontended", lambda *_: False
+        GatewaySelector, "_are_uncontended", lambda *_: False
     )  # the link needs grants
     context = create_context(world, MemoryFiles(None), world.node_table.get_relay_node(0), 0)
     relay = Relay(context, is_provisioned=True)

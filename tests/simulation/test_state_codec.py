@@ -4,6 +4,7 @@ import random
 import subprocess
 from collections import deque
 from copy import copy as copy_shallowly
+from enum import Enum
 
 import msgspec
 import numpy as np
@@ -110,6 +111,7 @@ def test_every_attribute_of_a_running_job_is_listed(tmp_path, create_scenario):
         for item in gc.get_objects()
         if str(type(item).__module__).startswith(STATE_PACKAGES) and hasattr(item, "__dict__")
     ]
+    instances = [item for item in instances if not isinstance(item, Enum)]
     mutable = [item for item in instances if type(item).__setattr__ is object.__setattr__]
     assert {"Simulation", "Aggregator", "Cell"} <= {type(item).__name__ for item in mutable}
     for item in mutable:
