@@ -74,6 +74,18 @@ def test_result_with_any_damaged_file_is_refused(complete_directory, tmp_path, d
         path.write_bytes(content)
 
 
+@pytest.mark.parametrize("damage", [flip_bit, os.unlink])
+@pytest.mark.parametrize("name", ["versions/000002.safetensors", "history/reader.log", "run.json"])
+def test_result_must_have_the_job_that_it_supersedes(complete_directory, tmp_path, name, damage):
+    stored, result = (shutil.copytree(complete_directory, tmp_path / role) for role in "ab")
+    shutil.copytree(stored, result / "superseded/1")
+    assert find_result_defect(stored, result) is None
+    damage(result / "superseded/1" / name)
+    assert find_result_defect(stored, result) == f"lacks an intact {name} in superseded/1"
+    damage(stored / name)
+    assert find_result_defect(stored, result) is None
+
+
 def test_defect_that_the_job_already_has_is_no_loss(complete_directory, tmp_path):
     stored = shutil.copytree(complete_directory, tmp_path / "stored")
     damage_files(stored, "audit/*", None)

@@ -8,6 +8,7 @@ import hashlib
 import os
 import shutil
 import stat
+import threading
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -20,11 +21,13 @@ from orbitsplit.records.sync_queue import get_sync_queue, sync_descriptor
 FORMAT_VERSION = 6
 READABLE_FORMAT_VERSIONS = range(1, FORMAT_VERSION + 1)
 SECTOR_BYTES = 512
+FLUSH_TIMEOUT_S = 1.0
 Stamp = tuple[int, int, int]  # a file's inode, modification time and size
 KnownDigests = Mapping[str, tuple[Stamp, str]]  # by path in a run: the SHA-256 of a received file
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _renameat2, _syncfs = ctypes.CDLL(None).renameat2, ctypes.CDLL(None).syncfs
+_flush_lock = threading.Lock()
 
 
 def format_version_stem(version: int) -> str:
@@ -221,11 +224,19 @@ def sync_paths(paths: Sequence[Path]) -> None:
 def flush_file_system(directory: Path) -> None:
     """Write out all of its data in one transaction, so that the syncs of many files find them clean.
 
-    It waits for other programs' writes too, and replaces no sync: not every file system implements it.
+    It replaces no sync, because not every file system implements it. It would wait for other programs'
+    writes too, so it returns after `FLUSH_TIMEOUT_S`.
     """
+
+    def flush_data() -> None:
+        if _flush_lock.acquire(timeout=FLUSH_TIMEOUT_S):
+            _syncfs(descriptor)
+            _flush_lock.release()
+        os.close(descriptor)
+
     descriptor = os.open(directory, os.O_RDONLY)
-    _syncfs(descriptor)
-    os.close(descriptor)
+    (thread := threading.Thread(target=flush_data, daemon=True)).start()
+    thread.join(FLUSH_TIMEOUT_S)
 
 
 def sync_tree(directory: Path, skipped_paths: Collection[str] = ()) -> None:

@@ -497,6 +497,8 @@ def _copy_records(
 
 def _restore_merged_payloads(directory: Path) -> None:
     """A commit can replace the file of a contribution's id after it was copied."""
+    if not (directory / layout.PAYLOAD_DIGEST_DIRECTORY).exists():
+        return
     checksums, replaced = read_checksums(directory), dict[str, str]()
     for manifest in Run(directory).manifests:
         for entry in manifest["contributions"]:

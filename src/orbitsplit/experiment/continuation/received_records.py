@@ -94,12 +94,36 @@ def _find_defect(
         return f"lacks an intact {min(lost_names)}", digests
     if (staged.path / layout.BACKUP_DIRECTORY).exists() and (name := _find_lost_log(staged.path)):
         return f"lacks an intact {name} of its replay", digests
+    if defect := _find_superseded_defect(stored, staged):
+        return defect, digests
     for name in kept_names:
         # A replay may compress a sum differently, but none writes an earlier release's again.
         is_fixed = name.endswith(".json") or stored_checker.is_earlier_version(int(Path(name).stem))
         if is_fixed and stored_checker.hash_record(name) not in (digests[name], DAMAGED):
             return f"has another {name} than the committed one", digests
     return None, digests
+
+
+def _find_superseded_defect(stored: Run, staged: Run) -> str | None:
+    """After a new start, the result's first new `superseded/N` replaces the stored job's records."""
+    paths = _list_new_superseded(stored.path, staged.path)
+    if not (paths and (stored.path / list_version_names(1)[0]).exists()):
+        return None
+    defect = find_result_defect(stored.path, paths[0])
+    is_new = defect and defect != find_result_defect(stored.path, stored.path)
+    return f"{defect} in {paths[0].relative_to(staged.path)}" if is_new else None
+
+
+def _list_new_superseded(stored_directory: Path, staged_directory: Path) -> list[Path]:
+    paths = staged_directory.glob(f"{layout.SUPERSEDED_DIRECTORY}/[0-9]*/")
+    return sorted(
+        (
+            path
+            for path in paths
+            if not (stored_directory / path.relative_to(staged_directory)).exists()
+        ),
+        key=lambda path: (len(path.name), path.name),
+    )
 
 
 def _list_required_payloads(stored_directory: Path, staged_directory: Path) -> list[str]:
@@ -110,9 +134,8 @@ def _list_required_payloads(stored_directory: Path, staged_directory: Path) -> l
     if not (stored_directory / list_version_names(1)[0]).exists():
         return []
     names = set(list_entries(stored_directory, layout.PAYLOAD_DIRECTORY).own)
-    for path in staged_directory.glob(f"{layout.SUPERSEDED_DIRECTORY}/[0-9]*/"):
-        if not (stored_directory / path.relative_to(staged_directory)).exists():
-            names -= set(list_entries(path, layout.PAYLOAD_DIRECTORY).own)
+    for path in _list_new_superseded(stored_directory, staged_directory):
+        names -= set(list_entries(path, layout.PAYLOAD_DIRECTORY).own)
     return [name for name in names if not name.startswith(f"{layout.PAYLOAD_DIRECTORY}/state-")]
 
 
