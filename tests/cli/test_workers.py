@@ -125,7 +125,7 @@ def test_frames_of_any_size_arrive_in_order():
         Connection(stream, poller, lambda _, payload: received.append(bytes(payload)))
         for stream in socket.socketpair()
     )
-    payloads = [os.urandom(count) for count in (9 * READ_BYTES + 3, 0, 5, READ_BYTES + 1)]
+    payloads = [os.urandom(count) for count in (72 * READ_BYTES + 3, 0, 5, READ_BYTES + 1)]
     for index, payload in enumerate(payloads):
         sender.send_frame("x" * index, [payload])
     while len(received) < len(payloads):

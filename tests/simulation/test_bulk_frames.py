@@ -6,9 +6,9 @@ import socket
 import msgspec
 import pytest
 
-from orbitsplit.backends.bulk_frames import BulkConnection
+from orbitsplit.backends.bulk_frames import create_bulk_handler, send_bulk_frame
 from orbitsplit.backends.frames import EnvelopeBatch, PacketBody
-from orbitsplit.backends.transport import READ_BYTES, Connection, Poller
+from orbitsplit.backends.transport import MIN_UNCOPIED_BYTES, READ_BYTES, Connection, Poller
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.consensus import record as r
 from orbitsplit.protocol.stored import StoredVersion
@@ -17,7 +17,7 @@ from orbitsplit.simulation.control import Delivery, DetachedBody
 INFO = r.VersionInfo(1, b"digest", b"parent", b"manifest", 0)
 HEADER = m.ContributionHeader(0, 0, b"digest", 1, 8, None)
 RECORD = r.Record(r.NO_TERM, 0, (), (), 0, r.RoundState((), b"", b"", b"", b"", b""), r.NO_ARCHIVE)
-SIZES = [0, 1, 255, 256, m.MIN_BULK_BYTES - 1, m.MIN_BULK_BYTES, 3 * READ_BYTES + 1]
+SIZES = [0, 1, 255, 256, m.MIN_BULK_BYTES - 1, m.MIN_BULK_BYTES, 24 * READ_BYTES + 1]
 
 
 def list_bodies(data):
@@ -59,11 +59,11 @@ def test_a_message_measures_as_much_as_its_encoding(byte_count):
 def test_frames_arrive_with_their_bulk(byte_count):
     data, poller, received = os.urandom(byte_count), Poller(), []
     sender, receiver = (
-        BulkConnection(stream, poller, lambda frame, _: received.append(frame))
+        Connection(stream, poller, create_bulk_handler(lambda frame, _: received.append(frame)))
         for stream in socket.socketpair()
     )
     for frame in create_frames(data):
-        sender.send_frame(frame)
+        send_bulk_frame(sender, frame)
     expected = create_frames(data)
     while len(received) < len(expected):
         poller.dispatch_events(None)
@@ -72,9 +72,8 @@ def test_frames_arrive_with_their_bulk(byte_count):
     receiver.close()
 
 
-@pytest.mark.parametrize("chunk_byte_count", [1, 5, 16, 23])
-def test_a_frame_can_be_split_at_any_byte(chunk_byte_count):
-    frames = [("a" * count, os.urandom(3 * count)) for count in range(20)]
+def forward_frames(frames, chunk_byte_count):
+    """Return the headers and payloads that a receiver gets in chunks of `chunk_byte_count`."""
     poller, received = Poller(), []
     (source, source_end), (sink, sink_end) = socket.socketpair(), socket.socketpair()
     sender = Connection(source, poller, None)
@@ -92,4 +91,39 @@ def test_a_frame_can_be_split_at_any_byte(chunk_byte_count):
             while poller.epoll.poll(0):
                 receiver.read_input()
         receiver.close()
-    assert received == frames
+    return received
+
+
+@pytest.mark.parametrize("chunk_byte_count", [1, 5, 16, 23])
+def test_a_frame_can_be_split_at_any_byte(chunk_byte_count):
+    frames = [("a" * count, os.urandom(3 * count)) for count in range(20)]
+    assert forward_frames(frames, chunk_byte_count) == frames
+
+
+@pytest.mark.parametrize("header_byte_count", [0, READ_BYTES - 19, READ_BYTES - 18, 3 * READ_BYTES])
+@pytest.mark.parametrize("chunk_byte_count", [READ_BYTES - 1, READ_BYTES, 50_000, 200_000])
+def test_padded_payloads_arrive_between_small_frames(header_byte_count, chunk_byte_count):
+    large_frame = (bytes(header_byte_count), os.urandom(MIN_UNCOPIED_BYTES))
+    frames = [large_frame, (b"small", b"payload"), large_frame, (b"last", b"")]
+    assert forward_frames(frames, chunk_byte_count) == frames
+
+
+def test_large_payload_is_the_result_of_one_read():
+    results = []
+
+    class RecordingSocket(socket.socket):
+        def recv(self, byte_count):
+            results.append(super().recv(byte_count))
+            return results[-1]
+
+    poller, payloads, (source, sink) = Poller(), [], socket.socketpair()
+    sender = Connection(source, poller, None)
+    stream = RecordingSocket(fileno=sink.detach())
+    receiver = Connection(stream, poller, lambda _, payload: payloads.append(payload.obj))
+    sender.send_frame("header", [expected := os.urandom(MIN_UNCOPIED_BYTES)])
+    receiver.read_input()
+    sender.close()
+    receiver.close()
+    assert payloads == [expected]
+    assert len(results) == 2
+    assert payloads[0] is results[1]

@@ -13,7 +13,7 @@ import struct
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 
 from orbitsplit.backends.forking import SEND_INTERVAL_S
 from orbitsplit.backends.transport import Buffer, Connection, FrameHandler, Poller
@@ -31,6 +31,7 @@ MAX_DESCRIPTOR_COUNT = 16  # of one write, and so of one read
 _ANCILLARY_BYTE_COUNT = socket.CMSG_SPACE(4 * MAX_DESCRIPTOR_COUNT)
 _REFERENCE_HEADER = b"\xc0"  # None in MessagePack, which is no other frame's header
 _REFERENCE = struct.Struct("<QQ")  # the payload's start and stop in its file
+_Result = TypeVar("_Result")
 
 
 class _DescriptorStream:
@@ -67,18 +68,22 @@ class _DescriptorStream:
         return count
 
     def recv(self, byte_count: int) -> bytes:
-        buffer = memoryview(bytearray(byte_count))
-        return bytes(buffer[: self.recv_into(buffer)])
+        return self._receive_message(self._stream.recvmsg, byte_count)
 
     def recv_into(self, buffer: memoryview) -> int:
-        count, messages, result_flags, _ = self._stream.recvmsg_into(
-            [buffer], _ANCILLARY_BYTE_COUNT, socket.MSG_CMSG_CLOEXEC
+        return self._receive_message(self._stream.recvmsg_into, [buffer])
+
+    def _receive_message(
+        self, receive: Callable[..., tuple[_Result, Any, int, Any]], target: object
+    ) -> _Result:
+        result, messages, result_flags, _ = receive(
+            target, _ANCILLARY_BYTE_COUNT, socket.MSG_CMSG_CLOEXEC
         )
         for _, _, data in messages:
             self.received_descriptors.extend(array.array("i", data))
         if result_flags & socket.MSG_CTRUNC:
             raise JobError("a process has no file descriptor left for a payload; raise ulimit -n")
-        return count
+        return result
 
     def close(self) -> None:
         self.unsent_files.clear()

@@ -4,15 +4,12 @@ Each bulk field is replaced by a marker, and travels as a frame's payload: the l
 itself, and the others in `BulkData` frames before it. See journal/slot-cost.md.
 """
 
-import socket
-from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import msgspec
 
-from orbitsplit.backends.blob_connection import BlobConnection
 from orbitsplit.backends.frames import BulkData, EnvelopeBatch, PacketBody, PeerFrame
-from orbitsplit.backends.transport import Buffer, Connection, Poller
+from orbitsplit.backends.transport import Connection, FrameHandler
 from orbitsplit.protocol.messages import MIN_BULK_BYTES, map_bulk
 from orbitsplit.records.shared_blobs import retain_blob
 
@@ -20,47 +17,39 @@ _EXTRACTED = b"\0"  # A field with this value is extracted too, so none is mista
 _decode = msgspec.msgpack.Decoder(PeerFrame | BulkData).decode
 
 
-class BulkConnection(Connection):
-    def __init__(
-        self,
-        stream: socket.socket,
-        poller: Poller,
-        handle_peer_frame: Callable[[PeerFrame, memoryview], None],
-    ) -> None:
-        super().__init__(stream, poller, self._receive_frame)
-        self._handle_peer_frame = handle_peer_frame
-        self._unsent: deque[bytes] = deque()
-        self._received: deque[bytes] = deque()
+def send_bulk_frame(connection: Connection, frame: PeerFrame) -> None:
+    """Send `frame`, which loses its bulk."""
+    fields: list[bytes] = []
 
-    def send_frame(self, header: object, buffers: Sequence[Buffer] = ()) -> None:
-        """Send the peer frame `header`, which loses its bulk. It has no other `buffers`."""
-        _map_frame(header, self._extract_bulk)
-        unsent = self._unsent
-        while len(unsent) > 1:
-            super().send_frame(BulkData(), [unsent.popleft()])
-        super().send_frame(header, [unsent.pop()] if unsent else ())
-
-    def _receive_frame(self, header: memoryview, payload: memoryview) -> None:
-        frame = _decode(header)
-        if payload:
-            self._received.append(retain_blob(payload))
-            if type(frame) is BulkData:
-                return
-            _map_frame(frame, self._insert_bulk)
-        self._handle_peer_frame(frame, payload)
-
-    def _extract_bulk(self, data: bytes) -> bytes:
+    def extract_bulk(data: bytes) -> bytes:
         if len(data) < MIN_BULK_BYTES and data != _EXTRACTED:
             return data
-        self._unsent.append(data)
+        fields.append(data)
         return _EXTRACTED
 
-    def _insert_bulk(self, data: bytes) -> bytes:
-        return self._received.popleft() if data == _EXTRACTED else data
+    _map_frame(frame, extract_bulk)
+    while len(fields) > 1:
+        connection.send_frame(BulkData(), [fields.pop(0)])
+    connection.send_frame(frame, fields)
 
 
-class SharedBulkConnection(BulkConnection, BlobConnection):
-    """A bulk field that is a shared value travels as its descriptor."""
+def create_bulk_handler(handle_peer_frame: Callable[[PeerFrame, memoryview], None]) -> FrameHandler:
+    """Return the handler for one connection whose other end calls `send_bulk_frame`."""
+    fields: list[bytes] = []
+
+    def insert_bulk(data: bytes) -> bytes:
+        return fields.pop(0) if data == _EXTRACTED else data
+
+    def handle_frame(header: memoryview, payload: memoryview) -> None:
+        frame = _decode(header)
+        if payload:
+            fields.append(retain_blob(payload))
+            if type(frame) is BulkData:
+                return
+            _map_frame(frame, insert_bulk)
+        handle_peer_frame(frame, payload)
+
+    return handle_frame
 
 
 def _map_frame(frame: object, convert: Callable[[bytes], bytes]) -> None:

@@ -7,7 +7,8 @@ from collections.abc import Callable, Sized
 from pathlib import Path
 from typing import Generic, Protocol, TypeVar
 
-from orbitsplit.backends.bulk_frames import BulkConnection, SharedBulkConnection
+from orbitsplit.backends.blob_connection import get_local_connection_type
+from orbitsplit.backends.bulk_frames import create_bulk_handler, send_bulk_frame
 from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.errors import JobError
@@ -23,8 +24,6 @@ class PeerConnection(Protocol):
     @property
     def backlog(self) -> Sized:
         """What would be lost if the connection were closed now."""
-
-    def send_frame(self, header: object) -> None: ...
 
     def close(self) -> None: ...
 
@@ -61,7 +60,7 @@ class Peers(ABC, Generic[Outgoing]):
             connection = self._connect_host(host)
         if connection:
             self._outgoing[host] = connection
-            connection.send_frame(frame)
+            self._write_frame(connection, frame)
 
     def handle_change(self, host: int, is_alive: bool) -> None:
         """`host` has died or, with `is_alive`, has been replaced."""
@@ -76,6 +75,9 @@ class Peers(ABC, Generic[Outgoing]):
 
     @abstractmethod
     def _connect_host(self, host: int) -> Outgoing | None: ...
+
+    @abstractmethod
+    def _write_frame(self, connection: Outgoing, frame: PeerFrame) -> None: ...
 
     @abstractmethod
     def _accept_stream(self, stream: socket.socket) -> None: ...
@@ -128,9 +130,12 @@ class UnixPeers(Peers[Connection]):
             return None
         return self._open_connection(stream, self._poller)
 
+    def _write_frame(self, connection: Connection, frame: PeerFrame) -> None:
+        send_bulk_frame(connection, frame)
+
     def _accept_stream(self, stream: socket.socket) -> None:
         self._open_connection(stream, self._input_poller)
 
     def _open_connection(self, stream: socket.socket, poller: Poller) -> Connection:
-        connection_type = SharedBulkConnection if poller.shares_blobs else BulkConnection
-        return connection_type(stream, poller, self._handle_frame)
+        handle_frame = create_bulk_handler(self._handle_frame)
+        return get_local_connection_type(poller)(stream, poller, handle_frame)

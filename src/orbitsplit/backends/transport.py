@@ -13,15 +13,16 @@ from typing import Any
 import msgspec
 
 MAX_POLL_TIMEOUT_S = 2_000_000.0  # `poll` and sockets take milliseconds in an int32.
-ALIGNMENT = 16
-READ_BYTES = 1 << 15  # The rest of a longer payload is read straight into its own memory.
+READ_BYTES = 1 << 12  # The rest of a longer frame is read straight into its own memory.
 MAX_RETAINED_SEND_BYTES = 1 << 18
+# Such a payload is padded to start where a read ends, so that `recv` returns it as one object.
 MIN_UNCOPIED_BYTES = 1 << 16
 SEND_BUFFER_BYTES = 4 << 20  # a step's activations in one write, where the kernel allows it
 MAX_VECTOR_COUNT = 512
 MAX_FRAME_BYTES = 1 << 32
-_PREFIX = struct.Struct("<QQ")  # the lengths of the header and of the payload
-_PADDING = bytes(ALIGNMENT)
+MAX_EVENT_COUNT = 40  # of one poll. Their array is then small enough for Python's own allocator.
+_PREFIX = struct.Struct("<QQ")  # the lengths of the header, and of the payload with its padding
+_pack_prefix, _unpack_prefix = _PREFIX.pack_into, _PREFIX.unpack_from
 _PREFIX_BYTE_COUNT, _EPOLLOUT = _PREFIX.size, select.EPOLLOUT
 _NO_PAYLOAD = memoryview(b"")
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -34,24 +35,26 @@ class InvalidFrameError(ConnectionError):
     """It closes the connection on which the frame arrived. A handler's other errors propagate."""
 
 
-def align_length(length: int) -> int:
-    return -(-length // ALIGNMENT) * ALIGNMENT
-
-
-def _encode_frame(frame: bytearray, header: object, buffers: Sequence[Buffer]) -> None:
-    """Replace the content of `frame`, whose memory is reused."""
-    _encode_into(header, frame, _PREFIX_BYTE_COUNT)
-    header_end = len(frame)
-    for buffer in buffers:
-        frame += _PADDING[: -len(frame) % ALIGNMENT]
-        frame += buffer
-    _PREFIX.pack_into(frame, 0, header_end - _PREFIX_BYTE_COUNT, len(frame) - header_end)
-
-
 def encode_header_frame(header: object) -> bytearray:
     """Return a frame without a payload, in memory of its own."""
-    _encode_frame(frame := bytearray(), header, ())
+    _encode_into(header, frame := bytearray(), _PREFIX_BYTE_COUNT)
+    _pack_prefix(frame, 0, len(frame) - _PREFIX_BYTE_COUNT, 0)
     return frame
+
+
+def _encode_vectors(header: object, buffers: Sequence[Buffer]) -> list[Buffer]:
+    payload = buffers[0]
+    if len(buffers) > 1 or len(payload) < MIN_UNCOPIED_BYTES or not memoryview(payload).readonly:
+        payload = b"".join(buffers)
+    _encode_into(header, start := bytearray(), _PREFIX_BYTE_COUNT)
+    padding = bytes(-len(start) % READ_BYTES if len(payload) >= MIN_UNCOPIED_BYTES else 0)
+    _pack_prefix(start, 0, len(start) - _PREFIX_BYTE_COUNT, len(padding) + len(payload))
+    return [start + padding, payload]
+
+
+def _create_buffer(start: Buffer, byte_count: int) -> io.BytesIO:
+    (buffer := io.BytesIO(bytes(byte_count))).write(start)
+    return buffer
 
 
 class RequestStream:
@@ -91,6 +94,8 @@ def receive_exactly(stream: socket.socket, byte_count: int) -> bytearray:
 class Poller:
     """Calls each registered descriptor's handler when it is ready."""
 
+    __slots__ = ("_handlers", "epoll", "send_buffer", "shares_blobs")
+
     def __init__(self, shares_blobs: bool = False) -> None:
         """`shares_blobs` selects `BlobConnection` between hosts and within their pool."""
         self.shares_blobs = shares_blobs
@@ -113,7 +118,7 @@ class Poller:
         self.epoll.close()
 
     def dispatch_events(self, timeout_s: float | None) -> None:
-        for descriptor, mask in self.epoll.poll(timeout_s, 64):
+        for descriptor, mask in self.epoll.poll(timeout_s, MAX_EVENT_COUNT):
             if descriptor in self._handlers:
                 self._handlers[descriptor](mask)
 
@@ -140,6 +145,11 @@ class DeferredPoller(Poller):
 class Connection:
     """Sending never blocks, and both ends always read, so no two hosts can deadlock."""
 
+    __slots__ = (
+        "_count_pending", "_handle_close", "_handle_frame", "_partial", "_partial_byte_count",
+        "_partial_header", "_poller", "_stream", "backlog", "is_closed",
+    )  # fmt: skip
+
     def __init__(
         self,
         stream: socket.socket,
@@ -155,8 +165,9 @@ class Connection:
         self._handle_close = handle_close
         self.is_closed = False
         self.backlog: deque[Buffer] = deque()
-        self._partial: io.BytesIO | None = None  # filled up to its position
-        self._partial_header: memoryview | None = None  # if `_partial` is that header's payload
+        self._partial_byte_count = 0  # of the prefix, header or payload that is incomplete
+        self._partial: io.BytesIO | None = None  # filled up to its position, if that is not 0
+        self._partial_header: memoryview | None = None  # if that header's payload is incomplete
         self._count_pending = getattr(stream, "pending", None)  # of a TLS stream, unseen by epoll
         poller.add_descriptor(stream.fileno(), self._handle_events)
 
@@ -164,24 +175,23 @@ class Connection:
         """A large read-only buffer is sent without a copy, so its memory must not change."""
         if self.is_closed:
             return
-        is_large = buffers and len(buffers) == 1 and len(buffers[0]) >= MIN_UNCOPIED_BYTES
-        if is_large and memoryview(buffers[0]).readonly:
-            _encode_frame(start := bytearray(), header, [b""])
-            header_length, padding_length = _PREFIX.unpack_from(start)
-            _PREFIX.pack_into(start, 0, header_length, padding_length + len(buffers[0]))
-            self.send_vectors([start, buffers[0]])
+        if buffers:
+            self.send_vectors(_encode_vectors(header, buffers))
             return
         frame, sent_count = self._poller.send_buffer, 0
-        _encode_frame(frame, header, buffers)
+        _encode_into(header, frame, _PREFIX_BYTE_COUNT)
+        byte_count = len(frame)
+        _pack_prefix(frame, 0, byte_count - _PREFIX_BYTE_COUNT, 0)
         if not self.backlog:
             try:
                 sent_count = self._stream.send(frame)
             except OSError:  # `_write_backlog` tells a full socket from a closed one
                 sent_count = 0
-        if sent_count < len(frame) or sent_count > MAX_RETAINED_SEND_BYTES:
+        if sent_count < byte_count:
             self._poller.send_buffer = bytearray()
-        if sent_count < len(frame):
             self.send_vectors([memoryview(frame)[sent_count:]])
+        elif byte_count > MAX_RETAINED_SEND_BYTES:
+            self._poller.send_buffer = bytearray()
 
     def send_vectors(self, vectors: list[Buffer]) -> None:
         if self.backlog:
@@ -237,12 +247,27 @@ class Connection:
             if mask == select.EPOLLOUT:
                 return
         try:
-            is_open = self._read_frames()
-            while self._count_pending and is_open and not self.is_closed and self._count_pending():
-                is_open = self._read_frames()
+            while not self.is_closed:
+                try:
+                    is_partial = self._partial_byte_count > 0
+                    data = self._read_partial() if is_partial else self._stream.recv(READ_BYTES)
+                except BlockingIOError:
+                    return
+                except OSError:
+                    break
+                if not data:
+                    break
+                if (header := self._partial_header) is None:
+                    self._parse_frames(data)
+                else:
+                    self._partial_header = None
+                    self._handle_frame(header, memoryview(data))
+                is_drained = len(data) != READ_BYTES and not self._partial_byte_count
+                if is_drained and not (self._count_pending and self._count_pending()):
+                    return
         except InvalidFrameError:
-            is_open = False
-        if not is_open and not self.is_closed:
+            pass
+        if not self.is_closed:
             if self._handle_close:  # first, so that the other end sees the close afterwards
                 self._handle_close()
             self.close()
@@ -262,45 +287,27 @@ class Connection:
         if sent_count:
             backlog[0] = memoryview(backlog[0])[sent_count:]
 
-    def _read_frames(self) -> bool:
-        """Read what has arrived. Return False at the end of the stream."""
-        if self._partial:
-            return self._read_partial(self._partial)
-        try:
-            data = self._stream.recv(READ_BYTES)
-        except BlockingIOError:
-            return True
-        except OSError:
-            return False
-        self._parse_frames(data)
-        if self._partial and len(data) == READ_BYTES and not self.is_closed:
-            return self._read_partial(self._partial)
-        return data != b""
+    def _read_partial(self) -> bytes:
+        """Return it once it is complete, or nothing at the stream's end. Raise BlockingIOError before."""
+        if (partial := self._partial) is None:  # `recv` does not fill its result with zeros first.
+            data = self._stream.recv(self._partial_byte_count)
+            if len(data) in (0, self._partial_byte_count):
+                self._partial_byte_count = 0
+                return data
+            partial = self._partial = _create_buffer(data, self._partial_byte_count)
+        while partial.tell() < self._partial_byte_count:
+            with partial.getbuffer() as view, view[partial.tell() :] as rest:
+                if not (count := self._stream.recv_into(rest)):
+                    return b""
+            partial.seek(count, io.SEEK_CUR)
+        self._partial, self._partial_byte_count = None, 0
+        return partial.getvalue()  # not a copy
 
-    def _read_partial(self, partial: io.BytesIO) -> bool:
-        with partial.getbuffer() as view, view[partial.tell() :] as rest:
-            try:
-                count = self._stream.recv_into(rest)
-            except BlockingIOError:
-                return True
-            except OSError:
-                return False
-            is_complete = count == len(rest)
-        partial.seek(count, io.SEEK_CUR)
-        if is_complete:
-            data, header = partial.getvalue(), self._partial_header  # not a copy
-            self._partial = self._partial_header = None
-            if header is None:
-                self._parse_frames(data)
-            else:
-                self._handle_frame(header, memoryview(data))
-        return count > 0
-
-    def _start_partial(self, start: memoryview, byte_count: int) -> None:
+    def _start_partial(self, start: Buffer, byte_count: int) -> None:
         if byte_count > MAX_FRAME_BYTES:
             raise InvalidFrameError(f"a frame exceeds {MAX_FRAME_BYTES} bytes")
-        self._partial = io.BytesIO(bytes(byte_count))
-        self._partial.write(start)
+        self._partial_byte_count = byte_count
+        self._partial = _create_buffer(start, byte_count) if start else None
 
     def _parse_frames(self, data: bytes) -> None:
         """A handler may keep a frame's payload, which views a whole `bytes`."""
@@ -309,11 +316,11 @@ class Connection:
             if (header_start := start + _PREFIX_BYTE_COUNT) > length:
                 self._start_partial(view[start:], _PREFIX_BYTE_COUNT)
                 return
-            header_length, payload_length = _PREFIX.unpack_from(data, start)
+            header_length, payload_length = _unpack_prefix(data, start)
             payload_start = header_end = header_start + header_length
             end = header_end + payload_length
-            if payload_length:
-                payload_start = min(start + align_length(header_end - start), end)
+            if payload_length >= MIN_UNCOPIED_BYTES:
+                payload_start += (start - header_end) % READ_BYTES
             if payload_start > length:
                 self._start_partial(view[start:], payload_start - start)
                 return

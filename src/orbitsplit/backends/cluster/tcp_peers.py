@@ -75,6 +75,9 @@ class TcpPeers(Peers[OutgoingChannel]):
         interval_bytes = 0 if may_reach_limit else ACKNOWLEDGEMENT_INTERVAL_BYTES
         return OutgoingChannel(endpoints[host], self._tls, self._poller, interval_bytes)
 
+    def _write_frame(self, connection: OutgoingChannel, frame: PeerFrame) -> None:
+        connection.send_frame(frame)
+
     def _accept_stream(self, stream: socket.socket) -> None:
         if len(self._unadmitted) >= MAX_UNADMITTED_COUNT:
             self._unadmitted.pop(next(iter(self._unadmitted))).close()
