@@ -12,10 +12,11 @@ TRACED_JOB = """
 import os, signal, sys
 from pathlib import Path
 from orbitsplit import load_scenario
-from orbitsplit.backends.frames import EnvelopeBatch
+from orbitsplit.backends.frames import EnvelopeBatch, Report
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.peers import Peers
 from orbitsplit.backends.standing_hosts import StandingSettings, run_standing_hosts
+from orbitsplit.backends.transport import Connection
 from orbitsplit.backends.workers.sizing import PoolSize
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.experiment.job.coordinator import execute_job
@@ -47,6 +48,12 @@ def send_frame(peers, host, frame, *arguments, send=Peers.send_frame):
     assert not (unfinished and isinstance(frame, EnvelopeBatch)), "a send preceded a sync"
     send(peers, host, frame, *arguments)
 
+def send_report(connection, frame, *arguments, send=Connection.send_frame):
+    if isinstance(frame, Report) and any(batch for _, _, batch in frame.batches):
+        assert not unfinished, "a reported batch preceded a sync"
+        os.write(1, b"reported ")
+    send(connection, frame, *arguments)
+
 def append_log(files, name, rows, append=RunFiles.append_log):
     assert not (unfinished and name.startswith("links/")), "a link log's row preceded a sync"
     append(files, name, rows)
@@ -57,6 +64,7 @@ if (pid := os.fork()) == 0:
     SyncQueue.start_sync, SyncQueue.has_completed = start_sync, has_completed
     SyncQueue.wait_for_syncs = wait_for_syncs
     Peers.send_frame, RunFiles.append_log = send_frame, append_log
+    Connection.send_frame = send_report
     settings = StandingSettings(hosts_directory, 16, PoolSize(2, True))
     run_standing_hosts(settings, load_dataset(scenario))
     os._exit(1)
@@ -77,6 +85,7 @@ def test_sends_and_link_logs_follow_their_syncs(tmp_path):
     summary = orbitsplit.load_run(tmp_path / "run").summary
     assert summary["status"] == "finished", summary["reason"]
     assert output.count("held") > 20
+    assert output.count("reported") > 20
     scenario = orbitsplit.load_scenario(TINY_SCENARIO_PATH)
     expected = orbitsplit.run_job(scenario, tmp_path / "alone", process_limit=1, report=False)
     assert summary["final_digest"] == expected.summary["final_digest"]

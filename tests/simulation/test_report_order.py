@@ -84,7 +84,7 @@ class HostedBackend:
         return self._report.wake_us
 
     def run_slot(self, time_us, horizon):
-        self._serve_request(frames.Grant(time_us, horizon, []))
+        self._serve_request(frames.Grant(time_us, horizon, [], []))
         return self._report.observations
 
     def apply_commands(self, time_us, commands):

@@ -48,6 +48,7 @@ class Grant(Frame):
     time_us: int
     horizon: Horizon
     tokens: list[int]  # the batches that must have arrived first
+    batches: list[bytes]  # those that other hosts' reports have carried
 
 
 class KillNodes(Frame):
@@ -76,7 +77,8 @@ class PeerChanged(Frame):
 
 class Report(Frame):
     wake_us: int
-    batches: dict[int, int]  # by destination host, the earliest arrival
+    # Each one's destination host, earliest arrival, and encoded envelopes unless it is sent directly.
+    batches: list[tuple[int, int, bytes]]
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
 

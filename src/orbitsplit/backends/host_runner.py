@@ -1,14 +1,17 @@
 """Runs one job's `Host` in a process: it grants slots, and carries out what the host returns."""
 
+import msgspec
+
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.exchanges import Exchanges, PeerSender
-from orbitsplit.backends.frames import EnvelopeBatch, Report, create_token
+from orbitsplit.backends.frames import EnvelopeBatch, create_token
 from orbitsplit.backends.workers.clients import RoundClient
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.errors import create_job_error
 from orbitsplit.learning.learner import Update
 from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, HeapLimit, release_free_memory
 from orbitsplit.protocol.context import Effects
+from orbitsplit.protocol.messages import CustodyTransfer, Packet, UploadPart, VersionPart
 from orbitsplit.simulation.control import (
     AnyEnvelope,
     Command,
@@ -28,7 +31,10 @@ from orbitsplit.units import NEVER_US
 
 SATELLITES_PER_TRIM_ROUND = 32
 SHARED_TRIM_INTERVAL_S = 10.0  # of wall time. A standing host's other jobs soon reuse the memory.
+MAX_REPORTED_PACKET_BYTE_COUNT = 8192  # A larger one is sent directly, and may lose its body.
+_BULK_TYPES = (UploadPart, VersionPart, CustodyTransfer)
 _NO_SLOT = SlotResult([], [], [])
+_encode = msgspec.msgpack.Encoder().encode
 
 
 class HostRunner:
@@ -62,7 +68,7 @@ class HostRunner:
         self._slot = _NO_SLOT
         self._unwritten: list[tuple[Driver, Effects]] = []  # of `_slot`
         self._syncing_drivers: list[Driver] = []  # the report waits for their syncs
-        self._unsent: dict[int, list[AnyEnvelope]] = {}
+        self.unsent: dict[int, list[AnyEnvelope]] = {}  # the slot's batches, by host
         # Every satellite takes the busy roles in turn, and its process would keep that peak.
         # A process with many satellites soon needs it again.
         router_count = len(placement.list_routers(index))
@@ -98,26 +104,42 @@ class HostRunner:
             )
             driver.accept_update(invited_us, update, result.payload_digest)
 
-    def run_slot(self) -> Report:
-        """Handle the slot's events. `flush_slot` must follow."""
+    def run_slot(self) -> SlotResult:
+        """Handle the slot's events. `flush_slot` and `send_batches` must follow."""
         return self.route_envelopes(self.host.run_slot())
 
-    def route_envelopes(self, slot: SlotResult) -> Report:
-        """Deliver the envelopes for this host, and keep the others for `flush_slot`."""
+    def route_envelopes(self, slot: SlotResult) -> SlotResult:
+        """Deliver the envelopes for this host, and keep the others in batches."""
         self._slot, self._unwritten = slot, slot.effects
         self._is_settling = False
-        unsent = self._unsent
-        arrivals_us: dict[int, int] = {}
+        unsent = self.unsent
         for envelope in slot.envelopes:
-            if (host := self._node_hosts[envelope.destination]) not in unsent:
-                unsent[host], arrivals_us[host] = [envelope], envelope.arrival_us
-            else:
-                unsent[host].append(envelope)
-                arrivals_us[host] = min(arrivals_us[host], envelope.arrival_us)
+            unsent.setdefault(self._node_hosts[envelope.destination], []).append(envelope)
         if self._index in unsent:
-            del arrivals_us[self._index]
             self.host.add_envelopes(unsent.pop(self._index))
-        return Report(self.host.get_wake_us(), arrivals_us, slot.observations)
+        return slot
+
+    def list_batches(self, is_flushed: bool) -> list[tuple[int, int, bytes]]:
+        """Return `Report.batches`. If the slot `is_flushed`, that takes those of small messages."""
+        batches = []
+        for host, envelopes in tuple(self.unsent.items()):
+            first_us, is_reported = NEVER_US, is_flushed
+            for envelope in envelopes:
+                if envelope.arrival_us < first_us:
+                    first_us = envelope.arrival_us
+                if type(message := envelope.message) is Packet:
+                    is_reported &= message.byte_count <= MAX_REPORTED_PACKET_BYTE_COUNT
+                else:
+                    is_reported &= type(message) not in _BULK_TYPES
+            batches.append((host, first_us, _encode(self.unsent.pop(host)) if is_reported else b""))
+        return batches
+
+    def send_batches(self) -> None:
+        """Send those that no report carries. The slot must be flushed."""
+        unsent, self.unsent = self.unsent, {}
+        for host, envelopes in unsent.items():
+            token = create_token(self._index, self.host.now_us)
+            self._peers.send_frame(host, EnvelopeBatch(token, envelopes))
 
     def flush_reported_stores(self) -> bool:
         """Sync and log the stores that the slot's report implies. Return False during a sync.
@@ -140,7 +162,7 @@ class HostRunner:
         return True
 
     def flush_slot(self) -> bool:
-        """Write the slot's history and stores, and send once every store is synced.
+        """Write the slot's history and stores, and its link logs once every store is synced.
 
         Return False while a sync is running. No other slot may begin until a call returns True.
         """
@@ -154,16 +176,16 @@ class HostRunner:
             return False
         for driver, _ in self._slot.effects:
             driver.write_logs()
-        for host, envelopes in self._unsent.items():
-            token = create_token(self._index, self.host.now_us)
-            self._peers.send_frame(host, EnvelopeBatch(token, envelopes))
-        self._slot, self._unsent = _NO_SLOT, {}
+        self._slot = _NO_SLOT
+        return True
+
+    def release_memory(self) -> None:
+        """Return free memory to the system if that is due. No slot should be waiting."""
         if self._heap_limit:
             self._heap_limit.release_growth()
         elif self.host.now_us >= self._trim_due_us:
             self._trim_due_us = self.host.now_us + self._trim_period_us
             release_free_memory(SHARED_TRIM_INTERVAL_S if self._job_id else 0.0)
-        return True
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         for command in commands:
@@ -177,8 +199,6 @@ class HostRunner:
                 case RestoreState():
                     for driver in self.host.list_relays():
                         self._submit_round(driver)
-        if self._heap_limit:
-            self._heap_limit.release_growth()
 
     def get_wake_us(self, now_us: int) -> int:
         """Before a checkpoint, every host needs a slot to collect its envelopes and settle."""

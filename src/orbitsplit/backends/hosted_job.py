@@ -1,9 +1,11 @@
 """One job's nodes in a host process. It serves the requests of that job's coordinator."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, NamedTuple
+
+import msgspec
 
 from orbitsplit.backends import frames
 from orbitsplit.backends.assignment import Assignment
@@ -14,14 +16,17 @@ from orbitsplit.backends.peers import Peers
 from orbitsplit.backends.transport import Connection
 from orbitsplit.backends.workers.clients import PoolClient
 from orbitsplit.backends.workers.frames import RoundResult
-from orbitsplit.simulation.control import CommandLog, SaveBodies, SaveState
+from orbitsplit.simulation.control import AnyEnvelope, CommandLog, SaveBodies, SaveState
 from orbitsplit.units import NEVER_US
+
+_decode_envelopes = msgspec.msgpack.Decoder(list[AnyEnvelope]).decode
 
 
 class JobInputs(NamedTuple):
     assignment: Assignment
     create_storage: Callable[[], RunFiles]
     command_log: CommandLog  # the job's commands so far
+    is_remote: bool = False  # Its sends wait until the coordinator's machine has its history.
 
 
 class HostedJob:
@@ -44,7 +49,7 @@ class HostedJob:
         self._peers = peers
         self._index = index
         self._rounds = rounds
-        self._assignment, self._create_storage, command_log = inputs
+        self._assignment, self._create_storage, command_log, self._is_remote = inputs
         world, placement, self.run_directory = self._assignment
         self._bodies = DetachedBodies(
             world, placement, index, self, self._accept_batch, self._is_shared
@@ -52,14 +57,12 @@ class HostedJob:
         self._create_runner(command_log)
         # Frames wait here, because they can arrive while a node waits for a plug-in's result.
         self.inbox: deque[tuple[frames.HostFrame, memoryview]] = deque()
-        self.requests: deque[frames.Grant | frames.CommandBatch] = deque()
+        # Each yields while it is blocked: True if that is on a batch from another host.
+        self.requests: deque[Iterator[bool]] = deque()
         self._received_tokens: set[int] = set()
-        self._has_begun = False  # the first of `requests`
-        self._report: frames.Report | None = None  # of that request's slot, until it is sent
-        self._has_reported = False  # that request's slot, whose sends wait for a sync
         self._is_saving = False  # a checkpoint, whose next commands may ask for packets' bodies
         self.cpu_time_s = 0.0
-        coordinator.send_frame(frames.Report(NEVER_US, {}, []))
+        coordinator.send_frame(frames.Report(NEVER_US, [], []))
 
     def send_frame(self, host: int, frame: frames.PeerFrame) -> None:
         frame.job = self.job_id
@@ -74,18 +77,14 @@ class HostedJob:
         while True:
             while inbox:
                 self._handle_frame(*inbox.popleft())
-            while requests and (
-                self._try_slot(request)
-                if type(request := requests[0]) is frames.Grant
-                else self._try_commands(request)  # type: ignore[arg-type]
-            ):
-                self._has_begun = False
+            while requests and (is_blocked := next(requests[0], None)) is None:
                 requests.popleft()
+                self._runner.release_memory()
             if self._exchanges.has_work():
                 self._exchanges.run_work()
             elif not inbox:
-                is_blocked = bool(requests) and not self._has_begun
-                return is_blocked or self._is_saving or not self._exchanges.is_idle()
+                needs_batch = bool(requests and is_blocked)
+                return needs_batch or self._is_saving or not self._exchanges.is_idle()
 
     def close(self) -> None:
         self._storage.close()
@@ -94,7 +93,7 @@ class HostedJob:
 
     def _handle_frame(self, frame: frames.HostFrame, payload: memoryview) -> None:
         if type(frame) is frames.Grant:
-            self.requests.append(frame)
+            self.requests.append(self._serve_grant(frame))
             self._is_saving = False
         elif isinstance(frame, frames.EnvelopeBatch):
             self._bodies.receive_batch(frame)
@@ -107,7 +106,7 @@ class HostedJob:
         elif isinstance(frame, frames.PacketBody):
             self._bodies.receive_body(frame)
         elif isinstance(frame, frames.CommandBatch):
-            self.requests.append(frame)
+            self.requests.append(self._serve_commands(frame))
             self._is_saving = any(
                 isinstance(command, SaveState | SaveBodies) for command in frame.commands
             )
@@ -139,51 +138,48 @@ class HostedJob:
 
     def _kill_nodes(self, command_log: CommandLog) -> None:
         """Frames in transit belong to the links, and so move to the successor with this object."""
-        reply = partial(self.coordinator.send_frame, frames.Report(NEVER_US, {}, []))
+        reply = partial(self.coordinator.send_frame, frames.Report(NEVER_US, [], []))
         self._kill_process(self, reply)
         self._storage.release_descriptors()  # Only the killed process could still have written.
         self._create_runner(command_log)
 
-    def _try_slot(self, grant: frames.Grant) -> bool:
-        runner, received = self._runner, self._received_tokens
-        if not self._has_begun:
-            for token in grant.tokens:
-                if (
-                    token not in received
-                    and frames.get_token_sender(token) not in self._exchanges.lost_hosts
-                ):
-                    return False
-            received.difference_update(grant.tokens)
-            runner.begin_slot(grant.time_us, grant.horizon)
-            self._has_begun = True
-        if not self._has_reported:
-            if self._report is None:
-                if not runner.is_ready():
-                    return False
-                self._report = runner.run_slot()
-            if not runner.flush_reported_stores():
-                return False
-            self.coordinator.send_frame(self._report)
-            # A committed version must reach the observer before anything that follows from it.
-            if self.coordinator.backlog:
-                self.coordinator.flush_backlog()
-            self._report, self._has_reported = None, True
-        if not runner.flush_slot():
-            return False
-        self._has_reported = False
-        self._bodies.flush_bodies()
-        return True
+    def _serve_grant(self, grant: frames.Grant) -> Iterator[bool]:
+        runner, received, coordinator = self._runner, self._received_tokens, self.coordinator
+        for token in grant.tokens:
+            while (
+                token not in received
+                and frames.get_token_sender(token) not in self._exchanges.lost_hosts
+            ):
+                yield True
+            received.discard(token)
+        for batch in grant.batches:
+            runner.host.add_envelopes(_decode_envelopes(batch))
+        runner.begin_slot(grant.time_us, grant.horizon)
+        while not runner.is_ready():
+            yield False
+        slot = runner.run_slot()
+        # The clock waits for no sync that it does not observe, and for no acknowledgement.
+        is_flushed = not (slot.needs_sync or self._is_remote) and runner.flush_slot()
+        while not (is_flushed or runner.flush_reported_stores()):
+            yield False
+        batches = runner.list_batches(is_flushed) if slot.envelopes else []
+        coordinator.send_frame(frames.Report(runner.host.get_wake_us(), batches, slot.observations))
+        # A committed version must reach the observer before anything that follows from it.
+        if coordinator.backlog:
+            coordinator.flush_backlog()
+        while not (is_flushed or runner.flush_slot()):
+            yield False
+        if runner.unsent:
+            runner.send_batches()
+            self._bodies.flush_bodies()
 
-    def _try_commands(self, batch: frames.CommandBatch) -> bool:
-        if not self._has_begun:
-            self._runner.apply_commands(batch.time_us, batch.commands)
-            self._has_begun = True
+    def _serve_commands(self, batch: frames.CommandBatch) -> Iterator[bool]:
+        self._runner.apply_commands(batch.time_us, batch.commands)
         # The reply lets the coordinator kill or replace this process, but never a shared one.
-        if not self._is_shared and self._peers.has_backlog():
-            return False
+        while not self._is_shared and self._peers.has_backlog():
+            yield False
         wake_us = self._runner.get_wake_us(batch.time_us)
-        self.coordinator.send_frame(frames.Report(wake_us, {}, [], self.cpu_time_s))
-        return True
+        self.coordinator.send_frame(frames.Report(wake_us, [], [], self.cpu_time_s))
 
     def _accept_batch(self, batch: frames.EnvelopeBatch) -> None:
         self._received_tokens.add(batch.token)

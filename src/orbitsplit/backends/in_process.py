@@ -46,13 +46,15 @@ class InProcessBackend:
         runner = self.runner
         runner.begin_slot(time_us, horizon)
         runner.exchanges.run_work()
-        report = runner.run_slot()
+        observations = runner.run_slot().observations
         runner.flush_slot()
+        runner.release_memory()
         runner.exchanges.run_work()
-        return report.observations
+        return observations
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         self.runner.apply_commands(time_us, commands)
+        self.runner.release_memory()
 
     def kill_processes(self, time_us: int, nodes: Collection[int]) -> None:
         """No node has a process of its own."""

@@ -65,10 +65,11 @@ class PooledBackend(InProcessBackend):
         runner.begin_slot(time_us, horizon)
         runner.exchanges.run_work()
         self._wait_until(runner.is_ready)
-        report = runner.run_slot()
+        observations = runner.run_slot().observations
         self._wait_until(runner.flush_slot)
+        runner.release_memory()
         runner.exchanges.run_work()
-        return report.observations
+        return observations
 
     def close(self) -> None:
         with self._resources:

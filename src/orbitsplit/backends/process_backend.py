@@ -1,8 +1,8 @@
 """The backend that runs a job in many processes.
 
-The coordinator wakes only the hosts that have events in a slot, and waits for their reports. It
-carries no payloads: a report names the batches that the host is about to send, and the next
-grant tells each receiver to wait for them.
+The coordinator wakes only the hosts that have events in a slot, and waits for their reports. A
+report names the host's batches of envelopes, and the next grant tells each receiver to wait for
+them. A batch of small messages travels inside those two frames instead (journal/wake-ups.md).
 """
 
 import heapq
@@ -50,6 +50,7 @@ class ProcessBackend:
         self._wake_times = [NEVER_US] * placement.host_count
         self._wake_heap: list[tuple[int, int]] = []
         self._tokens: list[list[int]] = [[] for _ in range(placement.host_count)]
+        self._batches: list[list[bytes]] = [[] for _ in range(placement.host_count)]
         self._time_us = 0
         self._awaited: dict[int, None] = {}  # in the order of their requests
         self._is_shared = spawner.start_request.is_shared
@@ -79,9 +80,9 @@ class ProcessBackend:
                 continue
             self._wake_times[host] = NEVER_US
             if connection := self._connections.get(host):
-                tokens, self._tokens[host] = self._tokens[host], []
-                self._awaited[host] = None
-                connection.send_frame(frames.Grant(time_us, horizon, tokens))
+                grant = frames.Grant(time_us, horizon, self._tokens[host], self._batches[host])
+                self._tokens[host], self._batches[host], self._awaited[host] = [], [], None
+                connection.send_frame(grant)
         self._collect_reports(self._defers_reading)
         observations, self._observations = self._observations, []
         return observations
@@ -163,7 +164,7 @@ class ProcessBackend:
         for host in hosts:
             if connection := self._connections.pop(host, None):
                 connection.close()
-            self._tokens[host], self._wake_times[host] = [], NEVER_US
+            self._tokens[host], self._batches[host], self._wake_times[host] = [], [], NEVER_US
         self._start_hosts(hosts)
         for host in hosts:
             if host in self._connections:
@@ -225,11 +226,12 @@ class ProcessBackend:
         self._schedule_host(host, frame.wake_us)
         if frame.cpu_time_s:
             self.cpu_times_s[host] = frame.cpu_time_s
-        if frame.batches:
-            token = frames.create_token(host, self._time_us)
-            for destination, arrival_us in frame.batches.items():
-                self._tokens[destination].append(token)
-                self._schedule_host(destination, arrival_us)
+        for destination, arrival_us, batch in frame.batches:
+            if batch:
+                self._batches[destination].append(batch)
+            else:
+                self._tokens[destination].append(frames.create_token(host, self._time_us))
+            self._schedule_host(destination, arrival_us)
         self._observations += frame.observations
 
     def _handle_death(self, host: int) -> None:

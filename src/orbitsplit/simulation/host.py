@@ -38,6 +38,7 @@ class SlotResult(msgspec.Struct):
     effects: list[tuple[Driver, Effects]]
     envelopes: list[AnyEnvelope]
     observations: list[tuple[int, Observation]]  # with the node that made each
+    needs_sync: bool = False
 
 
 class Host:
@@ -113,6 +114,7 @@ class Host:
         for driver in due:
             effects = driver.run_slot(now_us, self._horizon)
             result.effects.append((driver, effects))
+            result.needs_sync |= effects.needs_sync
             for observation in effects.observations:
                 result.observations.append((driver.node, observation))
             result.envelopes.extend(driver.links.envelopes)

@@ -45,7 +45,9 @@ def run_remote_host(
         lambda handle_frame, _: TcpPeers(
             listener, endpoint, credentials.tls, root, poller, handle_frame, descriptor_count
         ),
-        lambda *_: JobInputs(Assignment(world, placement, directory), create_storage, command_log),
+        lambda *_: JobInputs(
+            Assignment(world, placement, directory), create_storage, command_log, is_remote=True
+        ),
         pool_directory,
     )
     process.add_coordinator(control)
