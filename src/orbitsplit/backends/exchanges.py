@@ -8,6 +8,9 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from orbitsplit.backends.frames import PeerFrame, SensorBatch, SensorReplies
+from orbitsplit.learning.training.plan import RoundPlan
+from orbitsplit.protocol.invariants import check_invariant
+from orbitsplit.protocol.training.steps import ScheduledRound
 from orbitsplit.simulation.cell import Deliveries, Replies
 from orbitsplit.simulation.drivers import RelayDriver
 from orbitsplit.simulation.host import Host
@@ -35,8 +38,14 @@ class Exchanges:
         host: Host,
         peers: PeerSender,
         submit_round: Callable[[RelayDriver], None],
+        is_standing: bool,
     ) -> None:
-        """`submit_round` is called for a relay whose timeline has produced a round's plan."""
+        """`submit_round` is called for a relay whose timeline has produced a round's plan.
+
+        Only the death of the sensors' host can change a predicted plan, and that ends a standing
+        host's job. So with `is_standing`, the call precedes their reply, which then needs no wake-up.
+        """
+        self._is_standing = is_standing
         self._relay_nodes = world.node_table.relays
         self._placement = placement
         self._index = index
@@ -46,6 +55,7 @@ class Exchanges:
         self.lost_hosts: set[int] = set()
         self._runnable: dict[int, RelayDriver] = {}  # by relay
         self._open: dict[int, OpenExchange] = {}  # likewise
+        self.unconfirmed_plans: dict[int, RoundPlan] = {}  # likewise, those that were submitted
         self._batches: deque[SensorBatch] = deque()
 
     def has_work(self) -> bool:
@@ -53,6 +63,10 @@ class Exchanges:
 
     def is_idle(self) -> bool:
         return not (self._runnable or self._open)
+
+    def needs_replies(self) -> bool:
+        """Return whether a cell cannot continue, or submit its round, without a reply."""
+        return len(self._open) > len(self.unconfirmed_plans)
 
     def schedule_cell(self, driver: RelayDriver) -> None:
         """Run the cell of `driver` until it is settled."""
@@ -67,6 +81,7 @@ class Exchanges:
             if self._relay_nodes[relay] not in self._host.drivers:
                 self._runnable.pop(relay, None)
                 self._open.pop(relay, None)
+                self.unconfirmed_plans.pop(relay, None)
 
     def handle_frame(self, frame: SensorBatch | SensorReplies) -> None:
         if isinstance(frame, SensorBatch):
@@ -89,10 +104,17 @@ class Exchanges:
             self._answer_batch(self._batches.popleft())
         while self._runnable:
             driver = self._runnable.pop(next(iter(self._runnable)))
-            if driver.advance_cell():
+            cell, has_ended = driver.cell, driver.advance_cell()
+            if plan := self.unconfirmed_plans.pop(cell.relay, None):
+                check_invariant(plan is cell.trainer.plan, "sensors have refuted a submitted plan")
+            elif has_ended:
                 self._submit_round(driver)
-            if driver.cell.exchange:
+            if cell.exchange:
+                is_scheduled = self._is_standing and type(cell.exchange[0][1]) is ScheduledRound
                 self._start_exchange(driver)
+                if is_scheduled and (plan := cell.trainer.plan):
+                    self.unconfirmed_plans[cell.relay] = plan
+                    self._submit_round(driver)
 
     def _start_exchange(self, driver: RelayDriver) -> None:
         cell, now_us = driver.cell, self._host.now_us

@@ -63,7 +63,7 @@ class HostProcess:
         self._peers: Peers[Any] | None = None
         self._create_job = create_job
         self._pool_directory = pool_directory
-        self._rounds = PoolClient(pool_directory, poller, self._handle_peer_frame)
+        self._rounds = PoolClient(pool_directory, poller, self._handle_result)
         self._coordinators: dict[Connection, HostedJob | None] = {}
         self._job_directories: dict[Connection, Path] = {}  # of a standing host's jobs
         self._jobs: dict[int, HostedJob] = {}
@@ -86,7 +86,8 @@ class HostProcess:
             elif job := self._coordinators[connection]:
                 self._active[job.job_id] = job
                 job.inbox.append((frame, payload))
-                if self._peer_inputs and type(frame) is frames.Grant and frame.tokens:
+                has_tokens = type(frame) is frames.Grant and frame.tokens
+                if self._peer_inputs and (has_tokens or job.has_unconfirmed_plan()):
                     self._peer_inputs.dispatch_events(0)
 
         connection = Connection(
@@ -157,7 +158,7 @@ class HostProcess:
             rounds = JobPoolClient(
                 self._job_directories[connection],
                 self._poller,
-                self._handle_peer_frame,
+                self._handle_result,
                 lambda: self._remove_coordinator(connection),
             )
         job = HostedJob(
@@ -184,6 +185,12 @@ class HostProcess:
         if job := self._jobs.get(frame.job):
             self._active[job.job_id] = job
             job.inbox.append((frame, payload))
+
+    def _handle_result(self, result: RoundResult, payload: memoryview) -> None:
+        job = self._jobs.get(result.job)
+        if self._peer_inputs and job and job.has_unconfirmed_plan():
+            self._peer_inputs.dispatch_events(0)
+        self._handle_peer_frame(result, payload)
 
     def _fail_job(self, connection: Connection, error: BaseException) -> None:
         """End the job of `connection`, and no other. To the job, a lost disk or pool is a crash."""

@@ -48,6 +48,7 @@ class HostRunner:
         peers: PeerSender,
         rounds: RoundClient,
         job_id: int = 0,
+        is_standing: bool = False,
     ) -> None:
         self._node_hosts = placement.node_hosts
         self._index = index
@@ -57,7 +58,9 @@ class HostRunner:
         self._rounds = rounds
         self._job_id = job_id
         self.host = Host(world, placement, index, storage, command_log)
-        self.exchanges = Exchanges(world, placement, index, self.host, peers, self._submit_round)
+        self.exchanges = Exchanges(
+            world, placement, index, self.host, peers, self._submit_round, is_standing
+        )
         self._unsettled: list[RelayDriver] = []
         self._is_settling = False
         byte_count = world.learner.version_byte_count

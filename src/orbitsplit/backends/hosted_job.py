@@ -59,6 +59,8 @@ class HostedJob:
         self.inbox: deque[tuple[frames.HostFrame, memoryview]] = deque()
         # Each yields while it is blocked: True if that is on a batch from another host.
         self.requests: deque[Iterator[bool]] = deque()
+        # A contribution's store must follow the rows that its sensors' reply confirms.
+        self._early_results: list[tuple[RoundResult, memoryview]] = []
         self._received_tokens: set[int] = set()
         self._is_saving = False  # a checkpoint, whose next commands may ask for packets' bodies
         self.cpu_time_s = 0.0
@@ -68,23 +70,31 @@ class HostedJob:
         frame.job = self.job_id
         self._peers.send_frame(host, frame)
 
+    def has_unconfirmed_plan(self) -> bool:
+        """Return whether a reply may have arrived without waking this process."""
+        return bool(self._exchanges.unconfirmed_plans)
+
     def serve_requests(self) -> bool:
         """Do all the work that needs no further frame or sync.
 
-        Return whether a frame from another host may be needed before the next grant.
+        Return whether a frame from another host may be needed before the next grant or result.
         """
         inbox, requests = self.inbox, self.requests
         while True:
             while inbox:
                 self._handle_frame(*inbox.popleft())
-            while requests and (is_blocked := next(requests[0], None)) is None:
+            exchanges = self._exchanges
+            if exchanges.has_work():
+                exchanges.run_work()
+                inbox += self._early_results
+                self._early_results.clear()
+            elif not requests:
+                return bool(self._early_results) or self._is_saving or exchanges.needs_replies()
+            elif (needs_batch := next(requests[0], None)) is None:
                 requests.popleft()
                 self._runner.release_memory()
-            if self._exchanges.has_work():
-                self._exchanges.run_work()
-            elif not inbox:
-                needs_batch = bool(requests and is_blocked)
-                return needs_batch or self._is_saving or not self._exchanges.is_idle()
+            elif not (inbox or exchanges.has_work()):
+                return needs_batch or not exchanges.is_idle()
 
     def close(self) -> None:
         self._storage.close()
@@ -98,6 +108,9 @@ class HostedJob:
         elif isinstance(frame, frames.EnvelopeBatch):
             self._bodies.receive_batch(frame)
         elif isinstance(frame, RoundResult):
+            if frame.key[1] in self._exchanges.unconfirmed_plans:
+                self._early_results.append((frame, payload))
+                return
             if not self._has_own_pool:  # Its own workers are children of the job's coordinator.
                 self.cpu_time_s += frame.cpu_time_s
             self._runner.accept_result(frame, payload)
@@ -133,6 +146,7 @@ class HostedJob:
             self._bodies,
             self._rounds,
             self.job_id,
+            self._is_shared,
         )
         self._exchanges = self._runner.exchanges
 
