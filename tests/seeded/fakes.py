@@ -2,8 +2,6 @@
 
 from collections import defaultdict
 
-from msgspec.structs import replace
-
 from orbitsplit.backends.host_runner import is_store_reported
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.simulation.control import Delivery
@@ -79,11 +77,11 @@ class CrashingBackend(InProcessBackend):
         runner = self.runner
         runner.begin_slot(time_us, horizon)
         runner.exchanges.run_work()
+        assert runner.is_ready()
         slot = runner.host.run_slot()
-        report = runner.route_envelopes(replace(slot, envelopes=[]))
         self._flush_partly(slot)
         runner.exchanges.run_work()
-        return report.observations
+        return slot.observations
 
     def _flush_partly(self, slot):
         generator, survival = self._generator, {}
@@ -106,7 +104,7 @@ class CrashingBackend(InProcessBackend):
                 if is_unwritten:
                     effects.stores.clear()
                 survival[driver.node] = 0.5 if point == "during_send" else 0
-        self.runner.flush_slot()
+        self.runner.flush_slot(slot)
         drop_fraction = self._get_drop_fraction()
         self.runner.host.add_envelopes(
             [

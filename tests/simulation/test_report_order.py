@@ -75,8 +75,7 @@ class HostedBackend:
             sum(isinstance(row, DiskChanged) and digest in row.stored_digests for row in rows),
         )
 
-    def _serve_request(self, request):
-        self._job.inbox.append((request, b""))
+    def _serve_requests(self):
         while self._job.inbox or self._job.requests:
             self._job.serve_requests()
 
@@ -84,11 +83,13 @@ class HostedBackend:
         return self._report.wake_us
 
     def run_slot(self, time_us, horizon):
-        self._serve_request(frames.Grant(time_us, horizon, [], []))
+        self._job.requests.append(self._job.serve_grant(frames.Grant(time_us, horizon, [], [])))
+        self._serve_requests()
         return self._report.observations
 
     def apply_commands(self, time_us, commands):
-        self._serve_request(frames.CommandBatch(time_us, commands))
+        self._job.inbox.append((frames.CommandBatch(time_us, commands), b""))
+        self._serve_requests()
 
     def replace_dead_hosts(self, time_us):
         return []

@@ -53,41 +53,34 @@ class Exchanges:
         self._peers = peers
         self._submit_round = submit_round
         self.lost_hosts: set[int] = set()
-        self._runnable: dict[int, RelayDriver] = {}  # by relay
-        self._open: dict[int, OpenExchange] = {}  # likewise
+        self.runnable: dict[int, RelayDriver] = {}  # by relay
+        self.open: dict[int, OpenExchange] = {}  # likewise
         self.unconfirmed_plans: dict[int, RoundPlan] = {}  # likewise, those that were submitted
-        self._batches: deque[SensorBatch] = deque()
-
-    def has_work(self) -> bool:
-        return bool(self._batches or self._runnable)
+        self.batches: deque[SensorBatch] = deque()
 
     def is_idle(self) -> bool:
-        return not (self._runnable or self._open)
-
-    def needs_replies(self) -> bool:
-        """Return whether a cell cannot continue, or submit its round, without a reply."""
-        return len(self._open) > len(self.unconfirmed_plans)
+        return not (self.runnable or self.open)
 
     def schedule_cell(self, driver: RelayDriver) -> None:
         """Run the cell of `driver` until it is settled."""
-        if driver.cell.relay not in self._open:
-            self._runnable[driver.cell.relay] = driver
+        if driver.cell.relay not in self.open:
+            self.runnable[driver.cell.relay] = driver
 
     def is_cell_busy(self, driver: RelayDriver) -> bool:
-        return driver.cell.relay in self._open or driver.cell.relay in self._runnable
+        return driver.cell.relay in self.open or driver.cell.relay in self.runnable
 
     def remove_stopped_cells(self) -> None:
-        for relay in {*self._runnable, *self._open}:
+        for relay in {*self.runnable, *self.open}:
             if self._relay_nodes[relay] not in self._host.drivers:
-                self._runnable.pop(relay, None)
-                self._open.pop(relay, None)
+                self.runnable.pop(relay, None)
+                self.open.pop(relay, None)
                 self.unconfirmed_plans.pop(relay, None)
 
     def handle_frame(self, frame: SensorBatch | SensorReplies) -> None:
         if isinstance(frame, SensorBatch):
-            self._batches.append(frame)
+            self.batches.append(frame)
             return
-        exchange = self._open.get(frame.relay)
+        exchange = self.open.get(frame.relay)
         if exchange and exchange.driver.cell.exchange_id == frame.exchange:
             exchange.replies += frame.replies
             self._settle_exchange(exchange, frame.sender)
@@ -95,15 +88,15 @@ class Exchanges:
     def handle_lost_host(self, host: int) -> None:
         """Stop waiting for `host`: to the cells, its sensors are silent."""
         self.lost_hosts.add(host)
-        for exchange in list(self._open.values()):
+        for exchange in list(self.open.values()):
             self._settle_exchange(exchange, host)
 
     def run_work(self) -> None:
         """Answer every batch, and advance every cell until it is settled or awaits another host."""
-        while self._batches:
-            self._answer_batch(self._batches.popleft())
-        while self._runnable:
-            driver = self._runnable.pop(next(iter(self._runnable)))
+        while self.batches:
+            self._answer_batch(self.batches.popleft())
+        while self.runnable:
+            driver = self.runnable.pop(next(iter(self.runnable)))
             cell, has_ended = driver.cell, driver.advance_cell()
             if plan := self.unconfirmed_plans.pop(cell.relay, None):
                 check_invariant(plan is cell.trainer.plan, "sensors have refuted a submitted plan")
@@ -121,7 +114,7 @@ class Exchanges:
         parts = self._split_deliveries(cell.exchange)
         local_part = parts.pop(self._index, None)
         hosts = parts.keys() - self.lost_hosts
-        exchange = self._open[cell.relay] = OpenExchange(driver, hosts)
+        exchange = self.open[cell.relay] = OpenExchange(driver, hosts)
         for host in hosts:
             batch = SensorBatch(self._index, cell.relay, cell.exchange_id, now_us, parts[host])
             self._peers.send_frame(host, batch)
@@ -154,9 +147,9 @@ class Exchanges:
         exchange.awaited_hosts.discard(host)
         if not exchange.awaited_hosts:
             cell = exchange.driver.cell
-            del self._open[cell.relay]
+            del self.open[cell.relay]
             cell.finish_exchange(exchange.replies)
-            self._runnable[cell.relay] = exchange.driver
+            self.runnable[cell.relay] = exchange.driver
 
     def _answer_batch(self, batch: SensorBatch) -> None:
         boot_us = self._host.conditions.boot_times_us.get(self._relay_nodes[batch.relay])

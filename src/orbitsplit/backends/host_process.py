@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends import frames
+from orbitsplit.backends.frames import Grant
 from orbitsplit.backends.host_migration import HostMigration
 from orbitsplit.backends.hosted_job import HostedJob, JobInputs
 from orbitsplit.backends.job_directories import clear_host_flag, get_job_directory
@@ -76,18 +77,22 @@ class HostProcess:
     def add_coordinator(self, stream: socket.socket) -> None:
         def handle_frame(header: memoryview, payload: memoryview) -> None:
             frame = _decode(header)
-            if isinstance(frame, frames.StartJob):
+            job, needs_peers = self._coordinators[connection], False
+            if type(frame) is Grant and job:
+                job.requests.append(job.serve_grant(frame))
+                needs_peers = frame.tokens != []
+            elif isinstance(frame, frames.StartJob):
                 try:
                     self._start_job(connection, frame)
                 except (Exception, SystemExit) as error:
                     self._fail_job(connection, error)
             elif isinstance(frame, frames.PluginResult):
                 self._plugin_results[connection] = bytes(payload)
-            elif job := self._coordinators[connection]:
-                self._active[job.job_id] = job
+            elif job:
                 job.inbox.append((frame, payload))
-                has_tokens = type(frame) is frames.Grant and frame.tokens
-                if self._peer_inputs and (has_tokens or job.has_unconfirmed_plan()):
+            if job:
+                self._active[job.job_id] = job
+                if self._peer_inputs and (needs_peers or job.exchanges.unconfirmed_plans):
                     self._peer_inputs.dispatch_events(0)
 
         connection = Connection(
@@ -188,7 +193,7 @@ class HostProcess:
 
     def _handle_result(self, result: RoundResult, payload: memoryview) -> None:
         job = self._jobs.get(result.job)
-        if self._peer_inputs and job and job.has_unconfirmed_plan():
+        if self._peer_inputs and job and job.exchanges.unconfirmed_plans:
             self._peer_inputs.dispatch_events(0)
         self._handle_peer_frame(result, payload)
 

@@ -1,5 +1,7 @@
 """Runs one job's `Host` in a process: it grants slots, and carries out what the host returns."""
 
+from collections.abc import Iterator
+
 import msgspec
 
 from orbitsplit.backends.detached_bodies import DetachedBodies
@@ -33,7 +35,6 @@ SATELLITES_PER_TRIM_ROUND = 32
 SHARED_TRIM_INTERVAL_S = 10.0  # of wall time. A standing host's other jobs soon reuse the memory.
 MAX_REPORTED_PACKET_BYTE_COUNT = 8192  # A larger one is sent directly, and may lose its body.
 _BULK_TYPES = (UploadPart, VersionPart, CustodyTransfer)
-_NO_SLOT = SlotResult([], [], [])
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -68,25 +69,26 @@ class HostRunner:
         self._heap_limit = (
             HeapLimit(byte_count // 2 + MIN_LARGE_VERSION_BYTE_COUNT) if is_large else None
         )
-        self._slot = _NO_SLOT
-        self._unwritten: list[tuple[Driver, Effects]] = []  # of `_slot`
-        self._syncing_drivers: list[Driver] = []  # the report waits for their syncs
         self.unsent: dict[int, list[AnyEnvelope]] = {}  # the slot's batches, by host
         # Every satellite takes the busy roles in turn, and its process would keep that peak.
         # A process with many satellites soon needs it again.
         router_count = len(placement.list_routers(index))
         self._trim_period_us = -(-router_count // SATELLITES_PER_TRIM_ROUND) * world.timing.round_us
-        self._trim_due_us = self._trim_period_us or NEVER_US
+        self.trim_due_us = 0 if is_large else self._trim_period_us or NEVER_US
 
-    def begin_slot(self, time_us: int, horizon: Horizon) -> None:
-        self._unsettled = self.host.begin_slot(time_us, horizon)
-        for driver in self._unsettled:
-            self.exchanges.schedule_cell(driver)
+    def begin_slot(self, time_us: int, horizon: Horizon) -> bool:
+        """Return whether `Host.run_slot` must wait until `is_ready`."""
+        self._unsettled = holding = self.host.begin_slot(time_us, horizon)
+        for driver in holding:
+            if driver.grant_slot(time_us, horizon):
+                self.exchanges.schedule_cell(driver)
+        return self._is_settling or holding != []
 
     def is_ready(self) -> bool:
         """Return whether every cell that the slot waits for is settled, with its result."""
         if self._is_settling:
-            return self.exchanges.is_idle()
+            self._is_settling = not self.exchanges.is_idle()
+            return not self._is_settling
         unsettled = self._unsettled
         while unsettled and not self.exchanges.is_cell_busy(unsettled[-1]):
             unsettled.pop()
@@ -107,34 +109,31 @@ class HostRunner:
             )
             driver.accept_update(invited_us, update, result.payload_digest)
 
-    def run_slot(self) -> SlotResult:
-        """Handle the slot's events. `flush_slot` and `send_batches` must follow."""
-        return self.route_envelopes(self.host.run_slot())
+    def route_envelopes(
+        self, envelopes: list[AnyEnvelope], is_flushed: bool
+    ) -> list[tuple[int, int, bytes]]:
+        """Deliver this host's `envelopes`, and return the others' `Report.batches`.
 
-    def route_envelopes(self, slot: SlotResult) -> SlotResult:
-        """Deliver the envelopes for this host, and keep the others in batches."""
-        self._slot, self._unwritten = slot, slot.effects
-        self._is_settling = False
-        unsent = self.unsent
-        for envelope in slot.envelopes:
-            unsent.setdefault(self._node_hosts[envelope.destination], []).append(envelope)
-        if self._index in unsent:
-            self.host.add_envelopes(unsent.pop(self._index))
-        return slot
-
-    def list_batches(self, is_flushed: bool) -> list[tuple[int, int, bytes]]:
-        """Return `Report.batches`. If the slot `is_flushed`, that takes those of small messages."""
+        If the slot `is_flushed`, that has the batches of small messages. `send_batches` gets the rest.
+        """
+        by_host: dict[int, list[AnyEnvelope]] = {}
+        for envelope in envelopes:
+            by_host.setdefault(self._node_hosts[envelope.destination], []).append(envelope)
+        if self._index in by_host:
+            self.host.add_envelopes(by_host.pop(self._index))
         batches = []
-        for host, envelopes in tuple(self.unsent.items()):
+        for host, batch in by_host.items():
             first_us, is_reported = NEVER_US, is_flushed
-            for envelope in envelopes:
+            for envelope in batch:
                 if envelope.arrival_us < first_us:
                     first_us = envelope.arrival_us
                 if type(message := envelope.message) is Packet:
                     is_reported &= message.byte_count <= MAX_REPORTED_PACKET_BYTE_COUNT
                 else:
                     is_reported &= type(message) not in _BULK_TYPES
-            batches.append((host, first_us, _encode(self.unsent.pop(host)) if is_reported else b""))
+            batches.append((host, first_us, _encode(batch) if is_reported else b""))
+            if not is_reported:
+                self.unsent[host] = batch
         return batches
 
     def send_batches(self) -> None:
@@ -144,50 +143,45 @@ class HostRunner:
             token = create_token(self._index, self.host.now_us)
             self._peers.send_frame(host, EnvelopeBatch(token, envelopes))
 
-    def flush_reported_stores(self) -> bool:
-        """Sync and log the stores that the slot's report implies. Return False during a sync.
+    def flush_reported_stores(self, slot: SlotResult) -> Iterator[bool]:
+        """Sync and log the stores that the report of `slot` implies. Yield False during a sync.
 
         An aggregator counts its own copy in the slot in which it stores it, so its observations
         hold only after that sync. A relay's `PayloadCreated` must precede its store instead.
         """
-        if not self._slot.observations:
-            return True
-        reported = [entry for entry in self._unwritten if is_store_reported(*entry)]
-        if reported:
-            self._unwritten = [entry for entry in self._unwritten if not is_store_reported(*entry)]
+        reported = [entry for entry in slot.effects if is_store_reported(*entry)]
         for driver, effects in reported:
             driver.write_effects(effects)
-            self._syncing_drivers.append(driver)
-        if self._syncing_drivers and not self._storage.poll_syncs():
-            return False
-        while self._syncing_drivers:
-            self._syncing_drivers.pop().write_logs()
-        return True
+            effects.history, effects.stores = [], {}
+        while reported and not self._storage.poll_syncs():
+            yield False
+        for driver, _ in reported:
+            driver.write_logs()
 
-    def flush_slot(self) -> bool:
-        """Write the slot's history and stores, and its link logs once every store is synced.
+    def flush_slot(self, slot: SlotResult) -> bool:
+        """Write the history and stores of `slot`, and its link logs once every store is synced.
 
         Return False while a sync is running. No other slot may begin until a call returns True.
         """
-        unwritten, self._unwritten = self._unwritten, []
-        for driver, effects in unwritten:
+        for driver, effects in slot.effects:
             if effects.history or effects.stores:
                 driver.write_effects(effects)
-            if isinstance(driver, RelayDriver) and effects.training_base:
+                effects.history, effects.stores = [], {}
+            if effects.training_base and isinstance(driver, RelayDriver):
                 self.exchanges.schedule_cell(driver)
+                effects.training_base = None
         if not self._storage.poll_syncs():
             return False
-        for driver, _ in self._slot.effects:
+        for driver, _ in slot.effects:
             driver.write_logs()
-        self._slot = _NO_SLOT
         return True
 
     def release_memory(self) -> None:
-        """Return free memory to the system if that is due. No slot should be waiting."""
+        """Return free memory to the system. It is due from `trim_due_us` on, after each request."""
         if self._heap_limit:
             self._heap_limit.release_growth()
-        elif self.host.now_us >= self._trim_due_us:
-            self._trim_due_us = self.host.now_us + self._trim_period_us
+        elif self.host.now_us >= self.trim_due_us:
+            self.trim_due_us = self.host.now_us + self._trim_period_us
             release_free_memory(SHARED_TRIM_INTERVAL_S if self._job_id else 0.0)
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:

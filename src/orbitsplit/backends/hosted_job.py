@@ -10,6 +10,7 @@ import msgspec
 from orbitsplit.backends import frames
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
+from orbitsplit.backends.frames import Report
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.peers import Peers
@@ -64,15 +65,11 @@ class HostedJob:
         self._received_tokens: set[int] = set()
         self._is_saving = False  # a checkpoint, whose next commands may ask for packets' bodies
         self.cpu_time_s = 0.0
-        coordinator.send_frame(frames.Report(NEVER_US, [], []))
+        coordinator.send_frame(Report(NEVER_US, [], []))
 
     def send_frame(self, host: int, frame: frames.PeerFrame) -> None:
         frame.job = self.job_id
         self._peers.send_frame(host, frame)
-
-    def has_unconfirmed_plan(self) -> bool:
-        """Return whether a reply may have arrived without waking this process."""
-        return bool(self._exchanges.unconfirmed_plans)
 
     def serve_requests(self) -> bool:
         """Do all the work that needs no further frame or sync.
@@ -83,18 +80,52 @@ class HostedJob:
         while True:
             while inbox:
                 self._handle_frame(*inbox.popleft())
-            exchanges = self._exchanges
-            if exchanges.has_work():
+            exchanges = self.exchanges
+            if exchanges.runnable or exchanges.batches:
                 exchanges.run_work()
                 inbox += self._early_results
                 self._early_results.clear()
             elif not requests:
-                return bool(self._early_results) or self._is_saving or exchanges.needs_replies()
+                needs_replies = len(exchanges.open) > len(exchanges.unconfirmed_plans)
+                return needs_replies or self._is_saving or self._early_results != []
             elif (needs_batch := next(requests[0], None)) is None:
                 requests.popleft()
-                self._runner.release_memory()
-            elif not (inbox or exchanges.has_work()):
-                return needs_batch or not exchanges.is_idle()
+                if self._runner.host.now_us >= self._runner.trim_due_us:
+                    self._runner.release_memory()
+            elif not (inbox or exchanges.runnable):
+                return needs_batch or bool(exchanges.open)
+
+    def serve_grant(self, grant: frames.Grant) -> Iterator[bool]:
+        """Return an entry for `requests`."""
+        runner, received, coordinator = self._runner, self._received_tokens, self.coordinator
+        host, self._is_saving = runner.host, False
+        for token in grant.tokens:
+            while (
+                token not in received
+                and frames.get_token_sender(token) not in self.exchanges.lost_hosts
+            ):
+                yield True
+            received.discard(token)
+        for batch in grant.batches:
+            host.add_envelopes(_decode_envelopes(batch))
+        if runner.begin_slot(grant.time_us, grant.horizon):
+            while not runner.is_ready():
+                yield False
+        slot = host.run_slot()
+        # The clock waits for no sync that it does not observe, and for no acknowledgement.
+        is_flushed = not (slot.needs_sync or self._is_remote) and runner.flush_slot(slot)
+        if not is_flushed:
+            yield from runner.flush_reported_stores(slot)
+        batches = runner.route_envelopes(slot.envelopes, is_flushed) if slot.envelopes else []
+        coordinator.send_frame(Report(host.get_wake_us(), batches, slot.observations))
+        # A committed version must reach the observer before anything that follows from it.
+        if coordinator.backlog:
+            coordinator.flush_backlog()
+        while not (is_flushed or runner.flush_slot(slot)):
+            yield False
+        if runner.unsent:
+            runner.send_batches()
+            self._bodies.flush_bodies()
 
     def close(self) -> None:
         self._storage.close()
@@ -102,20 +133,17 @@ class HostedJob:
             self._rounds.close()
 
     def _handle_frame(self, frame: frames.HostFrame, payload: memoryview) -> None:
-        if type(frame) is frames.Grant:
-            self.requests.append(self._serve_grant(frame))
-            self._is_saving = False
-        elif isinstance(frame, frames.EnvelopeBatch):
+        if isinstance(frame, frames.EnvelopeBatch):
             self._bodies.receive_batch(frame)
         elif isinstance(frame, RoundResult):
-            if frame.key[1] in self._exchanges.unconfirmed_plans:
+            if frame.key[1] in self.exchanges.unconfirmed_plans:
                 self._early_results.append((frame, payload))
                 return
             if not self._has_own_pool:  # Its own workers are children of the job's coordinator.
                 self.cpu_time_s += frame.cpu_time_s
             self._runner.accept_result(frame, payload)
         elif isinstance(frame, frames.SensorBatch | frames.SensorReplies):
-            self._exchanges.handle_frame(frame)
+            self.exchanges.handle_frame(frame)
         elif isinstance(frame, frames.PacketBody):
             self._bodies.receive_body(frame)
         elif isinstance(frame, frames.CommandBatch):
@@ -130,9 +158,9 @@ class HostedJob:
             if not frame.is_alive or frame.index == self._index:
                 self._bodies.void_bodies(frame.time_us)
             if frame.is_alive:
-                self._exchanges.lost_hosts.discard(frame.index)
+                self.exchanges.lost_hosts.discard(frame.index)
             else:
-                self._exchanges.handle_lost_host(frame.index)
+                self.exchanges.handle_lost_host(frame.index)
 
     def _create_runner(self, command_log: CommandLog) -> None:
         world, placement, _ = self._assignment
@@ -148,44 +176,14 @@ class HostedJob:
             self.job_id,
             self._is_shared,
         )
-        self._exchanges = self._runner.exchanges
+        self.exchanges = self._runner.exchanges
 
     def _kill_nodes(self, command_log: CommandLog) -> None:
         """Frames in transit belong to the links, and so move to the successor with this object."""
-        reply = partial(self.coordinator.send_frame, frames.Report(NEVER_US, [], []))
+        reply = partial(self.coordinator.send_frame, Report(NEVER_US, [], []))
         self._kill_process(self, reply)
         self._storage.release_descriptors()  # Only the killed process could still have written.
         self._create_runner(command_log)
-
-    def _serve_grant(self, grant: frames.Grant) -> Iterator[bool]:
-        runner, received, coordinator = self._runner, self._received_tokens, self.coordinator
-        for token in grant.tokens:
-            while (
-                token not in received
-                and frames.get_token_sender(token) not in self._exchanges.lost_hosts
-            ):
-                yield True
-            received.discard(token)
-        for batch in grant.batches:
-            runner.host.add_envelopes(_decode_envelopes(batch))
-        runner.begin_slot(grant.time_us, grant.horizon)
-        while not runner.is_ready():
-            yield False
-        slot = runner.run_slot()
-        # The clock waits for no sync that it does not observe, and for no acknowledgement.
-        is_flushed = not (slot.needs_sync or self._is_remote) and runner.flush_slot()
-        while not (is_flushed or runner.flush_reported_stores()):
-            yield False
-        batches = runner.list_batches(is_flushed) if slot.envelopes else []
-        coordinator.send_frame(frames.Report(runner.host.get_wake_us(), batches, slot.observations))
-        # A committed version must reach the observer before anything that follows from it.
-        if coordinator.backlog:
-            coordinator.flush_backlog()
-        while not (is_flushed or runner.flush_slot()):
-            yield False
-        if runner.unsent:
-            runner.send_batches()
-            self._bodies.flush_bodies()
 
     def _serve_commands(self, batch: frames.CommandBatch) -> Iterator[bool]:
         self._runner.apply_commands(batch.time_us, batch.commands)
@@ -193,7 +191,7 @@ class HostedJob:
         while not self._is_shared and self._peers.has_backlog():
             yield False
         wake_us = self._runner.get_wake_us(batch.time_us)
-        self.coordinator.send_frame(frames.Report(wake_us, [], [], self.cpu_time_s))
+        self.coordinator.send_frame(Report(wake_us, [], [], self.cpu_time_s))
 
     def _accept_batch(self, batch: frames.EnvelopeBatch) -> None:
         self._received_tokens.add(batch.token)

@@ -9,6 +9,7 @@ from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.frames import PeerFrame
 from orbitsplit.backends.host_runner import HostRunner
 from orbitsplit.backends.workers.clients import InlineClient, ResultHandler, RoundClient
+from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.simulation.control import Command, Horizon, NodeRanges
 from orbitsplit.simulation.placement import place_nodes
@@ -44,13 +45,15 @@ class InProcessBackend:
 
     def run_slot(self, time_us: int, horizon: Horizon) -> list[tuple[int, Observation]]:
         runner = self.runner
-        runner.begin_slot(time_us, horizon)
+        if runner.begin_slot(time_us, horizon):
+            runner.exchanges.run_work()
+            self._wait_until(runner.is_ready)
+        slot = runner.host.run_slot()
+        runner.host.add_envelopes(slot.envelopes)
+        self._wait_until(functools.partial(runner.flush_slot, slot))
         runner.exchanges.run_work()
-        observations = runner.run_slot().observations
-        runner.flush_slot()
         runner.release_memory()
-        runner.exchanges.run_work()
-        return observations
+        return slot.observations
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         self.runner.apply_commands(time_us, commands)
@@ -67,6 +70,9 @@ class InProcessBackend:
 
     def close(self) -> None:
         self._storage.close()
+
+    def _wait_until(self, condition: Callable[[], bool]) -> None:
+        check_invariant(condition(), "a slot waits in a process that computes its own rounds")
 
     @functools.cached_property
     def _description(self) -> dict[str, Any]:

@@ -60,16 +60,8 @@ class PooledBackend(InProcessBackend):
         super().__init__(world, files, lambda _: client, job_id)
 
     def run_slot(self, time_us: int, horizon: Horizon) -> list[tuple[int, Observation]]:
-        runner = self.runner
         self._poller.dispatch_events(0)  # The dispatcher may wait for a version.
-        runner.begin_slot(time_us, horizon)
-        runner.exchanges.run_work()
-        self._wait_until(runner.is_ready)
-        observations = runner.run_slot().observations
-        self._wait_until(runner.flush_slot)
-        runner.release_memory()
-        runner.exchanges.run_work()
-        return observations
+        return super().run_slot(time_us, horizon)
 
     def close(self) -> None:
         with self._resources:

@@ -31,7 +31,7 @@ from orbitsplit.simulation.state_codec import list_world_references
 from orbitsplit.simulation.state_files import ArchiveCatalog, StateReader, StateWriter
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, round_up
+from orbitsplit.units import NEVER_US
 
 
 class SlotResult(msgspec.Struct):
@@ -88,18 +88,20 @@ class Host:
                 self._schedule_node(driver.node, envelope.arrival_us)
 
     def begin_slot(self, time_us: int, horizon: Horizon) -> list[RelayDriver]:
-        """Return the relays whose cells must be settled before `run_slot`."""
+        """Return the relays whose cells or results `run_slot` may have to wait for."""
         self.now_us, self._horizon = time_us, horizon
-        unsettled, heap = [], self._wake_heap
+        holding, heap = [], self._wake_heap
         while heap and heap[0][0] <= time_us:
             wake_us, node = heapq.heappop(heap)
             if self._wake_times.get(node) != wake_us:
                 continue
             del self._wake_times[node]
             self._due.append(driver := self.drivers[node])
-            if isinstance(driver, RelayDriver) and driver.grant_slot(time_us, horizon):
-                unsettled.append(driver)
-        return unsettled
+            if type(driver) is RelayDriver and (
+                driver.cell.hold_us <= time_us or driver.cell.result_us <= time_us
+            ):
+                holding.append(driver)
+        return holding
 
     def is_result_due(self) -> bool:
         """Return whether the slot needs a round's result that has not been computed yet."""
@@ -117,9 +119,10 @@ class Host:
             result.needs_sync |= effects.needs_sync
             for observation in effects.observations:
                 result.observations.append((driver.node, observation))
-            result.envelopes.extend(driver.links.envelopes)
-            driver.links.envelopes.clear()
-            self._schedule_node(driver.node, max(driver.get_wake_us(now_us), now_us + 1))
+            result.envelopes += driver.links.envelopes
+            driver.links.envelopes = []
+            wake_us = driver.get_wake_us(now_us)
+            self._schedule_node(driver.node, wake_us if wake_us > now_us else now_us + 1)
         return result
 
     def deliver_to_sensors(self, deliveries: Deliveries, global_us: int) -> Replies:
@@ -343,5 +346,5 @@ class Host:
             time_us < self._wake_times.get(node, NEVER_US)
             and self.conditions.states[node] == RUNNING
         ):
-            self._wake_times[node] = time_us = round_up(time_us, self._slot_us)
+            self._wake_times[node] = time_us = time_us + -time_us % self._slot_us
             heapq.heappush(self._wake_heap, (time_us, node))
