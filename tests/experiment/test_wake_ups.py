@@ -42,7 +42,7 @@ FAULTS = {
 def compare_with_one_process(scenario, tmp_path, monkeypatch):
     """Run `scenario` on standing hosts that inherit `monkeypatch`, and then without it."""
     with contextlib.closing(SocketDirectory()) as sockets:
-        settings = StandingSettings(sockets.path, HOST_COUNT, PoolSize(2, False), False)
+        settings = StandingSettings(sockets.path, HOST_COUNT, PoolSize(2, False))
         dataset = load_dataset(scenario)
         pid, stream = fork_child(lambda _: run_standing_hosts(settings, dataset))
         try:

@@ -112,8 +112,9 @@ class HostedJob:
             while not runner.is_ready():
                 yield False
         slot = host.run_slot()
-        # The clock waits for no sync that it does not observe, and for no acknowledgement.
-        is_flushed = not (slot.needs_sync or self._is_remote) and runner.flush_slot(slot)
+        # A report can carry messages only after the slot's writes. It waits for no sync for that.
+        can_carry = slot.envelopes != [] and not (slot.needs_sync or self._is_remote)
+        is_flushed = can_carry and runner.flush_slot(slot)
         if not is_flushed:
             yield from runner.flush_reported_stores(slot)
         batches = runner.route_envelopes(slot.envelopes, is_flushed) if slot.envelopes else []
