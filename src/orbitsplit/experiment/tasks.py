@@ -15,6 +15,7 @@ from orbitsplit.backends.cluster.pool_server import serve_pool
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.machine_identity import describe_machine
 from orbitsplit.backends.standing_hosts import StandingSettings, run_standing_hosts
+from orbitsplit.backends.workers.priority import start_core_rotation
 from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset
@@ -216,6 +217,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
                     task=task, outcome="completed", reason=reason, is_system_error=True
                 )
         case "verify":
+            start_core_rotation()
             save_verdict(directory)
         case "pool":
             _serve_pool_task(task, machine)
