@@ -6,9 +6,11 @@ import os
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, TypeVar
 
 MAX_THREAD_COUNT = 8  # The callers are limited by memory bandwidth beyond that.
+MIN_MEAN_FILE_BYTE_COUNT = 1 << 17  # With smaller files, threads mostly contend for the GIL.
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 
@@ -44,3 +46,16 @@ def map_in_threads(function: Callable[[_Item], _Result], items: Sequence[_Item])
     if errors:
         raise errors[min(errors)]
     return results
+
+
+def map_file_names(
+    function: Callable[[str], _Result], directory: Path, names: Sequence[str]
+) -> list[_Result]:
+    """Return `function` of each of `names`, in threads if those files of `directory` are large."""
+    byte_count = 0
+    for name in names:
+        with contextlib.suppress(OSError):  # `function` judges an absent file.
+            byte_count += os.path.getsize(f"{directory}/{name}")
+    if byte_count < MIN_MEAN_FILE_BYTE_COUNT * len(names):
+        return list(map(function, names))
+    return map_in_threads(function, names)

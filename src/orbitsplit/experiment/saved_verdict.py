@@ -6,6 +6,7 @@ import json
 import os
 import re
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -25,7 +26,7 @@ from orbitsplit.records.layout import (
     VERDICT_FILE,
 )
 from orbitsplit.records.ownership import list_entries
-from orbitsplit.threads import map_in_threads
+from orbitsplit.threads import map_file_names
 
 if TYPE_CHECKING:
     from orbitsplit.verify import Verdict
@@ -33,7 +34,6 @@ if TYPE_CHECKING:
 DIGEST_KEY = "evidence_sha256"
 CHECKSUM_KEY = "content_sha256"  # of the file's other keys
 
-_FILES_PER_THREAD = 1024  # A small run is hashed in one.
 # The checker reads none of these entries of a run directory, nor any hidden one.
 _IGNORED_NAMES = frozenset(
     (
@@ -107,16 +107,10 @@ def compute_evidence_digest(run_directory: Path, known_digests: KnownDigests | N
 
     digest = hashlib.sha256(SOURCE_DIGEST.encode())
     names = sorted(_list_record_names(run_directory))
-    count = len(names) // _FILES_PER_THREAD + 1
-
-    def hash_files(index: int) -> list[bytes]:
-        return [
-            _hash_record(run_directory, name, known_digests or {}) for name in names[index::count]
-        ]
-
-    file_digests = map_in_threads(hash_files, range(count))
-    for index, name in enumerate(names):
-        digest.update(b"%b\0%b" % (os.fsencode(name), file_digests[index % count][index // count]))
+    hash_record = partial(_hash_record, run_directory, known_digests=known_digests or {})
+    file_digests = map_file_names(hash_record, run_directory, names)
+    for name, file_digest in zip(names, file_digests, strict=True):
+        digest.update(b"%b\0%b" % (os.fsencode(name), file_digest))
     return digest.hexdigest()
 
 

@@ -32,7 +32,7 @@ from orbitsplit.records.log import has_intact_frames
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import COMPLETE_STATUSES, Run
 from orbitsplit.records.watermark import read_final_watermark
-from orbitsplit.threads import map_in_threads
+from orbitsplit.threads import map_file_names
 
 FIRST_FORMAT = 6  # that records checksums. An earlier format's files are hashed as they are found.
 DAMAGED = "0" * 64  # in place of the SHA-256 of a file that is absent or fails its check
@@ -145,7 +145,8 @@ class RecordChecker:
         Checkpoints are omitted, because they are optional, and are checked when they are loaded.
         """
         names = sorted({*required_names, *self._list_record_names(version_count)})
-        digests = dict(zip(names, map_in_threads(self.hash_record, names), strict=True))
+        values = map_file_names(self.hash_record, self._run.path, names)
+        digests = dict(zip(names, values, strict=True))
         if self._summary.get("format_version", 0) >= FIRST_FORMAT and not self._has_final_list():
             digests[layout.CHECKSUM_FILE] = DAMAGED
         return digests
