@@ -91,6 +91,10 @@ class MovePlanner:
             if job.is_advancing:
                 self._delay_ratios.append((now_s - start_s) / delay_s)
                 del self._restores[job]
+                name = Path(job.task.directory).name
+                _logger.info(
+                    "%s has committed a version %.0f s after its move", name, now_s - start_s
+                )
 
     def choose_move(
         self, list_destinations: Callable[[JobProgress], Collection[str]]
