@@ -168,7 +168,7 @@ class MovePlanner:
                 own_loads[job] = _Load(
                     job.remaining_simulated_s * self._rates.get_cost(job),
                     count_job_cores(job.task, self._machines[worker]),
-                    start_s + delay_s * statistics.median(self._delay_ratios) - self._now_s,
+                    start_s + delay_s * statistics.median_low(self._delay_ratios) - self._now_s,
                 )
         return {worker: self._create_forecast(worker, loads[worker]) for worker in loads}
 
@@ -182,7 +182,8 @@ class MovePlanner:
         return _Load(
             simulated_s * self._rates.get_cost(job),
             count_job_cores(job.task, machine),
-            self._estimate_default_delay_s(job, machine) * statistics.median(self._delay_ratios),
+            self._estimate_default_delay_s(job, machine)
+            * statistics.median_low(self._delay_ratios),
         )
 
     def _estimate_default_delay_s(self, job: JobProgress, machine: Resources) -> float:
