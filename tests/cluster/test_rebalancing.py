@@ -107,6 +107,18 @@ def test_replicates_tell_a_slow_machine_from_a_costly_job(create_job):
     assert speeds == pytest.approx([0.5, 1], rel=0.1)
 
 
+def test_part_of_a_version_is_no_measure_of_a_speed(create_job):
+    """One job is in its version's training, in which the simulated time hardly advances."""
+    running = {"training": [create_job()], "uploading": [create_job()]}
+    model, machines = RateModel(), dict.fromkeys(running, MACHINE)
+    for wall_time_s, *times_s in ((3, 1, 1), (6, 2, 2), (8, 2.1, 2.9)):
+        for [job], time_s in zip(running.values(), times_s, strict=True):
+            write_status(job, wall_time_s, time_s)
+        model.record_progress(running, machines)
+    model.update_estimates(running, machines)
+    assert model.get_speed("uploading") / model.get_speed("training") < 1.5
+
+
 @pytest.fixture
 def plan_move(create_job):
     def choose_workers(

@@ -21,7 +21,7 @@ class JobProgress:
     def __init__(self, task: Task) -> None:
         self.task = task
         self.settings = b""  # equal for jobs that differ only in their seeds and limits
-        self.simulated_s = 0.0
+        self.simulated_s = self.version_duration_s = 0.0  # The latter is simulated too.
         self.remaining_simulated_s = math.inf
         self.remaining_time_s = math.inf  # of wall time, alone on its machine; `RateModel` sets it
         self.is_advancing = False  # Its attempt has committed a version, so its start-up is over.
@@ -52,6 +52,7 @@ class JobProgress:
         if not (self._stop and status.get("time_s") and status.get("version")):
             return 0.0, 0.0
         self._status, self.simulated_s = status, status["time_s"]
+        self.version_duration_s = self.simulated_s / status["version"]
         self.remaining_simulated_s = _extrapolate_status(status, self._stop)
         if status["coordinator_pid"] != previous.get("coordinator_pid") or any(
             status[key] < previous[key] for key in ("wall_time_s", "time_s")

@@ -18,7 +18,9 @@ USED_CORE_FACTOR = 4.0
 # The prior standard deviations of the logarithms of a machine's speed, and of a cost's factors
 MACHINE_DEVIATION, SIZE_DEVIATION, SETTINGS_DEVIATION, JOB_DEVIATION = 0.3, 30.0, 0.15, 0.05
 RATE_DEVIATION = 0.015  # of a rate that was measured for as long as the sweep will still run
-MEMORY_FRACTION = 0.25  # of that remaining time: the time constant with which samples decay
+PHASE_DEVIATION = 0.4  # in versions. Within one, the simulated time advances unevenly.
+MAX_PHASE_ERROR = 1.0  # With less weight, a job that waits would have no estimate.
+MEMORY_FRACTION = 0.25  # of the remaining time: the time constant with which samples decay
 MIN_MEMORY_S = 30.0
 MIN_SAMPLE_TIME_S = 0.1
 
@@ -116,17 +118,19 @@ class RateModel:
         import numpy as np  # The launcher starts without it.
 
         rows = [
-            ([(MACHINE_DEVIATION, name), *_list_factors(job)], sample)
+            ([(MACHINE_DEVIATION, name), *_list_factors(job)], job, sample)
             for name, samples in self._samples.items()
             for job, sample in samples.items()
             if sample.simulated_s
         ]
-        keys = dict.fromkeys(factor for factors, _ in rows for factor in factors)
+        keys = dict.fromkeys(factor for factors, *_ in rows for factor in factors)
         indices = {factor: index for index, factor in enumerate(keys)}
         matrix, vector = np.diag([factor[0] ** -2 for factor in keys]), np.zeros(len(keys))
-        for factors, sample in rows:
+        for factors, job, sample in rows:
             columns = [indices[factor] for factor in factors]
-            weight = sample.wall_time_s / self._horizon_s / RATE_DEVIATION**2
+            phase_error = PHASE_DEVIATION * job.version_duration_s / sample.simulated_s
+            variance = RATE_DEVIATION**2 * self._horizon_s / sample.wall_time_s
+            weight = 1 / (variance + min(phase_error, MAX_PHASE_ERROR) ** 2)
             matrix[np.ix_(columns, columns)] += weight
             vector[columns] += weight * math.log(sample.simulated_s / sample.core_time_s)
         self._logarithms = dict(zip(keys, np.linalg.solve(matrix, vector).tolist(), strict=True))
