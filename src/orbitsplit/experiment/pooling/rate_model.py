@@ -16,10 +16,9 @@ from orbitsplit.experiment.pooling.job_progress import JobProgress
 # On a machine of unlimited size, a job uses this multiple of the cores that it reserves.
 USED_CORE_FACTOR = 4.0
 # The prior standard deviations of the logarithms of a machine's speed, and of a cost's factors
-MACHINE_DEVIATION, SIZE_DEVIATION, SETTINGS_DEVIATION, JOB_DEVIATION = 0.3, 30.0, 0.15, 0.05
+MACHINE_DEVIATION, SIZE_DEVIATION, SETTINGS_DEVIATION, JOB_DEVIATION = 0.3, 1e3, 0.15, 0.05
 RATE_DEVIATION = 0.015  # of a rate that was measured for as long as the sweep will still run
 PHASE_DEVIATION = 0.4  # in versions. Within one, the simulated time advances unevenly.
-MAX_PHASE_ERROR = 1.0  # With less weight, a job that waits would have no estimate.
 MEMORY_FRACTION = 0.25  # of the remaining time: the time constant with which samples decay
 MIN_MEMORY_S = 30.0
 MIN_SAMPLE_TIME_S = 0.1
@@ -130,7 +129,7 @@ class RateModel:
             columns = [indices[factor] for factor in factors]
             phase_error = PHASE_DEVIATION * job.version_duration_s / sample.simulated_s
             variance = RATE_DEVIATION**2 * self._horizon_s / sample.wall_time_s
-            weight = 1 / (variance + min(phase_error, MAX_PHASE_ERROR) ** 2)
+            weight = 1 / (variance + phase_error**2)
             matrix[np.ix_(columns, columns)] += weight
             vector[columns] += weight * math.log(sample.simulated_s / sample.core_time_s)
         self._logarithms = dict(zip(keys, np.linalg.solve(matrix, vector).tolist(), strict=True))
