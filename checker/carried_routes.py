@@ -8,7 +8,7 @@ import heapq
 import math
 from collections import defaultdict
 from functools import lru_cache
-from itertools import pairwise
+from itertools import pairwise, permutations
 from operator import itemgetter
 from statistics import median
 
@@ -98,6 +98,13 @@ class Routes:
                 self.links[link[0]][link[1]] = sorted(
                     (a, b, kbit_s, kbit_s < full_kbit_s) for a, b, kbit_s, full_kbit_s in spans
                 )
+        self.core_spans = defaultdict(list)  # by link: when it connects two replicas
+        changes = [*run.fleet_events["replicas_changed"], {"time_s": math.inf}]
+        for change, following in pairwise(changes):
+            for link in permutations(change["satellites"], 2):
+                for first_s, last_s, *_ in self.links.get(link[0], {}).get(link[1], ()):
+                    span = max(first_s, change["time_s"]), min(last_s, following["time_s"])
+                    self.core_spans[link] += [span] * (span[0] < span[1])
         self.crashes_s = defaultdict(list)
         for row in run.fleet_events["fault_fired"] if has_faults else ():
             for node in row["nodes"] if row["kind"] == "crash" else ():
@@ -245,7 +252,12 @@ class Routes:
             for peer in self.links[node]:
                 if is_relay(peer) or ((peer, math.inf) in settled and not self.crashes_s[peer]):
                     continue
-                for end_s in self.iterate_hops((node, peer), time_s, crash_s, kind, split):
+                ends_s = self.iterate_hops((node, peer), time_s, crash_s, kind, split)
+                if kind == "upload" and (spans := self.core_spans.get((node, peer))):
+                    # A payload at a replica has reached the core, so this hop takes no time.
+                    starts_s = [max(a, time_s) for a, b in spans if time_s < b and a < crash_s]
+                    ends_s = heapq.merge(ends_s, starts_s)
+                for end_s in ends_s:
                     heapq.heappush(queue, (end_s, tag, peer))
                     if self.find_crash_s(peer, end_s) == math.inf:
                         break

@@ -65,3 +65,6 @@ These are three concurrent runs of each variant of `tests/scenarios/tiny.toml`, 
 The last row would close the window in which a large archive's corruption stays unnoticed. It costs another 10 to 12% of the CPU
 time at 600 versions, and its total grows with the square of the job's length. So the period stays N/B x W. A version is at risk only
 if one copy is corrupt and both others are lost before a repair has read them, which is three faults.
+
+No cheaper scrub exists. A flipped bit shows only when its byte is read, so a bound of 3W reads every copy in each 3W. A week has about 1,700 W and 1,280 versions.
+At about 0.2 MB a version, that is 560 passes over a mean of 640 versions in three copies: about 200 GB from the device for each job, by this estimate.

@@ -34,7 +34,7 @@ Rule 5's bound is loose with small buffers and slow stations (the median wait us
 
 ## Still open
 
-- U and D lead to the aggregator, not to the nearest replica. That adds the hops inside the core, and more if the aggregator is apart from its quorum. The next step is to make every replica on the quorum's side a sink.
-- In a long job of many carriers, the grid is coarser than a slot.
+- U is charged [no hop between replicas](bugs/upload-bound-charged-the-cores-hops.md), but it still waits for a link to an aggregator that the plan has separated from its quorum.
+- In a long job of many carriers, the grid is coarser than a slot. A slot of 1 s for a week of 80 carriers is 48 million cells in each table, against the limit of 2 million. An exact alternative is to keep, beside the grid, the last departure time and the arrival of each contact, and to propagate only those. It has not been built.
 - A setting for late crosslink messages still excuses a handoff that starts no term, because no log has the late messages. The term must still begin in time.
 - `checker/` does not judge F1's times.

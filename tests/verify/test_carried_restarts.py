@@ -187,7 +187,6 @@ def test_upload_takes_a_second_hop_that_barely_fits(tmp_path, monkeypatch, is_lo
     assert compute_first_upload_s(records) < WINDOW_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U leads to the aggregator")
 def test_upload_reaches_the_core_at_its_nearest_replica(tmp_path):
     records = run_split_trial(tmp_path, format_crosslink(2, 7, 0, 60, 2000))
     expected_s = compute_first_upload_s(records, [(2, 0, NEVER_US)])

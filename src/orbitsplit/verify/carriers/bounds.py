@@ -144,6 +144,8 @@ class DeliveryBounds:
             own = np.flatnonzero(owners == node)
             time_hops = functools.partial(self._time_hops, is_upload, plain_us[own], mean_us[own])
             table.add_links(select_rows(rows, own), mean_us[own], time_hops)
+        for inner in self._core.iterate_inner_links(rows) if is_upload else ():
+            table.add_links(inner, np.zeros(len(inner)))  # At a replica, it has reached the core.
         table.search_routes()
         return table
 

@@ -1,8 +1,12 @@
 """Where the core is at each time, and when a fault beyond the promises left none."""
 
 import itertools
+from collections.abc import Iterator
 from functools import cached_property
 
+import numpy as np
+
+from orbitsplit.contacts.rows import Rows, select_rows
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
@@ -35,6 +39,18 @@ class Core:
             for node in filter(records.node_table.is_router, fault.nodes)
             if records.roles.is_involved(node, fault.time_us, fault.time_us + recovery_us)
         ]
+
+    def iterate_inner_links(self, rows: Rows) -> Iterator[Rows]:
+        """Yield, for each set of replicas, the parts of `rows` that connect two of them."""
+        changes = self._records.get_rows(events.ReplicasChanged)
+        ends_us = [*(change.time_us for change in changes[1:]), NEVER_US]
+        for change, end_us in zip(changes, ends_us, strict=False):
+            own = select_rows(rows, (rows["start_us"] < end_us) & (rows["end_us"] > change.time_us))
+            own = select_rows(own, np.isin(own["source"], change.satellites))
+            own = select_rows(own, np.isin(own["destination"], change.satellites))
+            for name in ("start_us", "end_us"):
+                own[name] = own[name].clip(change.time_us, end_us)
+            yield own
 
     def _add_term(self, aggregator: int, start_us: int, end_us: int) -> None:
         """From W/2 after a quorum of the replicas has lost the aggregator, each could be the next."""
