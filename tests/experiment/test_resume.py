@@ -237,6 +237,9 @@ def test_job_that_cannot_be_replayed_is_extended_after_its_drain(tmp_path):
     run_until_killed(directory, 1100, crash_s=450, overrides=overrides)
     resume_job(directory, overrides)
     versions = read_versions(directory)
+    replayed = resume_job(shutil.copytree(directory, tmp_path / "copy"))
+    assert replayed.summary["cold_start_count"] == 1 and replayed.verdict.passed
+    shutil.rmtree(directory / "checkpoints")  # The one after the cold start allows that replay.
     summary = resume_job(directory).summary
     assert versions.items() < read_versions(directory).items()
     assert (summary["version_count"], summary["cold_start_count"]) == (6, 2)

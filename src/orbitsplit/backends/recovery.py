@@ -102,9 +102,12 @@ def read_discarded_digests(run_directory: Path) -> set[bytes]:
 
 def write_discarded_digests(run_directory: Path, digests: set[bytes]) -> None:
     content = "".join(f"{digest.hex()}\n" for digest in sorted(digests)).encode()
-    for directory in list_core_directories(run_directory)[:REPLICA_COUNT] if digests else ():
-        with contextlib.suppress(FileNotFoundError):  # A crash is erasing that directory.
-            write_atomically(directory / DISCARDED_DIGESTS_FILE, content, sync=True)
+    for directory in list_core_directories(run_directory)[:REPLICA_COUNT]:
+        with contextlib.suppress(FileNotFoundError):  # Also if a crash is erasing that directory.
+            if digests:
+                write_atomically(directory / DISCARDED_DIGESTS_FILE, content, sync=True)
+            else:
+                (directory / DISCARDED_DIGESTS_FILE).unlink()
 
 
 def write_version(directory: Path, version: StoredVersion, frozen_part: Buffer = b"") -> None:

@@ -10,6 +10,11 @@ import uuid
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
+from orbitsplit.backends.recovery import (
+    read_discarded_digests,
+    read_seen_digests,
+    write_discarded_digests,
+)
 from orbitsplit.records.files import move_entry, sync_directory, sync_paths
 from orbitsplit.records.layout import (
     BACKUP_DIRECTORY,
@@ -78,6 +83,8 @@ def release_rewound_records(run_directory: Path, version_count: int | None) -> N
         return
     paths = rewound.glob(f"{DRAIN_DIRECTORY}/{VERSION_DIRECTORY}/*.json")
     if version_count is None or all(int(path.stem) < version_count for path in paths):
+        repeated = set(read_seen_digests(run_directory).values())
+        write_discarded_digests(run_directory, read_discarded_digests(run_directory) - repeated)
         _delete_directory(rewound)
 
 
