@@ -50,6 +50,7 @@ MAX_BACKOFF_TICK_COUNT = (
 
 
 class Relay:
+    # With a 30th attribute, every access is slower unless they are `__slots__` (journal/node-cost.md).
     def __init__(self, context: NodeContext, is_provisioned: bool) -> None:
         """`is_provisioned` is true only at the start of a new job, when no version was committed."""
         self._context = context
@@ -66,7 +67,6 @@ class Relay:
         self._first_trainable_version = 0
         self._reservation: m.ReservationRequest | None = None  # for the attempt in progress
         self._gateways: list[int] = []  # they hold this relay's request
-        self._max_staleness = context.environment.scenario.round.get_max_staleness()
         self._selector = GatewaySelector(context, self._relay)
         self._download = Download()
         self._prefetch_contacts: list[Contact] = []  # they hold this relay's prefetch request
@@ -80,9 +80,9 @@ class Relay:
         self.shortfall_nj = 0.0  # `BatteryReports.shortfall_nj` at the end of the last training
         self._lacks_sensors = False  # That attempt has left no usable one.
         self._held: AdoptedVersion | None = None  # it has no contribution yet
-        self._next_attempt = (-1, 0)  # the base of the last refusal for a defect, and its number
+        # The base of the last refusal for a defect, the next attempt's number, and its backoff's end.
+        self._next_attempt = (-1, 0, 0)
         self._result_us = 0  # of its last training
-        self._backoff_end_us = 0  # of that attempt
         contribution, payload = read_contribution(context.read)
         self.upload = Upload(context, contribution, payload) if contribution else None
         self._turns = Turns(context, is_provisioned, has_contribution=self.upload is not None)
@@ -372,7 +372,7 @@ class Relay:
         """End the training or the upload if a version that the relay has seen makes it stale."""
         context, base, upload = self._context, self._training_base, self.upload
         known_version = max(self._download.version, self._held.info.number if self._held else -1)
-        oldest_base = known_version - self._max_staleness
+        oldest_base = known_version - context.environment.scenario.round.get_max_staleness()
         if base and base.info.number < oldest_base and context.now_us >= self.abandon_us:
             context.count_branch("stale_training_abandoned")
             context.effects.ends_training = self._is_training_abandoned = True
@@ -382,23 +382,20 @@ class Relay:
 
     def _estimate_stale_us(self, upload: Upload) -> int:
         """Return when `upload` becomes stale if every round has its full duration."""
-        round_us = self._context.timing.round_us
-        return upload.contribution.base_closed_us + (self._max_staleness + 1) * round_us
+        environment, closed_us = self._context.environment, upload.contribution.base_closed_us
+        round_count = environment.scenario.round.get_max_staleness() + 1
+        return closed_us + round_count * environment.timing.round_us
 
     def _is_busy(self) -> bool:
         return bool(self._training_base or self.upload or self.is_stopped)
 
     def _get_attempt(self, version: int) -> int:
-        refused_version, attempt = self._next_attempt
+        refused_version, attempt, _ = self._next_attempt
         return attempt if version == refused_version else 0
 
     def _is_backing_off(self) -> bool:
-        held = self._held
-        return bool(
-            held
-            and self._get_attempt(held.info.number)
-            and self._context.now_us < self._backoff_end_us
-        )
+        held, (refused_version, _, end_us) = self._held, self._next_attempt
+        return bool(self._context.now_us < end_us and held and held.info.number == refused_version)
 
     def _schedule_next_attempt(self, upload: Upload) -> None:
         """Train on the base of `upload` again, unless a later version arrives during the backoff."""
@@ -408,11 +405,10 @@ class Relay:
             upload.contribution.attempt,
         )
         context.count_branch("attempt_scheduled")
-        self._next_attempt, self._minimum_version = (base, attempt + 1), base
-        delay_us = min(2**attempt, MAX_BACKOFF_TICK_COUNT) * context.timing.tick_us
-        self._backoff_end_us = self._result_us + delay_us
-        if context.now_us < self._backoff_end_us:
-            context.set_timer(self._end_backoff, self._backoff_end_us)
+        end_us = self._result_us + min(2**attempt, MAX_BACKOFF_TICK_COUNT) * context.timing.tick_us
+        self._next_attempt, self._minimum_version = (base, attempt + 1, end_us), base
+        if context.now_us < end_us:
+            context.set_timer(self._end_backoff, end_us)
 
     def _end_backoff(self) -> None:
         if self._held and not self._is_busy():
@@ -544,7 +540,8 @@ class Relay:
         self._context.cancel_timers(self._send_request)
         self._training_base, self._training_started_us = base, self._context.now_us
         self._is_training_abandoned = False
-        fresh_us = self._max_staleness * self._context.timing.round_us
+        environment = self._context.environment
+        fresh_us = environment.scenario.round.get_max_staleness() * environment.timing.round_us
         self.abandon_us = max(base.info.closed_us + fresh_us, self._next_version_us)
         self._report_activity()
         # By this time, an attempt that finds no sensor has ended.

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from orbitsplit.attributes import InlineAttributes
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.data.partition import Partition
 from orbitsplit.fleet.geodesy import FloatArray
@@ -34,8 +33,8 @@ ROUTES_PER_PASS_WINDOW = 24  # A round trip across the constellation then fits a
 SHORT_ROUTE_HOP_COUNT = 8
 
 
-@dataclass(frozen=True)
-class Timing(InlineAttributes):
+@dataclass(frozen=True, slots=True)
+class Timing:
     slot_us: int
     pass_window_us: int
     # From one round's close to the next, where coverage allows. A commit rule may close it earlier.

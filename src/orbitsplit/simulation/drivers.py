@@ -127,14 +127,13 @@ class Driver:
             self.have_rates_changed = False
             links.update_rates(now_us)
         if links.envelopes:
-            due += [envelope for envelope in links.envelopes if envelope.arrival_us <= now_us]
-            links.envelopes = [
-                envelope for envelope in links.envelopes if envelope.arrival_us > now_us
-            ]
+            created, links.envelopes = links.envelopes, []
+            for envelope in created:
+                (due if envelope.arrival_us <= now_us else links.envelopes).append(envelope)
         for envelope in due:
-            if isinstance(envelope, Delivery):
+            if type(envelope) is Delivery:
                 machine.handle_message(envelope.peer, envelope.message)
-            elif isinstance(envelope, Undelivered):
+            elif type(envelope) is Undelivered:
                 machine.handle_undelivered(envelope.peer, envelope.message)
         machine.finish_slot()
         effects = self.context.take_effects()
