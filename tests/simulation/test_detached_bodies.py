@@ -39,16 +39,15 @@ class Hosts:
         """Send `BODY` on the first hop of the route 0, 1, 2. Return the frames that leave."""
         route = Branch(1, False, (Branch(2, True, ()),))
         packet = Packet(0, BODY, "record", MIN_DETACHED_BYTES, route, (), 0)
-        self.sent.clear()
-        self.bodies[0].send_frame(
-            1, EnvelopeBatch(7, [Delivery(0, 0, created_us, 1, 1, 0, packet)])
-        )
+        batch = EnvelopeBatch(7, [Delivery(0, 0, created_us, 1, 1, 0, packet)])
+        self.bodies[0].detach_body(batch.envelopes[0], packet, 1)
+        self.sent[:] = [(1, batch)]
         self.bodies[0].flush_bodies()
         return list(self.sent)
 
-    def deliver_packet(self, batch):
+    def deliver_packet(self, batch, **changes):
         packet = batch.envelopes[0].message
-        last_hop = msgspec.structs.replace(packet, branch=packet.branch.children[0])
+        last_hop = msgspec.structs.replace(packet, branch=packet.branch.children[0], **changes)
         self.bodies[2].receive_batch(EnvelopeBatch(8, [Delivery(0, 1, 0, 1, 2, 1, last_hop)]))
 
 
@@ -87,11 +86,35 @@ def test_body_outlasts_any_delay_of_its_packet(scenario_path):
     assert hosts.accepted[0].envelopes[0].message.body == BODY
 
 
+@pytest.mark.parametrize("step", [1, -1])
+def test_both_copies_around_a_silent_link_get_the_body(scenario_path, step):
+    hosts = Hosts(scenario_path, {"links.contact_failure_fraction": 0.1})
+    (_, batch), (_, body) = hosts.send_packet()
+    hosts.bodies[2].receive_body(body)
+    for changes in [{"is_redundant": True}, {"failed_links": ((1, 2),)}][::step]:
+        hosts.deliver_packet(batch, **changes)
+    assert [batch.envelopes[0].message.body for batch in hosts.accepted] == [BODY, BODY]
+
+
+def test_only_the_bodies_of_packets_in_transit_are_retained(scenario_path):
+    hosts = Hosts(scenario_path)
+    times_us = [0, 1, 100 * hosts.world.timing.round_us, 100 * hosts.world.timing.round_us + 1]
+    frames = [hosts.send_packet(time_us)[1][1] for time_us in times_us]
+    receiver, keys = hosts.bodies[2], [frame.key for frame in frames]
+    for frame in frames:  # The first two are spilled.
+        receiver.receive_body(frame)
+    receiver.retain_bodies({keys[1], keys[2]})
+    assert list(map(receiver.find_body, keys)) == [None, BODY, BODY, None]
+    spill_file = receiver._spill_file
+    receiver.retain_bodies(set())
+    assert list(map(receiver.find_body, keys)) == [None] * 4
+    assert spill_file.closed
+
+
 @pytest.mark.parametrize(
     ("overrides", "process_limit"),
     [
         ({"links.duplicate_fraction": 0.1}, 5),
-        ({"links.contact_failure_fraction": 0.1}, 5),
         ([CRASH], 1000),
     ],
 )

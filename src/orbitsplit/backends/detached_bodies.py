@@ -5,10 +5,9 @@ A satellite that forwards a packet never reads its body, and the link model char
 enters the destination's process. No result depends on it. See journal/cluster.md.
 """
 
-import functools
 import os
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import IO
 
@@ -16,10 +15,10 @@ import msgspec
 from msgspec.structs import replace
 
 from orbitsplit.backends.exchanges import PeerSender
-from orbitsplit.backends.frames import EnvelopeBatch, PacketBody, PeerFrame
+from orbitsplit.backends.frames import EnvelopeBatch, PacketBody
 from orbitsplit.protocol.messages import Packet, SatelliteMessage
 from orbitsplit.records.files import add_path_to_errors
-from orbitsplit.simulation.control import Delivery, DetachedBody, decode_detached_body
+from orbitsplit.simulation.control import AnyEnvelope, Delivery, DetachedBody, decode_detached_body
 from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
@@ -44,45 +43,45 @@ class DetachedBodies:
         """
         self._placement = placement
         self._index = index
-        self._send_frame = peers.send_frame
+        self._peers = peers
         self._accept_batch = accept_batch
         self._round_us = world.timing.round_us
-        # A body is attached once, so a link that duplicates packets must carry it.
+        # A body is dropped once it is attached, so a link that duplicates packets must carry it.
         faults, tier = world.scenario.list_all_faults(), world.scenario.round.get_core_tier()
         has_duplicates = get_link_quality(world.scenario.links, tier).duplicate_fraction > 0
         has_duplicates |= any(fault.rate_factor for fault in faults)  # see `Network.handle_delayed`
-        has_duplicates |= world.scenario.links.has_contact_faults()  # see `Packet.is_redundant`
         self._has_crashes = not is_standing and any(fault.kind == "crash" for fault in faults)
         has_router = bool(placement.list_routers(index))
         self._is_enabled = has_router and not has_duplicates and self._survives_faults(index)
-        self._unsent: list[tuple[int, PacketBody]] = []
+        self.unsent: list[tuple[int, PacketBody]] = []
         self._bodies: dict[DetachedBody, SatelliteMessage] = {}  # in order of arrival
         self._spilled: dict[DetachedBody, tuple[int, int]] = {}  # length and offset
+        self._spill_file: IO[bytes] | None = None
         self._incomplete: list[EnvelopeBatch] = []
         self._void_until_us = -1
 
-    def send_frame(self, host: int, frame: PeerFrame) -> None:
-        if self._is_enabled and isinstance(frame, EnvelopeBatch):
-            for envelope in frame.envelopes:
-                packet = envelope.message
-                if isinstance(packet, Packet) and packet.byte_count >= MIN_DETACHED_BYTES:
-                    target = self._find_destination_host(packet)
-                    if target is None or target == host or isinstance(packet.body, bytes):
-                        continue
-                    if self._survives_faults(target):
-                        key = DetachedBody(envelope.creator, envelope.created_us, envelope.counter)
-                        self._unsent.append((target, PacketBody(key, packet.body)))
-                        envelope.message = replace(packet, body=msgspec.msgpack.encode(key))
-        self._send_frame(host, frame)
+    def detach_body(self, envelope: AnyEnvelope, packet: Packet, host: int) -> bool:
+        """Return whether `envelope` now carries `packet` without a body, which `host` does not need."""
+        if not self._is_enabled or packet.byte_count < MIN_DETACHED_BYTES:
+            return False
+        if (target := self._find_destination_host(packet)) is None or target == host:
+            return False
+        if not isinstance(packet.body, bytes):
+            if not self._survives_faults(target):
+                return False
+            key = DetachedBody(envelope.creator, envelope.created_us, envelope.counter)
+            self.unsent.append((target, PacketBody(key, packet.body)))
+            envelope.message = replace(packet, body=msgspec.msgpack.encode(key))
+        return True
 
     def flush_bodies(self) -> None:
         """Send the slot's bodies. They follow its batches, for which the next slot waits."""
-        unsent, self._unsent = self._unsent, []
+        unsent, self.unsent = self.unsent, []
         for host, frame in unsent:
             if host == self._index:  # the route leaves this process and returns
                 self.receive_body(frame)
             else:
-                self._send_frame(host, frame)
+                self._peers.send_frame(host, frame)
 
     def receive_batch(self, batch: EnvelopeBatch) -> None:
         if self._is_enabled and not self._attach_bodies(batch):
@@ -92,32 +91,37 @@ class DetachedBodies:
 
     def receive_body(self, frame: PacketBody) -> None:
         self._bodies[frame.key] = frame.body
-        # The body of a lost packet is never claimed, but no timeout can prove that it was lost.
+        # The body of a lost packet stays until `retain_bodies`: no timeout proves that it was lost.
         while (key := next(iter(self._bodies))).created_us < frame.key.created_us - self._round_us:
             data = msgspec.msgpack.encode(self._bodies.pop(key))
-            self._spilled[key] = (len(data), self._spill_file.tell())
             with add_path_to_errors(Path(tempfile.gettempdir())):
-                self._spill_file.write(data)
-                self._spill_file.flush()
+                self._spill_file = file = self._spill_file or tempfile.TemporaryFile()  # noqa: SIM115
+                self._spilled[key] = (len(data), file.tell())
+                file.write(data)
+                file.flush()
         self._retry_batches()
 
     def find_body(self, key: DetachedBody) -> SatelliteMessage | None:
         """Return the body of `key` if it has arrived, and its packet has not."""
-        if key not in self._spilled:
+        if not (self._spill_file and key in self._spilled):
             return self._bodies.get(key)
         body: SatelliteMessage = _decode_body(
             os.pread(self._spill_file.fileno(), *self._spilled[key])
         )
         return body
 
+    def retain_bodies(self, keys: Collection[DetachedBody]) -> None:
+        """Drop every other body. `keys` must have those of all packets in transit."""
+        self._bodies = {key: body for key, body in self._bodies.items() if key in keys}
+        self._spilled = {key: extent for key, extent in self._spilled.items() if key in keys}
+        if self._spill_file and not self._spilled:
+            self._spill_file.close()
+            self._spill_file = None
+
     def void_bodies(self, until_us: int) -> None:
         """Stop waiting for bodies sent up to `until_us`, when a process died. Their packets are lost."""
         self._void_until_us = max(self._void_until_us, until_us)
         self._retry_batches()
-
-    @functools.cached_property
-    def _spill_file(self) -> IO[bytes]:
-        return tempfile.TemporaryFile()
 
     def _survives_faults(self, host: int) -> bool:
         """A scenario's crash kills a process that has one node, and the bodies that it holds."""
@@ -150,8 +154,10 @@ class DetachedBodies:
             key = decode_detached_body(packet.body)
             if body := self.find_body(key):
                 envelope.message = replace(packet, body=body)
-                self._bodies.pop(key, None)
-                self._spilled.pop(key, None)
+                # Both copies from `Network._forward_packet` have one of these, and share the key.
+                if not (packet.is_redundant or packet.failed_links):
+                    self._bodies.pop(key, None)
+                    self._spilled.pop(key, None)
             elif key.created_us <= self._void_until_us:
                 batch.envelopes = [other for other in batch.envelopes if other is not envelope]
             else:

@@ -33,7 +33,7 @@ from orbitsplit.units import NEVER_US
 
 SATELLITES_PER_TRIM_ROUND = 32
 SHARED_TRIM_INTERVAL_S = 10.0  # of wall time. A standing host's other jobs soon reuse the memory.
-MAX_REPORTED_PACKET_BYTE_COUNT = 8192  # A larger one is sent directly, and may lose its body.
+MAX_REPORTED_PACKET_BYTE_COUNT = 8192  # A larger one is sent directly, unless it loses its body.
 _BULK_TYPES = (UploadPart, VersionPart, CustodyTransfer)
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -50,10 +50,12 @@ class HostRunner:
         rounds: RoundClient,
         job_id: int = 0,
         is_standing: bool = False,
+        bodies: DetachedBodies | None = None,
     ) -> None:
         self._node_hosts = placement.node_hosts
         self._index = index
         self._peers = peers
+        self._bodies = bodies
         self._storage = storage
         self._world = world
         self._rounds = rounds
@@ -128,7 +130,10 @@ class HostRunner:
                 if envelope.arrival_us < first_us:
                     first_us = envelope.arrival_us
                 if type(message := envelope.message) is Packet:
-                    is_reported &= message.byte_count <= MAX_REPORTED_PACKET_BYTE_COUNT
+                    is_reported &= message.byte_count <= MAX_REPORTED_PACKET_BYTE_COUNT or (
+                        self._bodies is not None
+                        and self._bodies.detach_body(envelope, message, host)
+                    )
                 else:
                     is_reported &= type(message) not in _BULK_TYPES
             batches.append((host, first_us, _encode(batch) if is_reported else b""))
@@ -191,8 +196,8 @@ class HostRunner:
             match command:
                 case SettleHost():
                     self._is_settling = True
-                case SaveBodies():
-                    self._save_bodies(command)
+                case SaveBodies() if self._bodies:
+                    self._save_bodies(command, self._bodies)
                 case RestoreState():
                     for driver in self.host.list_relays():
                         self._submit_round(driver)
@@ -208,9 +213,10 @@ class HostRunner:
             request = RoundRequest(self._job_id, base.info.digest, plan, uses_shared_memory)
             self._rounds.submit_round(request, base.file)
 
-    def _save_bodies(self, command: SaveBodies) -> None:
+    def _save_bodies(self, command: SaveBodies, bodies: DetachedBodies) -> None:
+        bodies.retain_bodies(set(command.keys))
         for key in command.keys:
-            if isinstance(self._peers, DetachedBodies) and (body := self._peers.find_body(key)):
+            if body := bodies.find_body(key):
                 write_checked(self._storage, format_body_name(command.directory, key), body)
 
 

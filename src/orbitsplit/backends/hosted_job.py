@@ -126,6 +126,7 @@ class HostedJob:
             yield False
         if runner.unsent:
             runner.send_batches()
+        if batches and self._bodies.unsent:
             self._bodies.flush_bodies()
 
     def close(self) -> None:
@@ -172,10 +173,11 @@ class HostedJob:
             self._index,
             self._storage,
             command_log,
-            self._bodies,
+            self,
             self._rounds,
             self.job_id,
             self._is_shared,
+            self._bodies,
         )
         self.exchanges = self._runner.exchanges
 

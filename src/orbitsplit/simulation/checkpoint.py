@@ -43,10 +43,10 @@ def save_simulation(simulation: Simulation, files: Files, directory: str) -> lis
     units = _index_units(world, files, directory)
     keys = [key for unit in units for key in unit.body_keys]
     for _ in range(MAX_BODY_REQUEST_COUNT):
-        if keys:
-            backend.apply_commands(now_us, [control.SaveBodies(directory, keys)])
-        keys = [key for key in keys if not files.read_file(format_body_name(directory, key))]
-    return None if keys else sorted({digest for unit in units for digest in unit.blob_digests})
+        backend.apply_commands(now_us, [control.SaveBodies(directory, keys)])
+        if all(files.read_file(format_body_name(directory, key)) for key in keys):
+            return sorted({digest for unit in units for digest in unit.blob_digests})
+    return None
 
 
 def restore_simulation(

@@ -129,7 +129,10 @@ class SaveState(Frame):
 
 
 class SaveBodies(Frame):
-    """Writes those bodies of `keys` that have arrived at this host ahead of their packets."""
+    """Writes those bodies of `keys` that have arrived at this host ahead of their packets.
+
+    `keys` has every packet in transit, so the host drops its other bodies.
+    """
 
     directory: str
     keys: list[DetachedBody]
