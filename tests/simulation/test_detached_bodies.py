@@ -13,6 +13,12 @@ from orbitsplit.simulation.world import build_world
 
 BODY = BlobPart(b"digest", 0, 1, bytes(MIN_DETACHED_BYTES))
 CRASH = 'faults=[{trigger="acknowledged", occurrence=2, targets=["aggregator"], duration_s=5}]'
+# Several packets then reach their destination twice, between checkpoints that drop bodies.
+CONTACT_FAULTS = [
+    "links.contact_failure_fraction=0.2",
+    "links.contact_early_end_fraction=0.1",
+    "runtime.checkpoint_interval_s=0.2",
+]
 
 
 class Hosts:
@@ -125,7 +131,9 @@ def test_body_stays_attached_if_it_could_be_duplicated_or_killed(
     assert batch.envelopes[0].message.body == BODY
 
 
-@pytest.mark.parametrize(("faults", "process_limit"), [([CRASH], 12), ([], 1000)])
+@pytest.mark.parametrize(
+    ("faults", "process_limit"), [([CRASH], 12), ([], 1000), (CONTACT_FAULTS, 1000)]
+)
 def test_digest_does_not_depend_on_detached_bodies(scenario_path, tmp_path, faults, process_limit):
     overrides = ["model.hidden_units=[96]", "links.loss_fraction=0.05", *faults]
     runs = [
