@@ -124,12 +124,14 @@ class FaultSchedule:
             if saved.fault == state.fault and saved.first_version in (None, state.first_version):
                 state.armed_us, state.event_count = saved.armed_us, saved.event_count
                 state.first_version = saved.first_version
+        self._update_times()
 
     def skip_fired(self, rows: list[FaultFired], now_us: int) -> None:
         """Continue a resumed job, in which the faults of `rows` have fired."""
         for state in self._states:
             if any(row.fault_index == state.row_index for row in rows):
                 self._rearm_fault(state, now_us)
+        self._update_times()
 
     def enter_version(self, version: int, now_us: int) -> None:
         """Switch to a fork's faults once `version` is its own. A time that has passed is skipped."""
@@ -143,38 +145,13 @@ class FaultSchedule:
                 state.first_version = None
                 if state.fault.trigger is None and state.armed_us <= now_us:
                     self._rearm_fault(state, now_us)
+        self._update_times()
 
     def cancel_faults(self) -> None:
         self._pending.clear()
         for state in self._states:
             state.armed_us = NEVER_US
-
-    def is_empty(self) -> bool:
-        """Return whether the scenario has no fault, in which case no slot needs to scan any."""
-        return not self._states
-
-    def get_next_us(self) -> int:
-        if self.is_empty():
-            return NEVER_US
-        times_us = [state.armed_us for state in self._states if state.awaits_trigger(None)]
-        return min([self._pending[0].time_us if self._pending else NEVER_US, *times_us])
-
-    def get_next_ground_us(self) -> int:
-        """Return the earliest time at which a fault could hit a relay or sensor.
-
-        The triggers of `list_relay_triggers` do not count.
-        """
-        if self.is_empty():
-            return NEVER_US
-        times_us = [
-            state.armed_us
-            for state in self._states
-            if state.is_on_ground and not state.waiting_relays
-        ]
-        times_us += [
-            entry.time_us for entry in self._pending if self._states[entry.index].is_on_ground
-        ]
-        return min(times_us, default=NEVER_US)
+        self._update_times()
 
     def list_relay_triggers(self, until_us: int) -> list[tuple[int, NodeRanges]]:
         """Return the faults on relays that a trigger could fire before `until_us`, with that time."""
@@ -183,15 +160,6 @@ class FaultSchedule:
             for state in self._states
             if state.waiting_relays and state.armed_us < until_us
         ]
-
-    def get_next_crash_us(self) -> int:
-        """Return the earliest time at which a node could crash."""
-        if self.is_empty():
-            return NEVER_US
-        crashes = {state.index for state in self._states if state.fault.kind == "crash"}
-        times_us = [self._states[index].armed_us for index in crashes]
-        times_us += [entry.time_us for entry in self._pending if entry.index in crashes]
-        return min(times_us, default=NEVER_US)
 
     def list_movable_nodes(self) -> set[int]:
         """Return the nodes that a `move` which has yet to fire can target."""
@@ -210,6 +178,7 @@ class FaultSchedule:
                 state.event_count += 1
                 if state.event_count >= state.fault.occurrence:
                     self._schedule_fault(state, now_us + self._slot_us)
+                    self._update_times()
 
     def pop_due(self, now_us: int) -> list[FaultFired]:
         for state in self._states:
@@ -239,7 +208,22 @@ class FaultSchedule:
                     **asdict(row), scale=1.0 if fault.scale is None else fault.scale
                 )
             fired += self._replace_servers(row) if fault.kind == "crash" else [row]
+        self._update_times()
         return fired
+
+    def _update_times(self) -> None:
+        """The main loop reads these in every slot."""
+        states = self._states
+        pending = [(entry.time_us, states[entry.index]) for entry in self._pending]
+        timed = [(state.armed_us, state) for state in states if state.awaits_trigger(None)]
+        self.next_us = min((time_us for time_us, _ in pending + timed), default=NEVER_US)
+        armed = [(state.armed_us, state) for state in states]
+        crashes_us = [time_us for time_us, state in pending + armed if state.fault.kind == "crash"]
+        self.next_crash_us = min(crashes_us, default=NEVER_US)
+        # The earliest hit of a relay or sensor, except by those of `list_relay_triggers`.
+        armed = [(time_us, state) for time_us, state in armed if not state.waiting_relays]
+        ground_us = [time_us for time_us, state in pending + armed if state.is_on_ground]
+        self.next_ground_us = min(ground_us, default=NEVER_US)
 
     def _replace_servers(self, row: FaultFired) -> list[FaultFired]:
         """Split off the servers of a crash without an end. Empty ones replace them after W."""

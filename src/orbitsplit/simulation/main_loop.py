@@ -152,7 +152,7 @@ class Simulation:
 
     def run_slot(self) -> None:
         scheduled_us = min(
-            self.faults.get_next_us(),
+            self.faults.next_us,
             self.supervisor.get_next_us(),
             self._cold_start_us,
             self._check_us,
@@ -215,12 +215,12 @@ class Simulation:
         if not scenario.runtime.cell_lookahead:
             return next_slot_us
         horizon_us = min(
-            self.faults.get_next_ground_us(),
+            self.faults.next_ground_us,
             self.supervisor.get_next_ground_us(),
             now_us + self._timing.pass_window_us,  # An unplanned crash lasts as long as this.
             # A cold start follows a crash by the failure timeout, and restarts the ground too.
             self._cold_start_us,
-            max(self.faults.get_next_crash_us(), now_us) + self._timing.failure_timeout_us,
+            max(self.faults.next_crash_us, now_us) + self._timing.failure_timeout_us,
             min(self._stop_us, now_us) + to_microseconds(scenario.stop.max_commit_gap_s),
         )
         return max(horizon_us - horizon_us % self._timing.slot_us, next_slot_us)
@@ -341,8 +341,6 @@ class Simulation:
             self.faults.enter_version(self.progress.version, self.now_us)
             if reason := self.observer.publish_version(observation):
                 self.request_stop(reason)
-        if self.faults.is_empty():
-            return
         if trigger := get_trigger(observation, self.progress.version > max(previous_version, 0)):
             self.faults.handle_trigger(self.now_us, trigger)
 
