@@ -83,6 +83,22 @@ def test_late_status_of_an_ended_attempt_is_no_progress(create_job):
     assert job.is_advancing
 
 
+def test_former_end_of_an_extended_job_is_no_estimate(create_job):
+    assert estimate_times_s(create_job(), [(500, 500, 1, "finished")]) == [math.inf]
+
+
+def test_job_that_waits_for_a_day_keeps_an_estimate(create_job):
+    """Its sample decays, and that of the ended job determines the cost."""
+    running = {"waiting": [job := create_job()], "idle": [ended_job := create_job()]}
+    model, machines = RateModel(), dict.fromkeys(running, MACHINE)
+    for time_s in (1, 2, 990, *range(1000, 86_400, 60)):
+        write_status(job, time_s, min(time_s, 990))
+        write_status(ended_job, time_s, min(time_s, VERSION_COUNT))
+        model.record_progress(running, machines)
+        model.update_estimates(running, machines)
+    assert 0 < job.remaining_time_s < math.inf
+
+
 def test_job_with_a_target_is_expected_to_end_soon(create_job):
     statuses = [(1, 1), (2, 2), (10, 10), (11, 10, 1, "finishing")]
     times_s = estimate_times_s(create_job("stop.target_macro_recall=0.5"), statuses)

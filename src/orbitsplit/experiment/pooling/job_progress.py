@@ -51,11 +51,16 @@ class JobProgress:
         previous, status = self._status, self.read_status()
         if not (self._stop and status.get("time_s") and status.get("version")):
             return 0.0, 0.0
+        is_training = status.get("state") in ("starting", "running")
+        if not (is_training or previous):  # An extended job still has its former last status.
+            return 0.0, 0.0
         self._status, self.simulated_s = status, status["time_s"]
         self.version_duration_s = self.simulated_s / status["version"]
-        self.remaining_simulated_s = _extrapolate_status(status, self._stop)
-        if status["coordinator_pid"] != previous.get("coordinator_pid") or any(
-            status[key] < previous[key] for key in ("wall_time_s", "time_s")
+        self.remaining_simulated_s = _extrapolate_status(status, self._stop) if is_training else 0.0
+        if (
+            not previous
+            or status.get("coordinator_pid") != previous.get("coordinator_pid")
+            or any(status[key] < previous[key] for key in ("wall_time_s", "time_s"))
         ):
             self.is_advancing = self._is_attempt_ended = False
         elif not self.is_advancing:
@@ -71,8 +76,6 @@ class JobProgress:
 
 def _extrapolate_status(status: dict[str, Any], stop: Stop) -> float:
     """Return the simulated seconds for which the job will still train."""
-    if status["state"] not in ("starting", "running"):
-        return 0.0
     time_s: float = status["time_s"]
     end_s = min(stop.max_time_s or math.inf, time_s * stop.max_versions / status["version"])
     if stop.has_target() or stop.plateau_versions:

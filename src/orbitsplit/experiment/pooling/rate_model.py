@@ -22,6 +22,7 @@ PHASE_DEVIATION = 0.4  # in versions. Within one, the simulated time advances un
 MEMORY_FRACTION = 0.25  # of the remaining time: the time constant with which samples decay
 MIN_MEMORY_S = 30.0
 MIN_SAMPLE_TIME_S = 0.1
+MIN_SIMULATED_S = 1e-6  # in a sample. That of a job that waits decays until it underflows.
 
 _Factor = tuple[float, Hashable]  # its prior standard deviation, and its key
 
@@ -120,7 +121,7 @@ class RateModel:
             ([(MACHINE_DEVIATION, name), *_list_factors(job)], job, sample)
             for name, samples in self._samples.items()
             for job, sample in samples.items()
-            if sample.simulated_s
+            if sample.simulated_s >= MIN_SIMULATED_S
         ]
         keys = dict.fromkeys(factor for factors, *_ in rows for factor in factors)
         indices = {factor: index for index, factor in enumerate(keys)}
