@@ -25,7 +25,7 @@ With `--join`, secrets and addresses pass through a file of each command with mo
 The guess was that pools suffice. But in the jobs below, a version costs 0.75 CPU seconds of training and 0.56 of hosts, coordinator, evaluator and Dask, which all stay on the root.
 Two long jobs on one worker were therefore bound by its two cores. So a job also moves, by the path that collects a retained attempt. That takes about 3 s for these jobs.
 
-The first rule compared numbers of jobs, and so waited until a worker was idle. On [machines of unequal speed](cluster-week.md) it was replaced by one that compares remaining times.
+The first rule compared numbers of jobs, and so waited until a worker was idle. On [machines of unequal speed](cluster-week.md) it was replaced by one that compares remaining times, and that by [a forecast of each worker's end](move-planner.md).
 
 ## Measurements
 

@@ -12,8 +12,8 @@ A restored job first recomputes the contacts of every past hour. That stall coun
 
 ## Fix
 
-A later attempt is measured only from its first progress beyond the checkpoint. The stall itself remains: sending `contacts.partial.csv` with each checkpoint would remove it, but would transfer every job's contacts twice.
+A later attempt is measured only from its first progress beyond the checkpoint. `contacts.partial.csv` now also travels with each checkpoint, which removes the stall.
 
 ## Test
 
-`test_estimate_lasts_until_a_new_attempt_is_measured` in `tests/cluster/test_rebalancing.py`
+`test_stall_of_a_restored_job_is_not_its_speed` in `tests/cluster/test_rebalancing.py`
