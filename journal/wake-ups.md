@@ -31,7 +31,7 @@ The standing hosts of two jobs of 14,400 s then counted their own switches, on 4
 
 | Switches a contribution | Relays | Satellites | Sensors' hosts |
 |---|---|---|---|
-| Grants | 5.8 | 7.0 | |
+| Grants | 5.8 | 6.9 | |
 | A sensors' batch, or its reply | 1.0 | | 0.9 |
 | A round's result | 1.0 | | |
 | A batch that arrives after its grant | 0.1 | 0.4 | |
@@ -40,10 +40,10 @@ The standing hosts of two jobs of 14,400 s then counted their own switches, on 4
 | Commands, starts and ends | 0.5 | 0.2 | 0.1 |
 | Preemptions, which are no wake-ups | 2.4 | 1.8 | 0.1 |
 
-Half of a relay's preemptions follow the start of its contribution's sync.
+Half of a relay's preemptions are in the wake-up that stores its result.
 
 **What a contribution needs.** A slot that sends is on the path of another process, and the start of a training must not wait. That leaves
-4.6 grants and the result at a relay, and 4.7 grants and the scrubs at the satellites: about 11 of 16.5 wake-ups.
+4.5 grants and the result at a relay, and 4.7 grants and the scrubs at the satellites: about 11 of 16.5 wake-ups.
 
 ## Method
 
@@ -77,7 +77,7 @@ killed job keeps; the status counts the relay as uploading; and the coordinator 
 
 ## Not built
 
-At 0.13 ms each, all 3.4 silent grants are 4% of the hosts' time, and each kind needs its own proof of silence.
+At 0.13 ms each, all 3.5 silent grants are 4% of the hosts' time, and each kind needs its own proof of silence.
 
 | Idea | Why not |
 |---|---|
@@ -85,7 +85,7 @@ At 0.13 ms each, all 3.4 silent grants are 4% of the hosts' time, and each kind 
 | An idle satellite scrubs late | That delays the detection of damage. |
 | A node runs ahead to its next send | No relay can exclude a late duplicate or a satellite's fault, so it would need a rollback. |
 | A result is read with its grant | The sync would then be on the clock's path, and its completion would be the wake-up. |
-| One wake-up for several jobs | Two or three jobs rarely need one host at the same time. [Four in lock-step](slot-cost.md) saved 7%. |
+| One wake-up for several jobs | Two or three jobs rarely need one host at the same time. [Four in lock-step](slot-cost.md) saved 8%. |
 | A coordinator that wakes once a slot | It wakes 1.7 times. The rest needs a counter that the hosts share, and so a second way to notice their deaths. |
 
 ## Wrong guesses
