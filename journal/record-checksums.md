@@ -34,7 +34,7 @@ The first draft had each attempt list the defects at its start instead, which re
 
 A job restores `run.json` from its memory, and raises a restart only for damage that an attempt can repair. It first truncates a log at its damaged frame, since a replay cannot read past one but completes a short log.
 
-For an incremental copy, two lists give the files that the receiver lacks. A checkpoint's increments already carry the lines of their files, and a log's prefix is checked by its frames.
+[The incremental copy](incremental-copy.md) checks each piece as it arrives, and gives the checker the digests of the whole files.
 
 ## Cost
 

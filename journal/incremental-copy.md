@@ -1,0 +1,99 @@
+# Checkpoints, moves and results as one incremental copy
+
+## Problem
+
+In [the full-size sweep](full-size-sweep.md), the launcher wrote 243 GB to keep 72, exited 504 s after the last verdict, and reached 20.8 GB of RSS. The scheduler reached 4.9 GB, and a worker held 19 GB of disk.
+
+| Cause | Effect |
+|---|---|
+| A result was sent whole, stored as parts, read back, unpacked, and hashed for its checksums and again for its verdict | Twice 72 GB written, all after the jobs' ends |
+| The copy of a checkpoint belonged to one attempt | After each of 97 moves, all versions and logs came again, in one message. |
+| The launcher rewrote `metrics.csv` for each version | 1.5 GB of writes for a file of 2.4 MB, of which an unknown share reached the disk |
+| Each progress event had all of `metrics.csv`, and the scheduler keeps 1,000 events | 1,000 of 2.4 MB, at two copies each, would give its 4.9 GB. That was fixed earlier. |
+| A former attempt stayed until its job's result | A worker had up to 18 of them. |
+
+A result of `field.toml` at 200 versions has 315 MB:
+
+| Part | MB | When it is final |
+|---|---|---|
+| `nodes/` | 164, of which 12 archives are 146 | Only at the end: the roots change with each commit, and a restore or a compaction moves every value. |
+| `versions/`, `audit/` | 75 | At once |
+| Logs, contacts | 48 | Their prefixes, at each checkpoint |
+| Retained checkpoints | 28, in 1,960 files | At the next checkpoint |
+
+At full size the archives alone are 35 GB, or 130 s of that volume. So they had to be written before the jobs end.
+
+## Design
+
+The launcher keeps `checkpoints/copy/TREE/` with ordinary files, and a `.state` file with the last checkpoint and the covered length of each file. A covered byte never changes.
+An attempt's first checkpoint compares digests. If a file differs, a new tree links those that match, and replaces the former one when its state is committed.
+
+The launcher keeps a running SHA-256 of each file, valid while the inode, size and modification time are unchanged. For a result, the worker reads each file once, unless the launcher's digest is already its writer's.
+That pass gives the whole digest, that of the launcher's range, and those of the missing pieces. The launcher checks each piece, and `RecordChecker` and the verdict's check get the whole digests without reading.
+The staged result links to the tree, so a refused one leaves the checkpoint usable.
+
+Each running attempt has an equal share of 256 MiB in flight. A semaphore would let a few silent workers hold all of it. A job has one download at a time, and a new one interrupts it, for the same reason.
+
+### The archives
+
+| Option | Verdict |
+|---|---|
+| Mirror each disk's blocks | Not built. A restore changes the layout, so each move would write up to 0.9 GB again, and the last moves come just before the end. |
+| Restore a disk with its former layout | Not built. It needs each extent's position in the checkpoint, and a second allocator. |
+| Build the disks on the launcher at the end | Not built. It saves the network, but the 35 GB are still written after the verdicts. |
+| **The job sorts its archives at its end, and the launcher builds that order from `versions/`** | Chosen. The order depends on no restore, and the bytes never cross the network. |
+
+The sorting took 0.26 s of CPU time at 200 versions. Only a job on a worker that has a checkpoint does it. A wrong prediction costs only the transfer of that file.
+A holder that is replaced has its shard written again; no holder was replaced in the measured jobs.
+
+### Syncs
+
+A checkpoint appends to 312 logs, where it used to write one file. These are seconds for 312 appends of 9 KB, on Btrfs over six NBD devices with 3 ms of delay, on a loaded machine:
+
+| Method | One job | Four at once | Sixteen at once |
+|---|---|---|---|
+| `sync_paths`, which has one queue for the process | 0.39, 0.43 | 0.61 to 1.57 | 2.4, 5.6 |
+| Eight threads for each job | 1.65, 1.76 | 1.99 | 2.5, 3.0 |
+| `syncfs`, and then `sync_paths` (chosen) | Not measured | 0.19 to 0.33 | Not measured |
+
+Forty jobs save about one checkpoint a second, so the first would have been half busy or worse. On an ext4 that other programs kept busy, `syncfs` took 2.7 to 23 s.
+So the launcher waits for it for at most 1 s, and only before 256 or more syncs.
+
+### `--join`
+
+A joined command shares the selection and the checks of a checkpoint's files, the state's format, the restore and the judge of a result. It still stores each update as one immutable file:
+a former holder may wake and write, so its successor can link only files that never change. Its result is still copied whole.
+
+## Measurements
+
+Network namespaces on six shared cores, one run each. Three jobs of `field.toml` with 130 versions and a checkpoint every 15 s, on two workers. The newer build also had the new planner of moves.
+
+| | Before | After |
+|---|---|---|
+| Attempts | 16 | 11 |
+| Kept, MiB | 642 | 688 |
+| Written by the launcher, MiB, with the checkpoints' states | 3,152 | 2,567 |
+| Received, MiB, likewise | 3,099 | 2,174 |
+| From the last verdict to the exit, with the report, s | 15.3 | 3.4 |
+| The launcher's peak RSS, MiB | 957 | 423 |
+| A worker's peak disk, MiB | 1,951 | 679 |
+
+The states dominate there: one has 14 to 39 MB while relays hold payloads, and 4 to 5 MB at a commit.
+One job of 120 versions, whose worker was killed halfway, separates them. The launcher wrote 390 MB, of which 155 were states, and kept 191: a ratio of 1.23. Its result sent 36 MB.
+
+24 small jobs of 400 versions, with a checkpoint every second, show what grows:
+
+| Checkpoints copied | 1,062 | 2,159 | 3,133 | 4,356 | 5,381 |
+|---|---|---|---|---|---|
+| The launcher's RSS, MiB | 177 | 190 | 199 | 206 | 212 |
+| The scheduler's | 88 | 94 | 96 | 99 | 101 |
+
+The launcher still holds a digest for each file of a running job, and its `metrics.csv`: about 5 KB for each version in that run. A Dask worker grew steadily from 114 to 157 MiB, which was not traced.
+
+Dask's scheduler also kept each task group for ever, about 3 KB, and starts a new group whenever all calls of a function have ended. Short calls now share the group of the sessions.
+
+## Left
+
+- A job that moves still gets its versions, sums and logs before it starts, 0.6 MB a version, because its archives are rebuilt from the versions and its worker verifies all of it. `send_records_ahead` sends those while the job runs.
+- A moved job's result lacks the checkpoints from before its move, as it always did.
+- A periodic checkpoint that waited for the next commit would have a fifth of the state.
