@@ -111,6 +111,16 @@ def flip_bit(path, offset=10):
     path.write_bytes(content)
 
 
+def truncate_file(path):
+    os.truncate(path, path.stat().st_size // 2)
+
+
+def flip_bit_silently(path):
+    status = path.stat()
+    flip_bit(path)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_each_byte_is_sent_once(sources, directory, monkeypatch, is_restarted):
     monkeypatch.setattr(file_pieces, "MAX_PIECE_BYTE_COUNT", 1000)
@@ -183,7 +193,7 @@ def test_attempt_with_other_records_replaces_them(sources, directory, tmp_path):
     assert_same_record(resume_job(directory).path, sources / "expected")
 
 
-@pytest.mark.parametrize("damage", [flip_bit, os.unlink, lambda path: os.truncate(path, 5)])
+@pytest.mark.parametrize("damage", [flip_bit, flip_bit_silently, os.unlink, truncate_file])
 @pytest.mark.parametrize(
     "pattern", ["*/versions/000002.*", "*/audit/000002.*", "*/history/reader.log", "disks/*"]
 )
@@ -198,15 +208,29 @@ def test_result_replaces_what_the_launcher_has_lost(sources, directory, pattern,
     assert_same_files(directory, sources / "finished")
 
 
+@pytest.mark.parametrize("damage", [os.unlink, truncate_file, flip_bit_silently])
+@pytest.mark.parametrize("is_same_attempt", [False, True])
 @pytest.mark.parametrize(
-    "pattern", ["history/reader.log", "versions/000002.json", "audit/000002.*"]
+    "pattern", ["history/reader.log", "versions/000002.s*", "audit/000002.*", "checksums.sha256"]
 )
-def test_next_attempt_repairs_the_copy(sources, directory, pattern):
+def test_next_or_ended_attempt_repairs_the_copy(
+    sources, directory, pattern, is_same_attempt, damage
+):
     receive_checkpoint(copy := RecordCopy(directory), sources / "early")
-    next(directory.glob(f"checkpoints/copy/*/{pattern}")).unlink()
-    receive_checkpoint(copy, sources / "late", "second")
+    damage(next(directory.glob(f"checkpoints/copy/*/{pattern}")))
+    source = LocalSource(sources / "late", "attempt" if is_same_attempt else "second")
+    assert copy.receive_checkpoint(source, lambda: None, is_last=is_same_attempt)
     restore_checkpoint_copy(directory)
     assert len(load_run(directory).manifests) == 19
+
+
+def test_move_reads_no_file_of_the_copy(sources, directory, tmp_path):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "early")
+    moved = shutil.copytree(sources / "late", tmp_path / "moved")
+    (moved / "contacts.partial.csv").unlink()  # so that the tree is replaced
+    receive_checkpoint(copy, moved, "second")
+    receive_result(copy, sources / "finished")
+    assert copy._digests.miss_count == 0
 
 
 @pytest.mark.parametrize("offset", [10, 9000, -5000])

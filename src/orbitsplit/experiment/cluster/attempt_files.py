@@ -18,6 +18,8 @@ from orbitsplit.experiment.cluster.file_pieces import (
     encode_contents,
     list_mismatched_names,
 )
+from orbitsplit.records.checksums import read_checksums
+from orbitsplit.records.layout import AUDIT_DIRECTORY
 
 STATE_NAME = ".state.tmp"  # of the pieces of a checkpoint's `SavedState`
 
@@ -28,7 +30,7 @@ class CheckpointRequest(msgspec.Struct):
     saved_name: str
     tree_name: str
     byte_counts: dict[str, int]
-    held: dict[str, HeldRange]  # to be compared, unless this attempt has sent them
+    held: dict[str, HeldRange] | None  # None if this attempt has sent them, and they are unchanged
 
 
 class CheckpointListing(msgspec.Struct):
@@ -36,7 +38,7 @@ class CheckpointListing(msgspec.Struct):
     tree_name: str  # a new one, if the attempt's files differ from those of the request's
     kept_byte_counts: dict[str, int]  # of the request's tree
     byte_counts: dict[str, int]
-    checksums: dict[str, str]
+    checksums: dict[str, str]  # of the new records, and of those that were compared
     pieces: list[Piece]
     archive_ranges: dict[str, list[tuple[int, int]]]  # of the versions on each disk, by its node
 
@@ -49,8 +51,12 @@ def list_checkpoint(directory: Path, message: bytes) -> bytes:
 
     request = msgspec.msgpack.decode(message, type=CheckpointRequest)
     kept, tree_name = request.byte_counts, request.tree_name or uuid.uuid4().hex
-    if mismatched_names := list_mismatched_names(directory, request.held):
-        kept, tree_name = checkpoint_copy.omit_files(kept, mismatched_names), uuid.uuid4().hex
+    checksums: dict[str, str] = {}
+    if request.held is not None:
+        names = checkpoint_copy.list_copied_names(kept)
+        checksums, lost_names = _compare_copy(directory, names, request.held)
+        if lost_names:
+            kept, tree_name = checkpoint_copy.omit_files(kept, lost_names), uuid.uuid4().hex
     update = checkpoint_copy.read_update(
         directory, kept, request.saved_name, divide_content, has_start_points=True
     )
@@ -63,7 +69,13 @@ def list_checkpoint(directory: Path, message: bytes) -> bytes:
     ranges = read_archive_ranges(directory, update.name)
     return msgspec.msgpack.encode(
         CheckpointListing(
-            update.name, tree_name, kept, update.byte_counts, update.checksums, pieces, ranges
+            update.name,
+            tree_name,
+            kept,
+            update.byte_counts,
+            checksums | update.checksums,
+            pieces,
+            ranges,
         )
     )
 
@@ -87,6 +99,25 @@ def read_pieces(directory: Path, message: bytes) -> bytes:
 def discard_states(kept_attempt_ids: set[str]) -> None:
     for attempt_id in _packed_states.keys() - kept_attempt_ids:
         _packed_states.pop(attempt_id, None)
+
+
+def _compare_copy(
+    directory: Path, names: list[str], held: dict[str, HeldRange]
+) -> tuple[dict[str, str], set[str]]:
+    """Return the checksums of the launcher's intact records, and which of `names` it has to replace."""
+    recorded = read_checksums(directory)
+    lost_names = list_mismatched_names(directory, held)
+    for name in names:
+        if name not in held:  # A version need not have a sum.
+            is_lost = not name.startswith(AUDIT_DIRECTORY) or (directory / name).exists()
+        else:
+            is_lost = (
+                held[name].is_whole and recorded.get(name, held[name].digest) != held[name].digest
+            )
+        if is_lost:
+            lost_names.add(name)
+    intact_names = (name for name, item in held.items() if item.is_whole and name not in lost_names)
+    return {name: recorded[name] for name in intact_names if name in recorded}, lost_names
 
 
 def _get_state_key(directory: Path) -> str:

@@ -30,6 +30,7 @@ class HeldRange(msgspec.Struct, array_like=True, frozen=True, gc=False):
     start: int
     stop: int
     digest: str
+    is_whole: bool = False  # The file is written once, so a prefix of it does not count.
 
 
 class FileDifference(msgspec.Struct, array_like=True, gc=False):
@@ -165,6 +166,7 @@ def _compare_file(directory: Path, name: str, held: HeldRange | None = None) -> 
                 pieces += divide_content(name, offset, content)
             offset += len(content)
     has_range = held is not None and offset >= stop and held_hash.hexdigest() == held.digest
+    has_range &= not (held and held.is_whole and pieces)
     if not (pieces or has_range):
         pieces = divide_content(name, 0, b"")
     return FileDifference(whole_hash.hexdigest(), offset, has_range, pieces)

@@ -11,6 +11,7 @@ from orbitsplit.records.files import Stamp, get_stamp
 
 class _Entry(NamedTuple):
     stamp: Stamp
+    change_time_ns: int
     stop: int
     running_hash: Any
 
@@ -22,11 +23,16 @@ class RangeDigests:
         """`start` is the offset from which each file is hashed."""
         self._start = start
         self._entries: dict[str, _Entry] = {}  # by path
+        self.miss_count = 0  # of the files that it has read, or has found to be gone
 
-    def find_range(self, path: str, stop: int | None = None) -> HeldRange | None:
+    def find_range(
+        self, path: str, stop: int | None = None, is_whole: bool = False
+    ) -> HeldRange | None:
         """Return None if the file is absent, or ends before `stop`. The default is its end."""
         entry = self._load_entry(path, stop)
-        return entry and HeldRange(self._start, entry.stop, entry.running_hash.hexdigest())
+        return entry and HeldRange(
+            self._start, entry.stop, entry.running_hash.hexdigest(), is_whole
+        )
 
     def get_stamp(self, path: str) -> Stamp | None:
         """Return the one that the file had at the last `find_range`."""
@@ -41,11 +47,15 @@ class RangeDigests:
 
     def finish_append(self, path: str, running_hash: Any, offset: int, content: bytes) -> None:
         running_hash.update(content)
-        self._entries[path] = _Entry(get_stamp(os.stat(path)), offset + len(content), running_hash)
+        self._entries[path] = _create_entry(os.stat(path), offset + len(content), running_hash)
 
     def add_link(self, source: str, target: str) -> None:
-        if entry := self._entries.get(source):
-            self._entries[target] = entry
+        """Call it after this process has added or removed a link, which sets the change time."""
+        with contextlib.suppress(FileNotFoundError):
+            if (entry := self._entries.get(source)) and entry.stamp == get_stamp(
+                status := os.stat(target)
+            ):
+                self._entries[target] = entry._replace(change_time_ns=status.st_ctime_ns)
 
     def remove_entries(self, prefix: str) -> None:
         for path in [path for path in list(self._entries) if path.startswith(prefix)]:
@@ -54,16 +64,23 @@ class RangeDigests:
     def _load_entry(self, path: str, stop: int | None) -> _Entry | None:
         with contextlib.suppress(FileNotFoundError):
             status = os.stat(path)
-            stop = status.st_size if stop is None else stop
-            if not self._start <= stop <= status.st_size:
-                return None
-            entry = self._entries.get(path)
-            if entry is None or entry[:2] != (get_stamp(status), stop):
-                entry = _Entry(get_stamp(status), stop, hashlib.sha256())
+            entry = _create_entry(status, status.st_size if stop is None else stop, None)
+            if (known := self._entries.get(path)) and known[:3] == entry[:3]:
+                return known
+            if self._start <= entry.stop <= status.st_size:
+                self.miss_count += 1
+                entry = entry._replace(running_hash=hashlib.sha256())
                 with open(path, "rb") as stream:
                     stream.seek(self._start)
-                    while content := stream.read(min(MAX_PIECE_BYTE_COUNT, stop - stream.tell())):
+                    while content := stream.read(
+                        min(MAX_PIECE_BYTE_COUNT, entry.stop - stream.tell())
+                    ):
                         entry.running_hash.update(content)
                 self._entries[path] = entry
-            return entry
+                return entry
+        self.miss_count += bool(self._entries.pop(path, None))
         return None
+
+
+def _create_entry(status: os.stat_result, stop: int, running_hash: Any) -> _Entry:
+    return _Entry(get_stamp(status), status.st_ctime_ns, stop, running_hash)

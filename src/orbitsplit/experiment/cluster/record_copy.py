@@ -26,7 +26,6 @@ from orbitsplit.experiment.cluster.range_digests import RangeDigests
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     is_appended,
     list_copied_names,
-    omit_files,
     read_saved_state,
 )
 from orbitsplit.experiment.continuation.installation import create_staging_directory
@@ -71,22 +70,28 @@ class RecordCopy:
         self._tree_name, self._byte_counts = "", dict[str, int]()
         if (found := read_saved_state(run_directory)) and found[1].tree_name:
             self._tree_name, self._byte_counts = found[1].tree_name, found[1].byte_counts
-        self._attempt_id = ""  # whose files the tree is known to have
+        # The attempt whose files the tree is known to have, and the digests' `miss_count` then.
+        self._comparison = ("", 0)
+        self._checksum_time_ns = 0  # at which the tree's list last changed
         self._digests = RangeDigests()
         self._disks = ArchiveDisks(self._directory / DISK_DIRECTORY)
 
-    def receive_checkpoint(self, source: Source, collect_side_files: Callable[[], None]) -> bool:
-        """Return whether the source had a later checkpoint. `collect_side_files` precedes its commit."""
+    def receive_checkpoint(
+        self, source: Source, collect_side_files: Callable[[], None], is_last: bool = False
+    ) -> bool:
+        """Return whether the source had a later checkpoint. `collect_side_files` precedes its commit.
+
+        With `is_last`, the source has ended, so this is its last chance to repair the copy.
+        """
         former_tree, byte_counts = self._directory / self._tree_name, self._byte_counts
         if not self._tree_name:  # A continued job has its first versions here.
             former_tree = self._run_directory
             byte_counts = {layout.VERSION_DIRECTORY: len(Run(former_tree).list_manifest_paths())}
-        request = CheckpointRequest(self.name, self._tree_name, byte_counts, {})
-        if source.attempt_id != self._attempt_id:
-            request.held = self._find_ranges(source, former_tree, byte_counts)
-            names = set(list_copied_names(byte_counts)) - request.held.keys()
-            if lost_names := names - _list_optional_names(names, former_tree):
-                request.tree_name, request.byte_counts = "", omit_files(byte_counts, lost_names)
+        request = CheckpointRequest(self.name, self._tree_name, byte_counts, None)
+        if is_last or not self._is_compared(source):
+            held = self._find_ranges(source, former_tree, byte_counts)
+            request.held = None if self._is_compared(source) else held
+        miss_count = self._digests.miss_count
         reply = source.call_function(attempt_files.list_checkpoint, request)
         if (listing := msgspec.msgpack.decode(reply, type=CheckpointListing | None)) is None:
             return False
@@ -100,7 +105,7 @@ class RecordCopy:
         for batch in source.read_pieces(listing.pieces):
             with source.lock_directory():
                 if not all(self._append_piece(tree, *item) for item in batch):
-                    self._attempt_id = ""  # The next request says what the tree has lost.
+                    self._comparison = ("", 0)  # The next request says what the tree has lost.
                     return False
         collect_side_files()
         paths = [tree / name for name in names]
@@ -110,8 +115,14 @@ class RecordCopy:
                 flush_file_system(tree)
             sync_paths([*paths, *(tree / parent for parent in parents), self._directory])
         with source.lock_directory():
-            append_checksums(tree, listing.checksums)
-            self._commit_state(listing, source.attempt_id)
+            recorded = read_checksums(tree) if request.held is not None else {}
+            append_checksums(tree, dict(listing.checksums.items() - recorded.items()))
+            self._commit_state(listing)
+            if tree != former_tree:
+                for name in list_copied_names(listing.kept_byte_counts):
+                    self._digests.add_link(f"{tree}/{name}", f"{tree}/{name}")
+            self._comparison = source.attempt_id, miss_count
+            self._checksum_time_ns = (tree / layout.CHECKSUM_FILE).stat().st_ctime_ns
         self._disks.update_files(tree, listing.archive_ranges, source.lock_directory)
         return True
 
@@ -159,6 +170,14 @@ class RecordCopy:
             with _unlock_directory(source):
                 flush_file_system(staging)
 
+    def _is_compared(self, source: Source) -> bool:
+        """Return whether the tree has the source's files, as far as the digests have noticed."""
+        with contextlib.suppress(OSError):
+            status = (self._directory / self._tree_name / layout.CHECKSUM_FILE).stat()
+            comparison = source.attempt_id, self._digests.miss_count
+            return (comparison, status.st_ctime_ns) == (self._comparison, self._checksum_time_ns)
+        return False
+
     def _find_ranges(
         self, source: Source, tree: Path, byte_counts: Mapping[str, int]
     ) -> dict[str, HeldRange]:
@@ -169,7 +188,11 @@ class RecordCopy:
             unshare_files(tree / name for name in byte_counts if is_appended(name))
         with _unlock_directory(source):
             ranges = {
-                name: self._digests.find_range(f"{tree}/{name}", byte_counts.get(name))
+                name: self._digests.find_range(
+                    f"{tree}/{name}",
+                    byte_counts.get(name) if is_appended(name) else None,
+                    not is_appended(name),
+                )
                 for name in list_copied_names(byte_counts)
             }
         return {name: item for name, item in ranges.items() if item}
@@ -183,9 +206,9 @@ class RecordCopy:
         for name in names:
             source, target = f"{former}/{name}", f"{tree}/{name}"
             if os.path.exists(source):
-                self._digests.add_link(source, target)
                 if not link_or_copy_file(source, target):
                     yield name
+                self._digests.add_link(source, target)
         append_checksums(tree, {name: checksums[name] for name in names if name in checksums})
 
     def _append_piece(self, tree: Path, piece: Piece, content: bytes) -> bool:
@@ -201,12 +224,12 @@ class RecordCopy:
         self._digests.finish_append(path, running_hash, piece.offset, content)
         return True
 
-    def _commit_state(self, listing: CheckpointListing, attempt_id: str) -> None:
+    def _commit_state(self, listing: CheckpointListing) -> None:
         state_path = self._directory / f"{listing.name}{layout.CHECKPOINT_COPY_SUFFIX}"
         (self._directory / listing.tree_name / STATE_NAME).rename(state_path)
         for directory in state_path.parents[:3]:
             sync_directory(directory)
-        self.name, self._attempt_id = listing.name, attempt_id
+        self.name = listing.name
         self._tree_name, self._byte_counts = listing.tree_name, listing.byte_counts
         for path in set(self._directory.iterdir()) - {state_path}:
             if path.is_file():
@@ -218,13 +241,6 @@ class RecordCopy:
             if path.name not in (self._tree_name, DISK_DIRECTORY):
                 self._digests.remove_entries(f"{path}/")
                 remove_entries(self._directory, [path.name])
-
-
-def _list_optional_names(names: Iterable[str], tree: Path) -> set[str]:
-    """Return the sums that the tree has never received, because their versions have none."""
-    checksums = read_checksums(tree)
-    prefix = f"{layout.AUDIT_DIRECTORY}/"
-    return {name for name in names if name.startswith(prefix) and name not in checksums}
 
 
 @contextlib.contextmanager

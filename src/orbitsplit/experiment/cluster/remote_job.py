@@ -433,9 +433,9 @@ class RemoteJob:
     def _copy_checkpoint(self, attempt: Attempt, channel: Channel, attempt_id: str) -> bool:
         """Store the last checkpoint of `attempt_id`. Return whether it is later than the copy's."""
         download = self._start_download(attempt, channel, attempt_id, "checkpoint")
-        return self._copy.receive_checkpoint(
-            download, partial(self._collect_outboxes, channel, False)
-        )
+        collect_outboxes = partial(self._collect_outboxes, channel, False)
+        is_last = attempt_id != attempt.progress.attempt_id
+        return self._copy.receive_checkpoint(download, collect_outboxes, is_last)
 
     def _collect_outboxes(self, channel: Channel, is_last: bool) -> None:
         """The outboxes of a single job's pools are collected when the command ends."""
