@@ -28,11 +28,14 @@ At full size the archives alone are 35 GB, or 130 s of that volume. So they had 
 The launcher keeps `checkpoints/copy/TREE/` with ordinary files, and a `.state` file with the last checkpoint and the covered length of each file. A covered byte never changes.
 An attempt's first checkpoint compares digests. If a file differs, a new tree links those that match, and replaces the former one when its state is committed.
 
-The launcher keeps a running SHA-256 of each file, valid while the inode, size and modification time are unchanged. For a result, the worker reads each file once, unless the launcher's digest is already its writer's.
+The launcher keeps a running SHA-256 of each file, valid while the inode, size, modification time and change time are unchanged. For a result, the worker reads each file once, unless the launcher's digest is already its writer's.
 That pass gives the whole digest, that of the launcher's range, and those of the missing pieces. The launcher checks each piece, and `RecordChecker` and the verdict's check get the whole digests without reading.
 The staged result links to the tree, so a refused one leaves the checkpoint usable.
 
 Each running attempt has an equal share of 256 MiB in flight. A semaphore would let a few silent workers hold all of it. A job has one download at a time, and a new one interrupts it, for the same reason.
+
+A bit that the launcher's device flips changes no time, so the result is installed with it, and the worker's intact files are deleted. Only `verify` or the checksums show that afterwards.
+Reading the 72 GB again would take about 270 s, and would not protect them a minute later.
 
 ### The archives
 

@@ -2,6 +2,7 @@
 
 import threading
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -62,3 +63,15 @@ def test_rows_are_appended_to_the_launchers_metrics(tmp_path):
     (other := Attempt("other")).accept_progress(tasks.Progress("", files={"metrics.csv": b"c\n"}))
     job._save_progress(other)
     assert (tmp_path / "metrics.csv").read_bytes() == b"c\n"
+
+
+def test_upload_that_an_attempt_needs_is_not_deleted(tmp_path):
+    request = SimpleNamespace(task=SimpleNamespace(directory=tmp_path), session_id="session")
+    job = RemoteJob(request, calls := Mock(), {}, None)
+    job._attempts.append(Attempt("second"))
+    uploads = {worker: job._get_upload(worker) for worker in ("second", "idle")}
+    job.delete_uploads()
+    calls.start_call.assert_called_once_with(
+        "idle", tasks.delete_upload, "session", uploads["idle"].name
+    )
+    assert job._get_upload("second") is uploads["second"]

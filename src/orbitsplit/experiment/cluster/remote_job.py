@@ -185,12 +185,11 @@ class RemoteJob:
         return thread
 
     def delete_uploads(self) -> None:
-        """Have the workers delete the records that no attempt has taken."""
-        uploads, self._uploads = self._uploads, {}
-        for worker, upload in uploads.items():
-            self._calls.start_call(
-                worker, tasks.delete_upload, self.request.session_id, upload.name
-            )
+        """Have the workers delete the records that no attempt has taken, or is about to take."""
+        for worker in self._uploads.keys() - {attempt.worker for attempt in self.list_attempts()}:
+            if upload := self._uploads.pop(worker, None):
+                arguments = (self.request.session_id, upload.name)
+                self._calls.start_call(worker, tasks.delete_upload, *arguments)
 
     def collect_checkpoints(self, sources: Sequence[RetainedAttempt]) -> threading.Thread:
         """Stop `sources` and store their last checkpoints, in an attempt that computes nothing."""
