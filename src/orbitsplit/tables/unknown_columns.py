@@ -6,6 +6,7 @@ column, unless its unit or another of its words shows that it holds something el
 
 import difflib
 import hashlib
+import itertools
 import logging
 import mmap
 import re
@@ -34,7 +35,7 @@ _IMPLIED_DIMENSIONS = {"time": "time", "owlt": "time", "rate": "data rate"}  # o
 _MEANINGS = (
     "altitude height elevation elev ele hgt höhe hoehe altura flightlevel hae | z h ht",
     "elevation mask horizon cutoff elev | el angle",
-    "pass | contact duration",
+    "pass | contact duration visibility",
     "antenna dish",
     "battery capacity energy",
     "step compute | duration",
@@ -69,14 +70,16 @@ _OTHER_SUBJECTS = frozenset(
         "radius diameter width beamwidth depth spacing area coverage cover age x y easting northing "
         "latitude lat longitude lon azimuth heading bearing course groundspeed voltage temperature "
         "gain weights file files recordings card sd deployment cost price type kind model make "
-        "vendor manufacturer owner serial firmware version status date utc tether cable rope fiber "
-        "fibre fence road transect trip leg odometer displacement separation east north hacc vacc eph "
-        "epv volume wingspan aperture wavelength wave snow rain rainfall visibility slew tilt band "
-        "polarization freq frequency audio fft temp state health chemistry brand source cycles "
-        "changed replaced last service warranty clock zone",
+        "vendor manufacturer owner serial firmware version status date utc fiber fibre fence road "
+        "odometer displacement separation east north hacc vacc eph epv volume wingspan aperture "
+        "wavelength wave snow rain rainfall slew polarization freq frequency fft temp health "
+        "chemistry brand changed replaced warranty",
     )
 )
-_CHARGE_WORDS = {"level", "soc", "charge", "remaining"}  # Without a unit, they are no capacity.
+# Other subjects that can also modify a column's own word: `antenna_band`, but `s_band_antennas`.
+_MODIFIERS = {"tether", "cable", "rope", "transect", "trip", "leg", "visibility", "tilt", "band"}
+_MODIFIERS |= {"state", "source", "last", "service", "clock", "zone"}
+_CHARGE_WORDS = {"level", "soc", "charge", "remaining", "cycles"}  # modifiers of a capacity
 # These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
 _MEASURES = {"length", "duration", "peak"}
 
@@ -154,16 +157,18 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
             specific.update(set(specific_words) - _COMMON_WORDS)
             common.update(common_words)
     other_subjects = _OTHER_SUBJECTS | ({"id", "name"} if column_dimension else set())
-    other_subjects |= _CHARGE_WORDS if column_dimension == "energy" and not dimension else set()
+    other_subjects |= {"audio", "last"} if column_dimension == "data rate" else set()
+    modifiers = _MODIFIERS | (_CHARGE_WORDS if column_dimension == "energy" else set())
+    has_own_subject = dimension in ("energy", "data rate") or any(
+        _score_word(word, specific, own_words) and following not in modifiers
+        for word, following in itertools.pairwise([*words, ""])
+    )
+    other_subjects |= set() if has_own_subject else modifiers
     if other_subjects.intersection(words) - specific - common:
         return 0
     measures = _MEASURES.intersection(words) - common
     subject_words = [word for word in words if word not in _FILLER_WORDS | measures]
-    score = sum(
-        any(_is_form_of(word, other) for other in specific)
-        + any(len(word) > 2 and other.startswith(word) for other in own_words)
-        for word in subject_words
-    )
+    score = sum(_score_word(word, specific, own_words) for word in subject_words)
     is_common = [any(_is_form_of(word, other) for other in common) for word in subject_words]
     if any(is_common) and all(
         is_match or word in table_words
@@ -174,6 +179,12 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
     if dimension and not _MEASURES.intersection(words):
         score += dimension not in _DIMENSIONLESS or not words
     return score and score + len(set(words).intersection(column_words))
+
+
+def _score_word(word: str, specific_words: set[str], own_words: set[str]) -> int:
+    """Add 1 if `word` is a form of one of `specific_words`, and 1 if it begins one of `own_words`."""
+    is_prefix = len(word) > 2 and any(other.startswith(word) for other in own_words)
+    return any(_is_form_of(word, other) for other in specific_words) + is_prefix
 
 
 def _is_form_of(word: str, other: str) -> bool:
