@@ -178,3 +178,26 @@ def test_third_involved_loss_exempts_until_the_repair(timeliness, third_victim, 
     run.manifests, run.get_commit_times = [{"version": 2, "time_s": 199}], lambda: {2: 200}
     add_fault(run, "crash", [SATELLITES[index] for index in (2, 3, third_victim)], 100, 110)
     assert timeliness.list_exemptions(run) == expected
+
+
+@pytest.mark.parametrize(
+    ("crash_s", "restart_s", "victims", "is_exempt"),
+    [
+        (100, 101, [2, 3, 5], False),  # Satellite 4 could have been admitted again.
+        (100, END_S, [2, 3, 5], False),  # Satellite 6 could have replaced it.
+        (100, END_S, [2, 3, 5, 6], True),
+        (100, 101, [2, 3, 5, 6], False),
+        (100, 101, [1, 2, 3], True),
+        (4000, 4001, [2, 3, 5], True),  # Its replacement is not yet due.
+    ],
+)
+def test_overdue_replica_counts_if_a_live_satellite_could_replace_it(
+    timeliness, crash_s, restart_s, victims, is_exempt
+):
+    """No term has admitted satellite 4 since its crash, and under five satellites are live."""
+    run = create_run([(0, END_S)])
+    voter_sets = [dict.fromkeys(SATELLITES[:5], 0)]
+    run.fleet_events["voters_changed"].append({"time_s": 0, "voter_sets": voter_sets})
+    add_fault(run, "crash", [SATELLITES[4]], crash_s, restart_s)
+    add_fault(run, "pause", [SATELLITES[index] for index in victims], 5000, 5100)
+    assert bool(timeliness.list_exemptions(run)) == is_exempt

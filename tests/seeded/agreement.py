@@ -14,6 +14,7 @@ from orbitsplit.units import NEVER_US, to_seconds
 
 with mock.patch.object(sys, "path", [str(Path(__file__).parents[2] / "checker"), *sys.path]):
     check_promises, inclusion = map(importlib.import_module, ("check_promises", "inclusion"))
+    carried_routes = importlib.import_module("carried_routes")
 
 P4_CHECKS = ("commit_gaps", "open_rounds", "delivery", "outcomes", "trainings")
 F2_CHECKS = ("inclusion_waits", "left_out_relays", "depletions", "resources")

@@ -1,12 +1,13 @@
 """With carriers, a disturbance starts a cycle or a fetch again, and excuses no longer stall."""
 
 import contextlib
+import math
 
 import numpy as np
 import pytest
 from tests.protocol.harness import WINDOW_S, create_ground_scenario, create_trial
 from tests.protocol.test_split_core import create_split_scenario
-from tests.seeded.agreement import list_checker_violations
+from tests.seeded.agreement import carried_routes, check_promises, list_checker_violations
 from tests.seeded.promises import ViolationError
 from tests.seeded.split_scenarios import format_crosslink
 from tests.seeded.trial import Trial
@@ -191,3 +192,11 @@ def test_upload_reaches_the_core_at_its_nearest_replica(tmp_path):
     records = run_split_trial(tmp_path, format_crosslink(2, 7, 0, 60, 2000))
     expected_s = compute_first_upload_s(records, [(2, 0, NEVER_US)])
     assert compute_first_upload_s(records) == expected_s
+
+
+def test_checkers_upload_reaches_the_core_at_its_nearest_replica(tmp_path):
+    run_split_trial(tmp_path, format_crosslink(2, 7, 0, 60, 2000))
+    routes = carried_routes.Routes(check_promises.RunRecords(tmp_path / "run"), [], True)
+    actual_s = routes.compute_upload_s("relay-1", 0)
+    routes.sinks["satellite-2"] = [(0, math.inf)]
+    assert actual_s == routes.compute_upload_s("relay-1", 0) < WINDOW_S
