@@ -15,7 +15,7 @@ Each name can also be a class: a train is a sound, and a taxon's id has six digi
 ## Fix
 
 - A split's name that holds at least half of the directories is refused as ambiguous. A train among many classes stays a class.
-- Six digits are a date if every name at that level is a valid one and has subdirectories. About 7% of ids look like a date, so two ids are both misread with a probability of 0.5%, and three with 0.04%.
+- Six digits are a date if every name at that level is a valid one and has subdirectories. About 12% of ids look like a date, so two ids both do with a probability of 1.4%, and three with 0.16%.
 - Soundscapes that share no directory name with the other species are skipped, and a numbered site or batch among the species is refused.
 
 A run stores the imported arrays, so none changes.

@@ -337,6 +337,7 @@ def test_ambiguous_layout_needs_annotations(tmp_path, directories):
         ("310526_0600/owl,010626_0600/wren", {"owl", "wren"}),
         ("260501/north,476538/south", {"260501", "476538"}),
         ("260501,260502", None),
+        ("202605/owl,202606/wren", {"owl", "wren"}),
         (
             "train_audio/owl,train_audio/wren,train_soundscapes/site1,train_soundscapes/site2",
             {"owl", "wren"},
@@ -344,6 +345,14 @@ def test_ambiguous_layout_needs_annotations(tmp_path, directories):
         ("train_audio/owl,train_audio/wren,test_soundscapes/north", {"owl", "wren"}),
         ("train_audio/owl,train_soundscapes/owl,train_soundscapes/wren", {"owl", "wren"}),
         ("train_soundscapes/owl,test_soundscapes/wren", {"owl", "wren"}),
+        (
+            "train_audio/barn_owl,test_soundscapes/Barn Owl,test_soundscapes/wren",
+            {"Barn Owl", "wren"},
+        ),
+        ("train_audio/owl,train_soundscapes/owl,train_soundscapes/site1", "'site1' may be a site"),
+        ("110124/XC1,110124/XC2,120301/XC3", "'110124' may be a date or a species"),
+        ("260501/owl,260502/owl,260502/wren,misc/owl", "'260501' may be a date"),
+        ("260501_north/owl,260502_south/wren", "'260501_north' may be a date"),
         ("train/owl,train/wren,test/site1,test/site2", "'site1' may be a site or a batch"),
         ("violet cuckoo,little bronze cuckoo,cuckoo,magpie,oriole,pigeon,plover", None),
     ],

@@ -9,7 +9,7 @@ from pathlib import Path
 from orbitsplit.data.recording import MAX_RECORDING_COUNT, SPLIT_NAMES, Recording
 from orbitsplit.data.recording_finder import AUDIO_SUFFIXES
 from orbitsplit.errors import InputError
-from orbitsplit.tables.names import normalize_column
+from orbitsplit.tables.names import normalize_column, normalize_name
 
 _CONTAINER = "(?:audio|clips|data|dataset|files|recordings|set|soundscapes?|split|wavs?)"
 _SPLIT_AFFIX = f"(?:(?:short|long|raw|labell?ed)?{_CONTAINER})?"
@@ -35,10 +35,12 @@ _NUMBERED_GROUP = re.compile(
     re.IGNORECASE,
 )
 _MONTH_AND_DAY = "(0[1-9]|1[0-2])[0-3][0-9]|[0-3][0-9](0[1-9]|1[0-2])"
+_SHORT_DATE = re.compile(rf"(\d\d({_MONTH_AND_DAY})|({_MONTH_AND_DAY})\d\d)(?!\d)")  # or an id
+_YEAR = re.compile(r"(19|20)\d\d([01]\d([0-3]\d)?)?")  # with its month and day, if any
 _GROUP = re.compile(
-    rf"{_NUMBERED_GROUP.pattern}|(\d\d({_MONTH_AND_DAY})|({_MONTH_AND_DAY})\d\d)([-_ t]\d+)?"
+    rf"{_NUMBERED_GROUP.pattern}|{_SHORT_DATE.pattern}([-_ t]\d+)?"
     r"|(batch|day|fold|location|part|plot|recorder|sensor|site|station)[\W_].+"
-    rf"|(19|20)\d\d([01]\d([0-3]\d)?)?|{_MONTH}|{_DATE.pattern}",
+    rf"|{_YEAR.pattern}|{_MONTH}|{_DATE.pattern}",
     re.IGNORECASE,
 )
 _DATE_PART = re.compile(r"\d\d?([-_.]?\d\d){0,2}")  # a month, a day or a time, below a date
@@ -128,9 +130,11 @@ def _find_species(audio_directories: list[_Parts], directories: list[_Parts]) ->
         if parts[depth:] and parts[: len(root)] == root and not _is_unlabelled(parts[: depth + 1])
     }
     soundscapes = {parts for parts in species if "soundscape" in "".join(parts[:depth]).lower()}
-    names = {species[parts] for parts in species.keys() - soundscapes & {*audio_directories}}
-    if names and names.isdisjoint(species[parts] for parts in soundscapes):
+    others = species.keys() - soundscapes & {*audio_directories}
+    keys = {normalize_name(species[parts]) for parts in others}
+    if keys and keys.isdisjoint(normalize_name(species[parts]) for parts in soundscapes):
         species = {parts: name for parts, name in species.items() if parts not in soundscapes}
+    names = (species[parts] for parts in species.keys() & audio_directories)
     if name := min(filter(_NUMBERED_GROUP.fullmatch, names), default=None):
         raise InputError(
             f"the directory {name!r} may be a site or a batch, but it is at the level of the "
@@ -207,6 +211,8 @@ def _check_dates(directories: list[_Parts], depth: int, is_below_date: bool) -> 
     else:
         parents = {parts[depth] for parts in directories if len(parts) > depth + 1}
         dates = [*filter(_DATE.fullmatch, names), *filter(_EMBEDDED_DATE.search, sorted(parents))]
+        short_dates = [*filter(_SHORT_DATE.match, sorted(parents))]
+        dates += short_dates if 2 * len(short_dates) > len(names) else ()
     if dates:
         raise InputError(
             f"the directory {dates[0]!r} may be a date, but it is at the level of the species; "
@@ -220,6 +226,14 @@ def _check_numeric_groups(directories: list[_Parts], depth: int) -> None:
         raise InputError(
             f"the directory {'/'.join(parts)!r} may be a date or a species, because it holds "
             "recordings and others like it hold directories; move them, or import an index"
+        )
+    leaves = {(parts[depth], parts[-1]) for parts in directories if len(parts) > depth}
+    names, leaf_names = map(set, zip(*leaves, strict=True))
+    has_short_date = any(_SHORT_DATE.match(name) and not _YEAR.fullmatch(name) for name in names)
+    if has_short_date and len(leaves) == len(leaf_names) and len(names) > 1:
+        raise InputError(
+            f"the directory {min(names)!r} may be a date or a species, because it has no "
+            "subdirectory in common with others like it; rename them, or import an index"
         )
 
 
