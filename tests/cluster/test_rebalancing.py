@@ -123,6 +123,19 @@ def test_replicates_tell_a_slow_machine_from_a_costly_job(create_job):
     assert speeds == pytest.approx([0.5, 1], rel=0.1)
 
 
+def test_rate_of_another_size_is_no_measure_of_a_speed(create_job):
+    running = {"large": [create_job()], "small": [create_job()]}
+    small_job = running["small"][0]
+    small_job.task = msgspec.structs.replace(small_job.task, size=JobSize(80, 20, 1000, 120))
+    model, machines = RateModel(), dict.fromkeys(running, MACHINE)
+    for time_s in (10, 20, 200):
+        for [job], rate in zip(running.values(), (1, 2.5), strict=True):
+            write_status(job, time_s, rate * time_s)
+        model.record_progress(running, machines)
+    model.update_estimates(running, machines)
+    assert model.get_speed("small") == pytest.approx(model.get_speed("large"), rel=0.01)
+
+
 def test_part_of_a_version_is_no_measure_of_a_speed(create_job):
     """One job is in its version's training, in which the simulated time hardly advances."""
     running = {"training": [create_job()], "uploading": [create_job()]}
@@ -141,6 +154,7 @@ def plan_move(create_job):
         versions,
         rates=(0.5, 0.5),
         core_counts=(8, 8),
+        memory_byte_count=MACHINE.memory_byte_count,
         destinations="01",
         later_version=0,
         later_destinations="01",
@@ -157,6 +171,7 @@ def plan_move(create_job):
         }
         running = {name: [job for job in jobs if jobs[job][0] == int(name)] for name in "01"}
         machines = {name: MACHINE._replace(core_count=core_counts[int(name)]) for name in "01"}
+        machines["1"] = machines["1"]._replace(memory_byte_count=memory_byte_count)
         planner = MovePlanner()
         for time_s in (-102, -100, -1, 0):
             for job, (worker, version) in jobs.items():
@@ -170,6 +185,7 @@ def plan_move(create_job):
             write_status(move.job, 1000 + (later_version - jobs[move.job][1]) / 0.3, later_version)
             planner.record_progress(running, machines, 1)
         is_confirmed = planner.confirm_move(move.job, later_destinations)
+        assert not (is_confirmed and move.job.is_advancing)
         return (jobs[move.job][1], int(move.destination)) if is_confirmed else "cancelled"
 
     return choose_workers
@@ -183,11 +199,12 @@ def plan_move(create_job):
         ([[500], []], {}, None),
         ([[850], [1000]], {"rates": (0.3, 0.8)}, (850, 1)),
         ([[850], [1000]], {"rates": (0.3, 0.32)}, None),
-        ([[990], [1000]], {"rates": (0.3, 0.8)}, None),
+        ([[975], [1000]], {"rates": (0.3, 0.8)}, None),
         ([[500, 500], [750]], {"rates": (0.5, 0.25)}, None),
         ([[500, 995], []], {}, None),
         ([[500, 500], [None]], {}, None),
         ([[500, 500], []], {"core_counts": (8, 2)}, None),
+        ([[500, 500], []], {"memory_byte_count": 1 << 30}, None),
         ([[500, 500], []], {"destinations": "0"}, None),
         ([[500, 500], []], {"later_destinations": "0"}, "cancelled"),
         ([[850], [1000]], {"rates": (0.3, 0.8), "later_version": 995}, "cancelled"),
@@ -203,6 +220,7 @@ def plan_move(create_job):
         "other_job_ends",
         "unmeasured_destination",
         "small_destination",
+        "full_destination",
         "other_type",
         "destination_lost_during_copy",
         "gain_lost_during_copy",
@@ -210,6 +228,19 @@ def plan_move(create_job):
 )
 def test_job_moves_only_if_that_gains_more_than_it_costs(plan_move, versions, options, expected):
     assert plan_move(versions, **options) == expected
+
+
+def test_one_slow_move_prevents_no_later_one(create_job):
+    """The first moved job commits its next version after 10,000 s, and then returns."""
+    jobs, planner = [create_job(), create_job()], MovePlanner()
+    running, machines = {"0": jobs, "1": []}, dict.fromkeys("01", MACHINE)
+    for pid, start_s in enumerate((0, 10_000)):
+        for time_s in (1, 3, 100):
+            for job in jobs:
+                write_status(job, time_s, 500 + 50 * pid + time_s / 2, pid)
+            planner.record_progress(running, machines, start_s + time_s)
+        assert (move := planner.choose_move(lambda _: "01"))
+        assert planner.confirm_move(move.job, "01")
 
 
 def test_unequal_workers_end_together_after_few_moves():

@@ -57,6 +57,13 @@ class Unused(Sequential):
     def forward(self, features):
         return features
 
+class Flat(Sequential):
+    def forward(self, clips):
+        *body, hidden, auxiliary, output = self
+        for layer in body:
+            clips = layer(clips)
+        return output(clips) + self.training * auxiliary(hidden(clips))
+
 def create(shape, count):
     return Sequential(Conv2d(1, 4, 3), {head})
 """
@@ -312,9 +319,11 @@ def test_new_head_on_pretrained_features_is_accepted(create_learner, write_model
         create_learner(settings | {"model.initial_weights_path": str(path)})
 
 
-def load_reversed_classes(create_world, tmp_path, head):
+def load_reversed_classes(create_world, tmp_path, head, model_class="Sequential"):
     """Return the job's initial tensors, and the file's."""
-    (tmp_path / "model.py").write_text(code := MODEL.format(head=f"{POOLING}, {head}"))
+    code = MODEL.format(head=f"{POOLING}, {head}")
+    code = code.replace("return Sequential(", f"return {model_class}(")
+    (tmp_path / "model.py").write_text(code)
     exec(code, namespace := {})
     trained = {
         name: each.numpy() for name, each in namespace["create"](None, 4).state_dict().items()
@@ -347,6 +356,13 @@ def test_hidden_layers_may_depend_on_the_class_count(create_world, tmp_path, hea
     assert np.array_equal(tensors["3.0.weight"], trained["3.0.weight"])
     if "3.2.weight" in trained:
         assert np.array_equal(tensors["3.2.weight"], trained["3.2.weight"][::-1])
+
+
+def test_hidden_layer_may_be_a_child_of_the_model(create_world, tmp_path):
+    head = "Linear(4, 2 * count), Linear(2 * count, count), Linear(4, count)"
+    tensors, trained = load_reversed_classes(create_world, tmp_path, head, "Flat")
+    for name, step in (("3.weight", 1), ("4.weight", -1), ("5.weight", -1)):
+        assert np.array_equal(tensors[name], trained[name][::step])
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Assigns the outputs of initial weights to a data set's classes by name (journal/class-axes.md)."""
 
 import itertools
+import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
@@ -117,7 +118,7 @@ def find_class_axes(
         others = [each for each in others if each[1] == 0]  # A column is probably a feature.
     # A hidden width is that of one layer's rows, and of the columns of a sibling's class rows.
     widths = {
-        each: (each[0].rsplit(".", 2)[0], _get_size(own_tensors, each))
+        each: (re.sub(r"\.?[^.]+\.[^.]+$", "", each[0]), _get_size(own_tensors, each))
         for each in set(others).difference(candidates)
     }
     hidden_widths = {width for (_, axis), width in widths.items() if axis == 0}
