@@ -75,6 +75,19 @@ def test_large_sensor_returns_its_layers_under_splitfed_v1(run_tiny, assign_step
     assert verify_run(run.path).passed
 
 
+def test_copy_of_a_straggler_without_a_return_is_dropped(run_tiny, assign_steps):
+    fault = {"kind": "crash", "targets": ["sensor-0"], "at_s": 300, "duration_s": 5000}
+    run = run_tiny(
+        "run", assign_steps({0: 600}) | {"training.scheme": "splitfed_v1", "faults": [fault]}
+    )
+    counts = count_first_steps(run)
+    rows = [row for row in run.read_relay_history() if isinstance(row, events.TrainingFinished)]
+    assert counts[0] > 2
+    assert next(row.clip_count for row in rows if row.relay == 0) == 4 * (
+        counts.total() - counts[0]
+    )
+
+
 @pytest.mark.parametrize(("return_us", "expected"), [(1, 10), (5, 6), (10, 12)])
 def test_layers_return_only_if_the_fastest_sensor_still_finishes(return_us, expected):
     assert reserve_returns({0: [1] * 3, 1: [*[1] * 20, return_us]}, 12) == expected
