@@ -11,12 +11,7 @@ from orbitsplit.backends.workers.clients import RoundClient
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.errors import create_job_error
 from orbitsplit.learning.learner import Update
-from orbitsplit.learning.memory import (
-    MIN_LARGE_VERSION_BYTE_COUNT,
-    STANDING_RETAINED_BYTE_COUNT,
-    HeapLimit,
-    release_free_memory,
-)
+from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, HeapLimit, release_free_memory
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.messages import CustodyTransfer, Packet, UploadPart, VersionPart
 from orbitsplit.simulation.control import (
@@ -37,6 +32,7 @@ from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 SATELLITES_PER_TRIM_ROUND = 32
+SHARED_TRIM_INTERVAL_S = 10.0  # of wall time. A standing host's other jobs soon reuse the memory.
 MAX_REPORTED_PACKET_BYTE_COUNT = 8192  # A larger one is sent directly, unless it loses its body.
 _BULK_TYPES = (UploadPart, VersionPart, CustodyTransfer)
 _encode = msgspec.msgpack.Encoder().encode
@@ -191,7 +187,7 @@ class HostRunner:
             self._heap_limit.release_growth()
         elif self.host.now_us >= self.trim_due_us:
             self.trim_due_us = self.host.now_us + self._trim_period_us
-            release_free_memory(STANDING_RETAINED_BYTE_COUNT if self._job_id else 0)
+            release_free_memory(SHARED_TRIM_INTERVAL_S if self._job_id else 0.0)
 
     def apply_commands(self, time_us: int, commands: list[Command]) -> None:
         for command in commands:

@@ -18,11 +18,7 @@ from orbitsplit.backends.workers.sizing import (
 )
 from orbitsplit.errors import DiskSpaceError, InputError
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.learning.memory import (
-    MAX_RETAINED_BYTE_COUNT,
-    MIN_LARGE_VERSION_BYTE_COUNT,
-    STANDING_RETAINED_BYTE_COUNT,
-)
+from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
 from orbitsplit.records.layout import CACHE_DIRECTORY
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.scenario import Scenario
@@ -159,8 +155,6 @@ def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     round_count = max(own_pool_count, 1) * pool_size.worker_count
     round_byte_count = _estimate_round_bytes(task.size) if task.size else 0
     byte_count = process_count * PROCESS_BYTE_COUNT + round_count * round_byte_count
-    if task.size and host_count > 1:
-        byte_count += min(host_count, task.size.satellite_count) * STANDING_RETAINED_BYTE_COUNT
     return Resources(process_count + 1, 0.0, byte_count)
 
 

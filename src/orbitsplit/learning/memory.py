@@ -7,18 +7,16 @@ would then hold its peak, although only some handle a large version at a time.
 import contextlib
 import ctypes
 import functools
-import math
 import mmap
 import os
 import resource
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from orbitsplit.units import round_up
 
 MAX_RETAINED_BYTE_COUNT = 12 << 20
-# In a standing host with a satellite, whose other jobs soon reuse the memory of a small model.
-STANDING_RETAINED_BYTE_COUNT = 6 << 20
 MIN_LARGE_VERSION_BYTE_COUNT = 2 << 20  # A node's freed messages then outweigh its other memory.
 _EXTENSION_BYTE_COUNT = 768 << 20  # below a job's MALLOC_TRIM_THRESHOLD_, so `free` keeps it
 _M_MMAP_MAX = -4  # a parameter of mallopt(3)
@@ -26,7 +24,7 @@ _M_MMAP_MAX = -4  # a parameter of mallopt(3)
 _FILLER_BYTE_COUNTS = (16 << 20, 1 << 20, 65536, 4096, 1024, 256, 64, 24)
 
 _libc = ctypes.CDLL(None)
-_unused_byte_count = 0  # after the last `release_free_memory`
+_released_s = 0.0
 _is_glibc = hasattr(_libc, "malloc_trim")
 _libc.malloc.restype = _libc.sbrk.restype = ctypes.c_size_t
 _libc.malloc.argtypes = _libc.sbrk.argtypes = _libc.free.argtypes = [ctypes.c_size_t]
@@ -43,12 +41,12 @@ def read_anonymous_memory() -> int:
     return (int(resident_count) - int(shared_count)) * mmap.PAGESIZE
 
 
-def release_free_memory(max_growth_byte_count: float = -math.inf) -> None:
-    """Do nothing until the resident free memory has grown by more since the last release."""
-    global _unused_byte_count
-    if _is_glibc and _count_unused_bytes() - _unused_byte_count > max_growth_byte_count:
+def release_free_memory(min_interval_s: float = 0.0) -> None:
+    """Do nothing within `min_interval_s` of this process's last release."""
+    global _released_s
+    if _is_glibc and (now_s := time.monotonic()) - _released_s >= min_interval_s:
+        _released_s = now_s
         _libc.malloc_trim(ctypes.c_size_t(0))
-        _unused_byte_count = _count_unused_bytes()
 
 
 class HeapLimit:
