@@ -67,7 +67,7 @@ Measuring the free heap in every round took 1.3% of the satellites' samples, bec
 
 - Page faults were expected to cost a tenth. They cost 2%, and the relays' are nearly all in their first rounds: 690,000 after 14 versions and 720,000 after 44.
 - The limit on free memory first seemed to save 3%. That comparison ran beside other work, which stretched the wall time, so the old rule trimmed several times as often for each version.
-- Attribute lookups that the interpreter cannot specialise were suspected. By a count of the executed instructions they are 6% of a relay's attribute operations, at dozens of places.
+- Attribute lookups that the interpreter cannot specialise were suspected. By a count of the executed instructions they are 5% of a relay's attribute operations, at dozens of places.
 
 ## What stands in the way
 
