@@ -93,6 +93,10 @@ One job of 120 versions, whose worker was killed halfway, separates them. The la
 
 The launcher still holds a digest for each file of a running job, and its `metrics.csv`: about 5 KB for each version in that run. A Dask worker grew steadily from 114 to 157 MiB, which was not traced.
 
+The launcher's own process now writes the files, which an unpacking process did. For 60 jobs of four versions, its CPU time rose from 4.0, 4.3 and 5.1 s to 5.8, 5.8 and 6.0. The wall times were 15, 15 and 18 s before, and 16 s each after.
+
+A Dask worker with three jobs used 0.195 cores, and 0.16 without Dask's profiler, in one run each. The manual now turns that off. A checkpoint costs the worker about 0.7 s, mostly for the frames' CRCs and for compression.
+
 Dask's scheduler also kept each task group for ever, about 3 KB, and starts a new group whenever all calls of a function have ended. Short calls now share the group of the sessions.
 
 ## Left

@@ -14,8 +14,9 @@ A file counted as present if it was a prefix of the worker's, which is right onl
 
 ## Fix
 
-A file that is written once must be whole, and have its writer's checksum. The worker returns the checksums of the files that it has compared. An ended attempt is compared again if a file of the copy has changed.
+A file that is written once must be whole, and match its line in the copy. An ended attempt is compared again if a file of the copy has changed.
+A second test then showed that a worker offered only a later checkpoint than the damaged copy's. It now offers the same one too.
 
 ## Test
 
-`test_next_or_ended_attempt_repairs_the_copy` in `tests/experiment/test_record_copy.py`.
+`test_next_or_ended_attempt_repairs_the_copy` and `test_same_checkpoint_repairs_the_copy` in `tests/experiment/test_record_copy.py`.

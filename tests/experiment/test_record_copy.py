@@ -224,6 +224,19 @@ def test_next_or_ended_attempt_repairs_the_copy(
     assert len(load_run(directory).manifests) == 19
 
 
+@pytest.mark.parametrize(
+    "pattern", ["*/history/reader.log", "*/versions/000002.s*", "*/checksums.sha256", "*.state"]
+)
+def test_same_checkpoint_repairs_the_copy(sources, directory, pattern):
+    receive_checkpoint(RecordCopy(directory), sources / "early")
+    source = LocalSource(sources / "early")
+    assert not RecordCopy(directory).receive_checkpoint(source, lambda: None, is_last=True)
+    truncate_file(next(directory.glob(f"checkpoints/copy/{pattern}")))
+    assert RecordCopy(directory).receive_checkpoint(source, lambda: None, is_last=True)
+    restore_checkpoint_copy(directory)
+    assert len(load_run(directory).manifests) == 9
+
+
 def test_move_reads_no_file_of_the_copy(sources, directory, tmp_path):
     receive_checkpoint(copy := RecordCopy(directory), sources / "early")
     moved = shutil.copytree(sources / "late", tmp_path / "moved")

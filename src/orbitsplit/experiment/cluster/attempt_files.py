@@ -18,7 +18,6 @@ from orbitsplit.experiment.cluster.file_pieces import (
     encode_contents,
     list_mismatched_names,
 )
-from orbitsplit.records.checksums import read_checksums
 from orbitsplit.records.layout import AUDIT_DIRECTORY
 
 STATE_NAME = ".state.tmp"  # of the pieces of a checkpoint's `SavedState`
@@ -38,7 +37,7 @@ class CheckpointListing(msgspec.Struct):
     tree_name: str  # a new one, if the attempt's files differ from those of the request's
     kept_byte_counts: dict[str, int]  # of the request's tree
     byte_counts: dict[str, int]
-    checksums: dict[str, str]  # of the new records, and of those that were compared
+    checksums: dict[str, str]
     pieces: list[Piece]
     archive_ranges: dict[str, list[tuple[int, int]]]  # of the versions on each disk, by its node
 
@@ -51,14 +50,15 @@ def list_checkpoint(directory: Path, message: bytes) -> bytes:
 
     request = msgspec.msgpack.decode(message, type=CheckpointRequest)
     kept, tree_name = request.byte_counts, request.tree_name or uuid.uuid4().hex
-    checksums: dict[str, str] = {}
+    saved_name = request.saved_name
     if request.held is not None:
         names = checkpoint_copy.list_copied_names(kept)
-        checksums, lost_names = _compare_copy(directory, names, request.held)
-        if lost_names:
+        if lost_names := _list_lost_names(directory, names, request.held):
             kept, tree_name = checkpoint_copy.omit_files(kept, lost_names), uuid.uuid4().hex
+    if saved_name and tree_name != request.tree_name:  # The same checkpoint repairs the copy too.
+        saved_name = f"{int(saved_name) - 1:0{len(saved_name)}d}"
     update = checkpoint_copy.read_update(
-        directory, kept, request.saved_name, divide_content, has_start_points=True
+        directory, kept, saved_name, divide_content, has_start_points=True
     )
     if update is None:
         return msgspec.msgpack.encode(None)
@@ -73,7 +73,7 @@ def list_checkpoint(directory: Path, message: bytes) -> bytes:
             tree_name,
             kept,
             update.byte_counts,
-            checksums | update.checksums,
+            update.checksums,
             pieces,
             ranges,
         )
@@ -101,23 +101,14 @@ def discard_states(kept_attempt_ids: set[str]) -> None:
         _packed_states.pop(attempt_id, None)
 
 
-def _compare_copy(
-    directory: Path, names: list[str], held: dict[str, HeldRange]
-) -> tuple[dict[str, str], set[str]]:
-    """Return the checksums of the launcher's intact records, and which of `names` it has to replace."""
-    recorded = read_checksums(directory)
-    lost_names = list_mismatched_names(directory, held)
-    for name in names:
-        if name not in held:  # A version need not have a sum.
-            is_lost = not name.startswith(AUDIT_DIRECTORY) or (directory / name).exists()
-        else:
-            is_lost = (
-                held[name].is_whole and recorded.get(name, held[name].digest) != held[name].digest
-            )
-        if is_lost:
-            lost_names.add(name)
-    intact_names = (name for name, item in held.items() if item.is_whole and name not in lost_names)
-    return {name: recorded[name] for name in intact_names if name in recorded}, lost_names
+def _list_lost_names(directory: Path, names: list[str], held: dict[str, HeldRange]) -> set[str]:
+    """Return those of the copy's files `names` that the launcher has to replace."""
+    absent_names = set(names) - held.keys()
+    return list_mismatched_names(directory, held) | {
+        name  # A version need not have a sum.
+        for name in absent_names
+        if not name.startswith(AUDIT_DIRECTORY) or (directory / name).exists()
+    }
 
 
 def _get_state_key(directory: Path) -> str:

@@ -90,7 +90,9 @@ class RecordCopy:
         request = CheckpointRequest(self.name, self._tree_name, byte_counts, None)
         if is_last or not self._is_compared(source):
             held = self._find_ranges(source, former_tree, byte_counts)
-            request.held = None if self._is_compared(source) else held
+            if not self._is_compared(source):
+                with _unlock_directory(source):
+                    request.held = _select_intact_ranges(held, read_checksums(former_tree))
         miss_count = self._digests.miss_count
         reply = source.call_function(attempt_files.list_checkpoint, request)
         if (listing := msgspec.msgpack.decode(reply, type=CheckpointListing | None)) is None:
@@ -115,8 +117,7 @@ class RecordCopy:
                 flush_file_system(tree)
             sync_paths([*paths, *(tree / parent for parent in parents), self._directory])
         with source.lock_directory():
-            recorded = read_checksums(tree) if request.held is not None else {}
-            append_checksums(tree, dict(listing.checksums.items() - recorded.items()))
+            append_checksums(tree, listing.checksums)
             self._commit_state(listing)
             if tree != former_tree:
                 for name in list_copied_names(listing.kept_byte_counts):
@@ -241,6 +242,19 @@ class RecordCopy:
             if path.name not in (self._tree_name, DISK_DIRECTORY):
                 self._digests.remove_entries(f"{path}/")
                 remove_entries(self._directory, [path.name])
+
+
+def _select_intact_ranges(
+    held: dict[str, HeldRange], checksums: dict[str, str]
+) -> dict[str, HeldRange]:
+    """Omit each record that differs from its line in the copy. Logs and checkpoints have no lines."""
+    return {
+        name: item
+        for name, item in held.items()
+        if checksums.get(name) == item.digest
+        or not item.is_whole
+        or name.startswith(layout.CHECKPOINT_DIRECTORY)
+    }
 
 
 @contextlib.contextmanager

@@ -50,6 +50,8 @@ from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
 from orbitsplit.records.checksums import amend_summary
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import (
+    CHECKPOINT_COPY_DIRECTORY,
+    CHECKPOINT_COPY_SUFFIX,
     DIVERGENCE_FILE,
     MACHINE_FILE,
     METRICS_FILE,
@@ -330,6 +332,8 @@ def release_attempt(attempt_id: str, synced_name: str | None = None) -> bool:
 def prepare_upload(session_id: str, name: str, encoded_directories: bytes) -> bool:
     """Create the upload's directory with those inside it. Return whether it existed."""
     is_existing = (directory := wait_for_session(session_id).directory / name).exists()
+    for path in directory.glob(f"{CHECKPOINT_COPY_DIRECTORY}/*{CHECKPOINT_COPY_SUFFIX}"):
+        path.unlink()  # A repair of the copy replaces its state under the same name.
     with _decline_on_full_disk():
         for parent in ("", *msgspec.msgpack.decode(encoded_directories, type=list[str])):
             (directory / parent).mkdir(parents=bool(parent), exist_ok=True)

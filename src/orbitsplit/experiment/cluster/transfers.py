@@ -92,7 +92,7 @@ class Upload:
         self.name = f"upload-{uuid.uuid4().hex}"  # in the session's directory
         self._directory = run_directory
         self._session_id = session_id
-        self._byte_counts: dict[str, int] = {}  # No sent byte changes later.
+        self._byte_counts: dict[str, int] = {}  # of the files whose sent bytes never change
         self._lock = threading.Lock()
 
     def send_records(self, channel: Channel) -> None:
@@ -123,7 +123,11 @@ class Upload:
         ]
         for _ in channel.map_batches(partial(self._send_batch, channel), pieces):
             pass
-        sent |= counts
+        sent |= {
+            name: count
+            for name, count in counts.items()
+            if not name.endswith(layout.CHECKPOINT_COPY_SUFFIX)
+        }
 
     def _send_batch(self, channel: Channel, batch: list[Piece]) -> None:
         message = _read_storage(partial(encode_contents, pieces=batch), self._directory)
