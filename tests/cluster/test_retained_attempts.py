@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -424,6 +425,17 @@ def test_only_a_complete_job_with_the_same_or_a_higher_limit_supersedes(create_k
         False,
         False,
     ]
+
+
+def test_attempt_that_could_not_be_renamed_delays_no_stop(monkeypatch, tmp_path):
+    (directory := tmp_path / "session-0/attempt").mkdir(parents=True)
+    (directory / "attempt.json").touch()
+    session = SimpleNamespace(directory=directory.parent, running_attempts={})
+    monkeypatch.setitem(tasks._sessions, ("worker", "session"), session)
+    monkeypatch.setattr(tasks.distributed, "secede", lambda: None)
+    monkeypatch.setattr(tasks, "_get_scratch_directory", lambda: tmp_path)
+    monkeypatch.setattr(tasks, "remove_orphaned_sessions", pytest.fail)  # It precedes each wait.
+    assert tasks._stop_attempt("attempt") == directory
 
 
 def test_directory_that_is_being_deleted_delays_no_stop(monkeypatch, tmp_path):

@@ -283,11 +283,14 @@ class RemoteJob:
 
     def _release_former_attempts(self, attempt: Attempt) -> None:
         """Have the workers delete those that the checkpoint, which has just been synced, supersedes."""
+
+        def should_wait(worker: str) -> bool:  # The job's result must not wait for this.
+            return self._calls.is_timely(worker) and not attempt.progress.is_computed
+
         for source in self.former_attempts:
             if source.attempt_id in self.released_ids or source.state.is_complete:
                 continue
-            is_timely = partial(self._calls.is_timely, source.worker)
-            channel = self._open_channel(source.worker, is_timely)
+            channel = self._open_channel(source.worker, partial(should_wait, source.worker))
             with contextlib.suppress(ScratchError, *tasks.WORKER_LOSS_ERRORS):
                 if attempt.is_ended or self._stop_source(channel, source.attempt_id):
                     continue

@@ -514,6 +514,11 @@ def _stop_attempt(attempt_id: str) -> Path | None:
     while directory := attempt_store.find_attempt(scratch_directory, attempt_id):
         if attempt_store.is_retained(directory) or time.monotonic() > deadline_s:
             break
+        if any(
+            session.directory == directory.parent and attempt_id not in session.running_attempts
+            for session in list(_sessions.values())
+        ):  # It has ended, and a full or read-only disk has refused its rename, unless that just ran.
+            return attempt_store.find_attempt(scratch_directory, attempt_id)
         if not (directory / attempt_store.RECORD_FILE).exists():
             return None  # It is being deleted, which a new CANCELLATION_FILE would prevent.
         with contextlib.suppress(OSError):
