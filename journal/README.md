@@ -113,6 +113,11 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [A round in the field](field-rounds.md)
 - [The cost of a slot, and grant windows](slot-cost.md)
 - [What a host's wake-up costs](wake-up-cost.md)
+- [How often a host wakes](wake-ups.md)
+- [What a host's frames and cold memory cost](frame-cost.md)
+- [The cost of the satellites' and relays' own code](node-cost.md)
+- [What cells, disks and logs cost](cell-and-disk-cost.md)
+- [The pool's order, its starvation, and a sweep's time outside the hosts](pool-order.md)
 - [Syncs off the critical path](syncs.md)
 - [Compiling the hot Python with mypyc](compiled-modules.md)
 - [What each feature of a scenario costs](feature-costs.md)
@@ -168,6 +173,8 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [One job on many machines, with rounds as futures](cluster-futures.md)
 - [Speculative training on a cluster](speculation.md)
 - [Idle machines of a sweep](idle-machines.md)
+- [When a sweep's job moves](move-planner.md)
+- [Checkpoints, moves and results as one incremental copy](incremental-copy.md)
 - [Results that outlive their launcher](retained-results.md)
 - [One instruction set for a sweep](instruction-sets.md)
 - [Sweeps without a launcher](joined-sweeps.md)

@@ -9,16 +9,17 @@ from orbitsplit.experiment.job import checkpointer
 
 
 @pytest.mark.parametrize(
-    ("is_frequent", "cost_s", "expected_times_s"),
+    ("is_frequent", "cost_s", "commit_interval_s", "expected_times_s"),
     [
-        (False, 0.0, [40, 80]),
-        (True, 0.0, list(range(6, 91, 6))),
-        (True, 0.5, [6, 21, 36, 51, 66, 81]),
-        (True, 2.0, [6, 48, 90]),
+        (False, 0.0, 3, [36, 72]),
+        (False, 0.0, 30, [40, 80]),
+        (True, 0.0, 3, list(range(6, 91, 6))),
+        (True, 0.5, 3, [6, 21, 36, 51, 66, 81]),
+        (True, 2.0, 3, [6, 45, 84]),
     ],
 )
-def test_job_on_several_machines_saves_at_commits_as_often_as_is_cheap(
-    monkeypatch, is_frequent, cost_s, expected_times_s
+def test_job_saves_at_commits_and_at_least_once_an_interval(
+    monkeypatch, is_frequent, cost_s, commit_interval_s, expected_times_s
 ):
     clock, times_s, results = SimpleNamespace(now_s=0), [], Mock()
 
@@ -34,7 +35,7 @@ def test_job_on_several_machines_saves_at_commits_as_often_as_is_cheap(
     saver = checkpointer.Checkpointer(
         Mock(checkpoints=[]), results, Mock(), Mock(), 40, False, is_frequent
     )
-    for clock.now_s in range(91):  # A version commits every 3 s.
-        results.versions, saver._pending = range(clock.now_s // 3), None
+    for clock.now_s in range(91):
+        results.versions, saver._pending = range(clock.now_s // commit_interval_s), None
         saver.save_if_due(Mock(is_stop_pending=lambda: False), has_unplanned_faults=False)
     assert times_s == expected_times_s

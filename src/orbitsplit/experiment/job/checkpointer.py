@@ -23,9 +23,10 @@ from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.user_code.workspace import save_current_artifacts
 
 # After an interruption another is likely, and after an incomplete checkpoint one is overdue.
+# A commit in this last part of an interval also ends it, since few relays then hold a contribution.
 SHORT_INTERVAL_FRACTION = 0.125
-# A job on several machines idles them all while it repeats work. So it also saves at commits, when
-# few relays hold a contribution, as often as this share of its time pays for.
+# A job on several machines idles them all while it repeats work. So it saves at further commits,
+# as often as this share of its time pays for.
 FREQUENT_COST_FRACTION = 0.04
 SUCCESS_REPLY = b"\0"  # Any other reply is an error's text, after this prefix if a disk is full.
 DISK_FULL_PREFIX = b"\1"
@@ -149,7 +150,8 @@ class Checkpointer:
     def _schedule_checkpoint(self, is_soon: bool, cost_s: float) -> None:
         """The job has waited `cost_s` for the last checkpoint."""
         now_s, short_s = time.monotonic(), SHORT_INTERVAL_FRACTION * self._interval_s
-        self._due_s = self._commit_due_s = now_s + (short_s if is_soon else self._interval_s)
-        if self._is_frequent and not is_soon:
-            delay_s = max(cost_s / FREQUENT_COST_FRACTION, short_s)
-            self._commit_due_s = min(now_s + delay_s, self._due_s)
+        delay_s = short_s if is_soon else self._interval_s - short_s
+        if self._is_frequent:
+            delay_s = min(max(cost_s / FREQUENT_COST_FRACTION, short_s), delay_s)
+        self._commit_due_s = now_s + delay_s
+        self._due_s = now_s + (short_s if is_soon else self._interval_s)

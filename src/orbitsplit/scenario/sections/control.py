@@ -207,7 +207,7 @@ class Runtime(Section):
         float,
         Meta(
             gt=0,
-            description="Wall time between checkpoints, from which `--resume` continues. A shorter job takes none.",
+            description="Longest wall time between checkpoints, from which `--resume` continues. A job that ends within seven eighths of it takes none.",
         ),
     ] = 45.0
 
