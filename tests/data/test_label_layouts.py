@@ -1,5 +1,6 @@
 """The layouts and labels of other tools' data sets give the species that their authors mean."""
 
+import contextlib
 import shutil
 
 import numpy as np
@@ -365,3 +366,11 @@ def test_only_species_become_classes(tmp_path, directories, expected):
     else:
         names = {name for (name,) in list_usable(tmp_path, "species")}
         assert names == (set(directories.split(",")) if expected is None else expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ids are taken for dates.")
+def test_ids_that_look_like_dates_give_no_wrong_class(tmp_path):
+    directories = ("110124/song", "110124/call", "120301/song", "120301/call")
+    create_files(tmp_path, [f"{name}/0.wav" for name in directories])
+    with contextlib.suppress(InputError):
+        assert set(list_usable(tmp_path, "species")) == {("110124",), ("120301",)}

@@ -208,6 +208,17 @@ def test_result_replaces_what_the_launcher_has_lost(sources, directory, pattern,
     assert_same_files(directory, sources / "finished")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy is not read a second time.")
+def test_result_replaces_a_bit_that_the_device_has_flipped(sources, directory):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    [path] = directory.glob("checkpoints/copy/*/versions/000002.safetensors")
+    flip_bit_silently(path)
+    copy._digests.add_link(str(path), str(path))  # A device's error sets no change time.
+    receive_result(copy, sources / "finished")
+    install_result(directory)
+    assert_same_files(directory, sources / "finished")
+
+
 @pytest.mark.parametrize("damage", [os.unlink, truncate_file, flip_bit_silently])
 @pytest.mark.parametrize("is_same_attempt", [False, True])
 @pytest.mark.parametrize(
