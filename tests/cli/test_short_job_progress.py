@@ -34,3 +34,22 @@ def test_short_job_shows_its_last_status_once(tmp_path, capsys):
 def test_complete_job_shows_no_progress(tmp_path, capsys):
     report_states(tmp_path, ["ended"])
     assert not capsys.readouterr().err
+
+
+def test_sweep_reads_a_status_only_when_its_line_is_due(tmp_path, monkeypatch, capsys):
+    def open_run(directory):
+        read_names.append(directory.name)
+        return SimpleNamespace(status={"version": 4})
+
+    read_names, clock = [], SimpleNamespace(monotonic=lambda: now_s)
+    monkeypatch.setattr(progress, "REFRESH_INTERVAL_S", 0.25)
+    monkeypatch.setattr(progress, "Run", open_run)
+    monkeypatch.setattr(progress, "time", clock)
+    fields = {"state": "running", "restart_reasons": [], "summary": None}
+    jobs = [SimpleNamespace(name=name, directory=tmp_path / name, **fields) for name in "ab"]
+    now_s = 0
+    with progress.show_progress("") as update_progress:
+        for now_s in range(1, 26):  # noqa: B007
+            update_progress(jobs)
+    assert read_names == ["a", "b"] * 3  # the first status, and those after 10 and 20 s
+    assert capsys.readouterr().err.count("version 4") == 4

@@ -127,17 +127,23 @@ class _Progress:
             return
         self._refresh_time_s = now_s
         shown_jobs = jobs if is_last_line else running_jobs
+        if self._has_started and not self._live and len(jobs) > 1:
+            shown_jobs = [job for job in shown_jobs if self._is_line_due(job.name, now_s)]
         statuses = {job.name: Run(job.directory).status or {} for job in shown_jobs}
         self._has_started |= bool(self._live) or any(statuses.values()) or bool(self._ended_names)
         if self._live is not None:
             self._live.update(self._render_table(jobs, statuses, now_s), refresh=True)
             return
         for name, status in statuses.items():
-            version, line_time_s = self._last_lines.get(name, (None, self._start_time_s))
+            version = self._last_lines.get(name, (None, 0.0))[0]
             is_new_version = len(jobs) == 1 and status.get("evaluated_version") != version
-            if status and (is_new_version or now_s - line_time_s >= MAX_LINE_INTERVAL_S):
+            if status and (is_new_version or self._is_line_due(name, now_s)):
                 self._last_lines[name] = (status.get("evaluated_version"), now_s)
                 self._print_line(f"{name}: {describe_status(status)}")
+
+    def _is_line_due(self, name: str, now_s: float) -> bool:
+        line_time_s = self._last_lines.get(name, (None, self._start_time_s))[1]
+        return now_s - line_time_s >= MAX_LINE_INTERVAL_S
 
     def _print_events(self, jobs: Sequence[ScheduledJob]) -> None:
         for job in jobs:
