@@ -1,6 +1,9 @@
 """The launcher's and the scheduler's memory depend neither on the number of jobs nor on their length."""
 
+import os
+import pickle
 import threading
+import zlib
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -11,6 +14,7 @@ pytest.importorskip("distributed")
 import distributed
 
 from orbitsplit.experiment.cluster import tasks, transfers
+from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.file_pieces import divide_range
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
@@ -45,6 +49,26 @@ def test_calls_leave_no_task_group_in_the_scheduler(cluster):
         future.release()
     with distributed.Client(cluster.address, set_as_default=False) as client:
         assert client.run_on_scheduler(count_groups) == 1
+    session.release()
+    connection.close()
+
+
+def test_large_arguments_leave_nothing_in_the_scheduler(cluster):
+    def measure_scheduler(dask_scheduler):
+        logs = [stream.recent_message_log for stream in dask_scheduler.stream_comms.values()]
+        spans = dask_scheduler.extensions["spans"].spans.values()
+        return len(pickle.dumps(logs)), sum(len(span.groups) for span in spans)
+
+    connection = SchedulerConnection(cluster.address)
+    workers = connection.list_workers()[:1]
+    session = connection.submit(tasks.serve_session, "", b"", workers=workers)
+    channel = transfers.Channel(WorkerCalls(connection, Mock()), workers[0], lambda: True, ())
+    for _ in range(20):
+        assert channel.call_task(zlib.crc32, content := os.urandom(50_000)) == zlib.crc32(content)
+    with distributed.Client(cluster.address, set_as_default=False) as client:
+        byte_count, group_count = client.run_on_scheduler(measure_scheduler)
+    assert byte_count < 20 * transfers.MAX_INLINE_BYTE_COUNT
+    assert group_count == 1
     session.release()
     connection.close()
 

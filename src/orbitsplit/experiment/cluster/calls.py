@@ -45,9 +45,11 @@ class WorkerCalls:
         workers = self._workers
         return worker not in workers.machines or workers.measure_silence_s(worker) > timeout_s
 
-    def send_bytes(self, worker: str, content: bytes) -> Any:
+    def send_bytes(
+        self, worker: str, content: bytes, should_wait: Callable[[], bool] = lambda: True
+    ) -> Any:
         """Return a future of `content`, which goes straight to `worker`."""
-        return self._client.scatter(content, worker)
+        return self._client.scatter(content, worker, should_wait)
 
     def start_call(self, worker: str, function: Callable[..., object], *arguments: object) -> None:
         """Start a clean-up that may fail, and do not wait for it."""

@@ -23,6 +23,7 @@ CLOSE_TIMEOUT_S = 5.0
 REPLY_TIMEOUT_S = 10.0  # of the scheduler, after which its connection counts as lost
 TRANSFER_TIMEOUT_S = 600.0
 POLL_INTERVAL_S = 0.1
+SESSION_GROUP = "orbitsplit"
 
 _logger = logging.getLogger(__name__)
 
@@ -66,21 +67,25 @@ class SchedulerConnection:
 
     def submit(self, function: Any, *arguments: object, workers: list[str] | None) -> Any:
         # The scheduler keeps each task group for ever, and starts another whenever one has emptied.
-        # So short calls share the group of the sessions, which last.
+        # So short calls and scattered data share the group of the sessions, which last.
         group = (
             function.__name__
             if function in (run_remote_job, await_remote_job, run_pool)
-            else "orbitsplit"
+            else SESSION_GROUP
         )
-        key = f"{group}-{uuid.uuid4().int}"
+        key = _create_key(group)
         return self._call_client(
             lambda client: client.submit(function, *arguments, workers=workers, key=key)
         )
 
-    def scatter(self, content: bytes, worker: str) -> Any:
+    def scatter(
+        self, content: bytes, worker: str, should_wait: Callable[[], bool] = lambda: True
+    ) -> Any:
+        key = _create_key(SESSION_GROUP)
         return self._await_client(
-            lambda client: client.scatter([content], workers=[worker], hash=False)[0],
+            lambda client: client.scatter({key: content}, workers=[worker])[key],
             TRANSFER_TIMEOUT_S,
+            should_wait,
         )
 
     def fetch_result(self, future: Any, timeout_s: float = TRANSFER_TIMEOUT_S) -> Any:
@@ -117,7 +122,10 @@ class SchedulerConnection:
                 continue
 
     def _await_client(
-        self, function: Callable[[Any], Any], timeout_s: float = REPLY_TIMEOUT_S
+        self,
+        function: Callable[[Any], Any],
+        timeout_s: float = REPLY_TIMEOUT_S,
+        should_wait: Callable[[], bool] = lambda: True,
     ) -> Any:
         """Like `_call_client`, for a `function` that blocks until the cluster has answered."""
         current, reply = self._current, Future[Any]()
@@ -134,6 +142,8 @@ class SchedulerConnection:
                 return reply.result()
             if not self._is_intact(*current):
                 raise OSError(f"the Dask scheduler at {self._address} does not answer")
+            if not should_wait():
+                raise OSError("it has left the cluster, or is silent")
         raise TimeoutError(f"the cluster at {self._address} has not answered for {timeout_s:g} s")
 
     def _call_client(self, function: Callable[[Any], Any]) -> Any:
@@ -175,3 +185,7 @@ class SchedulerConnection:
     def _close_client(self) -> None:
         with contextlib.suppress(OSError, CancelledError):
             self._current[0].close(CLOSE_TIMEOUT_S)
+
+
+def _create_key(group: str) -> str:
+    return f"{group}-{uuid.uuid4().int}"

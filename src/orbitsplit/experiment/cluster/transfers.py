@@ -32,6 +32,8 @@ from orbitsplit.threads import MAX_THREAD_COUNT, map_in_threads
 # Each running attempt has an equal share, so that a silent worker holds up no other.
 MAX_IN_FLIGHT_BYTE_COUNT = 256 << 20
 MAX_BATCH_BYTE_COUNT = 8 << 20
+# Dask's scheduler logs its last 1,000 messages to each worker, so larger arguments bypass it.
+MAX_INLINE_BYTE_COUNT = 2048
 
 _Reply = TypeVar("_Reply")
 
@@ -46,9 +48,13 @@ class Channel:
     attempts: Sized  # of all jobs
 
     def call_task(self, function: Callable[..., _Reply], *arguments: object) -> _Reply:
-        reply: _Reply = self.calls.call_function(
-            self.worker, self.should_wait, function, *arguments
-        )
+        sent = [
+            self.calls.send_bytes(self.worker, item, self.should_wait)
+            if isinstance(item, bytes) and len(item) > MAX_INLINE_BYTE_COUNT
+            else item
+            for item in arguments
+        ]
+        reply: _Reply = self.calls.call_function(self.worker, self.should_wait, function, *sent)
         return reply
 
     def map_batches(
@@ -132,9 +138,7 @@ class Upload:
     def _send_batch(self, channel: Channel, batch: list[Piece]) -> None:
         message = _read_storage(partial(encode_contents, pieces=batch), self._directory)
         channel.call_task(
-            tasks.write_upload,
-            *(self._session_id, self.name, msgspec.msgpack.encode(batch)),
-            channel.calls.send_bytes(channel.worker, message),
+            tasks.write_upload, self._session_id, self.name, msgspec.msgpack.encode(batch), message
         )
 
 
