@@ -2,8 +2,11 @@
 
 import os
 import pickle
+import subprocess
+import sys
 import threading
 import zlib
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -71,6 +74,33 @@ def test_large_arguments_leave_nothing_in_the_scheduler(cluster):
     assert group_count == 1
     session.release()
     connection.close()
+
+
+def test_threads_of_transfers_share_one_heap_that_is_trimmed(cluster):
+    source = """
+import ctypes, sys, threading
+from orbitsplit.experiment.cluster import connection
+from orbitsplit.learning.memory import read_anonymous_memory
+from tests.cluster.loopback import wait_until
+
+def receive_messages():
+    messages = [b"x" * 100_000 for _ in range(80)]
+    barrier.wait()
+    digests.append(b"x" * len(messages[0]))  # It keeps `free` from shrinking the heap.
+    barrier.wait()
+
+client, digests, barrier = connection.SchedulerConnection(sys.argv[1]), [], threading.Barrier(40)
+byte_count = read_anonymous_memory()
+threads = [threading.Thread(target=receive_messages) for _ in range(40)]
+[thread.start() for thread in threads]
+[thread.join() for thread in threads]
+ctypes.CDLL(None).malloc_stats()
+wait_until(lambda: read_anonymous_memory() - byte_count < 32 << 20)
+"""
+    command = [sys.executable, "-c", source, cluster.address]
+    reply = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[2])
+    assert reply.returncode == 0, reply.stderr
+    assert 1 <= reply.stderr.count("Arena") <= 2
 
 
 def test_rows_are_appended_to_the_launchers_metrics(tmp_path):

@@ -19,7 +19,7 @@ from orbitsplit.units import round_up
 MAX_RETAINED_BYTE_COUNT = 12 << 20
 MIN_LARGE_VERSION_BYTE_COUNT = 2 << 20  # A node's freed messages then outweigh its other memory.
 _EXTENSION_BYTE_COUNT = 768 << 20  # below a job's MALLOC_TRIM_THRESHOLD_, so `free` keeps it
-_M_MMAP_MAX = -4  # a parameter of mallopt(3)
+_M_MMAP_MAX, _M_ARENA_MAX = -4, -8  # parameters of mallopt(3)
 # Each filler dirties the page of its header, so large blocks take few fillers.
 _FILLER_BYTE_COUNTS = (16 << 20, 1 << 20, 65536, 4096, 1024, 256, 64, 24)
 
@@ -47,6 +47,12 @@ def release_free_memory(min_interval_s: float = 0.0) -> None:
     if _is_glibc and (now_s := time.monotonic()) - _released_s >= min_interval_s:
         _released_s = now_s
         _libc.malloc_trim(ctypes.c_size_t(0))
+
+
+def disable_thread_arenas() -> None:
+    """Have new threads use the existing arenas. `malloc_trim` returns only the main arena's top."""
+    if _is_glibc:
+        _libc.mallopt(_M_ARENA_MAX, 1)
 
 
 class HeapLimit:

@@ -17,12 +17,14 @@ from orbitsplit.experiment.cluster.tasks import (
     run_pool,
     run_remote_job,
 )
+from orbitsplit.learning.memory import disable_thread_arenas, release_free_memory
 
 RETRY_INTERVAL_S = 1.0
 CLOSE_TIMEOUT_S = 5.0
 REPLY_TIMEOUT_S = 10.0  # of the scheduler, after which its connection counts as lost
 TRANSFER_TIMEOUT_S = 600.0
 POLL_INTERVAL_S = 0.1
+TRIM_INTERVAL_S = 10.0
 SESSION_GROUP = "orbitsplit"
 
 _logger = logging.getLogger(__name__)
@@ -37,6 +39,7 @@ class SchedulerConnection:
     """
 
     def __init__(self, address: str) -> None:
+        disable_thread_arenas()  # Each would keep its peak of the messages that threads receive.
         self._address = address
         self._handlers: dict[str, Callable[[Any], None]] = {}  # by topic
         self._is_closed = threading.Event()
@@ -113,6 +116,7 @@ class SchedulerConnection:
 
     def _watch_scheduler(self) -> None:
         while not self._is_closed.wait(RETRY_INTERVAL_S):
+            release_free_memory(TRIM_INTERVAL_S)
             client_id = self.get_client_id()
             try:
                 self.list_workers()
