@@ -14,6 +14,7 @@ from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.data_transfer import is_streamed, send_data
 from orbitsplit.experiment.cluster.inputs import add_snapshot, read_input, relocate_inputs
 from orbitsplit.experiment.cluster.outboxes import OutboxCollector
+from orbitsplit.experiment.cluster.transfer_priority import TransferPriority
 from orbitsplit.experiment.cluster.workers import LATE_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.executor import Task
 from orbitsplit.records.layout import SCENARIO_FILE
@@ -35,6 +36,7 @@ class WorkerCalls:
         self._workers = workers
         self.poll_interval_s = SWEEP_POLL_INTERVAL_S  # between the calls of `should_wait`
         self.outboxes = OutboxCollector(workers, self.call_function)
+        self.priority = TransferPriority()
         self._scattered: dict[tuple[str, str], Any] = {}  # by worker and SHA-256
         self._scatter_locks: dict[str, threading.Lock] = {}
         self.pool_addresses: dict[tuple[str, str], tuple[str, int]] = {}  # by list name and worker

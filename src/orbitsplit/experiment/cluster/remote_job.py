@@ -20,6 +20,7 @@ from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.cluster.scratch import ScratchError
+from orbitsplit.experiment.cluster.transfer_priority import MAX_CHECKPOINT_DELAY_S
 from orbitsplit.experiment.cluster.transfers import Channel, Download, Upload
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.output_directory import require_own_directory
@@ -58,6 +59,7 @@ class Attempt:
     is_declined: bool = False  # its worker cannot run it, or is not the `required_machine`
     is_mismatched: bool = False  # the latter
     requested_checkpoint_name: str = ""
+    deferral_deadline_s: float | None = None  # of a checkpoint that waits for urgent transfers
     has_inputs: bool = False
     pool_list: bytes = EMPTY_POOL_LIST  # the last one that its worker has stored
     # The worker's metrics.csv, as far as it has arrived. It is replaced if that file is.
@@ -291,6 +293,7 @@ class RemoteJob:
             if source.attempt_id in self.released_ids or source.state.is_complete:
                 continue
             channel = self._open_channel(source.worker, partial(should_wait, source.worker))
+            channel.deferral_deadline_s = 0.0  # Its short calls neither wait nor delay others.
             with contextlib.suppress(ScratchError, *tasks.WORKER_LOSS_ERRORS):
                 if attempt.is_ended or self._stop_source(channel, source.attempt_id):
                     continue
@@ -393,10 +396,16 @@ class RemoteJob:
             self._send_pool_list(attempt)
         saved_name = max(self._copy.name, attempt.requested_checkpoint_name)
         if progress.checkpoint_name > saved_name and not progress.is_computed:
+            deadline_s = attempt.deferral_deadline_s or time.monotonic() + MAX_CHECKPOINT_DELAY_S
+            if self._calls.priority.should_defer(deadline_s):  # Its progress is stored meanwhile.
+                attempt.deferral_deadline_s = deadline_s
+                return True
+            attempt.deferral_deadline_s = None
             attempt.requested_checkpoint_name = progress.checkpoint_name
             channel = self._open_channel(
                 attempt.worker, lambda: not (attempt.is_ended or attempt.progress.is_computed)
             )
+            channel.deferral_deadline_s = deadline_s
             with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The previous copy stays.
                 if self._copy_checkpoint(attempt, channel, progress.attempt_id):
                     self._release_former_attempts(attempt)

@@ -46,8 +46,16 @@ class Channel:
     worker: str
     should_wait: Callable[[], bool]
     attempts: Sized  # of all jobs
+    deferral_deadline_s: float | None = None  # until which urgent calls go first; None is urgent
 
     def call_task(self, function: Callable[..., _Reply], *arguments: object) -> _Reply:
+        if self.deferral_deadline_s is None:
+            with self.calls.priority.mark_urgent_call():
+                return self._send_call(function, arguments)
+        self.calls.priority.wait_for_urgent_calls(self.deferral_deadline_s, self.should_wait)
+        return self._send_call(function, arguments)
+
+    def _send_call(self, function: Callable[..., _Reply], arguments: Iterable[object]) -> _Reply:
         sent = [
             self.calls.send_bytes(self.worker, item, self.should_wait)
             if isinstance(item, bytes) and len(item) > MAX_INLINE_BYTE_COUNT
