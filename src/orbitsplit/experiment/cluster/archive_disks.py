@@ -15,7 +15,7 @@ import msgspec
 
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.cluster.file_pieces import HeldRange
+from orbitsplit.experiment.cluster.file_pieces import HeldRange, write_lock
 from orbitsplit.experiment.cluster.range_digests import RangeDigests
 from orbitsplit.protocol.stored import encode_archived_version
 from orbitsplit.records import layout
@@ -77,16 +77,17 @@ class ArchiveDisks:
                     self._directory.mkdir(exist_ok=True)
                     unshare_files([path]) if numbers else remove_entries(self._directory, [name])
             for count in range(len(written) + 1, len(numbers) + 1):
-                try:
-                    content = _encode_version(files, numbers[count - 1])
-                except JobError:
-                    break
-                with lock_directory():
-                    self._contents.pop(name, None)
-                    if not self._append_content(str(path), offset, content):
+                with write_lock:
+                    try:
+                        content = _encode_version(files, numbers[count - 1])
+                    except JobError:
                         break
-                    written.append(numbers[count - 1])
-                    self._contents[name] = written, (offset := offset + len(content))
+                    with lock_directory():
+                        self._contents.pop(name, None)
+                        if not self._append_content(str(path), offset, content):
+                            break
+                        written.append(numbers[count - 1])
+                        self._contents[name] = written, (offset := offset + len(content))
 
     def _append_content(self, path: str, offset: int, content: bytes) -> bool:
         """Return False if the file was truncated. An earlier command may have written `content`."""

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import os
+import threading
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -15,6 +16,10 @@ from orbitsplit.records.layout import PROBE_CLIPS_FILE
 from orbitsplit.threads import map_in_threads
 
 MAX_PIECE_BYTE_COUNT = 1 << 20
+
+# The launcher's threads write one at a time. Otherwise each system call passes the GIL to another
+# of them, and Dask's thread waits behind all for each TLS record. No holder waits for a worker.
+write_lock = threading.Lock()
 
 
 class Piece(msgspec.Struct, array_like=True, frozen=True, gc=False):

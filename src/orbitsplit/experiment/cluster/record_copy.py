@@ -21,7 +21,13 @@ from orbitsplit.experiment.cluster.attempt_files import (
     CheckpointListing,
     CheckpointRequest,
 )
-from orbitsplit.experiment.cluster.file_pieces import FileDifference, HeldRange, Piece, write_piece
+from orbitsplit.experiment.cluster.file_pieces import (
+    FileDifference,
+    HeldRange,
+    Piece,
+    write_lock,
+    write_piece,
+)
 from orbitsplit.experiment.cluster.range_digests import RangeDigests
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     is_appended,
@@ -105,7 +111,7 @@ class RecordCopy:
                 names.update(self._link_tree(former_tree, tree, listing.kept_byte_counts))
             (tree / STATE_NAME).unlink(missing_ok=True)
         for batch in source.read_pieces(listing.pieces):
-            with source.lock_directory():
+            with write_lock, source.lock_directory():
                 if not all(self._append_piece(tree, *item) for item in batch):
                     self._comparison = ("", 0)  # The next request says what the tree has lost.
                     return False
@@ -160,7 +166,7 @@ class RecordCopy:
         for batch in source.read_pieces(
             [piece for item in files.values() for piece in item.pieces]
         ):
-            with source.lock_directory():
+            with write_lock, source.lock_directory():
                 for piece, content in batch:
                     write_piece(staging, piece, content)
         with source.lock_directory():
