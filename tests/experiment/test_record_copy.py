@@ -4,7 +4,9 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
@@ -14,6 +16,7 @@ from tests.experiment.transfers import SETTINGS_NAMES, LocalSource
 from orbitsplit import load_run, run_job
 from orbitsplit.errors import RestartError
 from orbitsplit.experiment.cluster import file_pieces
+from orbitsplit.experiment.cluster.range_digests import RangeDigests
 from orbitsplit.experiment.cluster.record_copy import RecordCopy
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     count_copied_versions,
@@ -313,3 +316,23 @@ def test_linked_copy_of_the_run_is_left_unchanged(sources, directory, tmp_path):
     receive_result(copy, sources / "finished")
     install_result(directory)
     assert read_files(linked) == expected
+
+
+def test_one_thread_at_a_time_writes_checkpoints(sources, directory, monkeypatch):
+    def count_writers(self, path, *arguments):
+        writing_paths.add(path)
+        time.sleep(0.001)  # It releases the GIL, like a system call.
+        writer_counts.append(len(writing_paths))
+        writing_paths.remove(path)
+        finish_append(self, path, *arguments)
+
+    def copy_checkpoint(index):
+        source = shutil.copytree(sources / "early", directory.parent / f"worker-{index}")
+        copy = RecordCopy(shutil.copytree(directory, directory.parent / f"job-{index}"))
+        return copy.receive_checkpoint(LocalSource(source), lambda: None)
+
+    writing_paths, writer_counts, finish_append = set(), [], RangeDigests.finish_append
+    monkeypatch.setattr(RangeDigests, "finish_append", count_writers)
+    with ThreadPoolExecutor(4) as threads:
+        assert all(threads.map(copy_checkpoint, range(4)))
+    assert max(writer_counts) == 1
