@@ -62,6 +62,11 @@ A checkpoint appends to 312 logs, where it used to write one file. These are sec
 Forty jobs save about one checkpoint a second, so the first would have been half busy or worse. On an ext4 that other programs kept busy, `syncfs` took 2.7 to 23 s.
 So the launcher waits for it for at most 1 s, and only before 256 or more syncs.
 
+### Checkpoints at commits
+
+A commit in the last eighth of the interval now ends it, so the interval stays the longest repeated work. Two jobs of `week.toml` to 43,200 s took three checkpoints each, and wrote 46 MB of them instead of 87, in one pair of runs.
+The jobs waited as long for them (2.3 s), and had the same digests. Waiting for the next commit after the interval would have no bound in a job that stalls.
+
 ### `--join`
 
 A joined command shares the selection and the checks of a checkpoint's files, the state's format, the restore and the judge of a result. It still stores each update as one immutable file:
@@ -103,4 +108,3 @@ Dask's scheduler also kept each task group for ever, about 3 KB, and starts a ne
 
 - A job that moves still gets its versions, sums and logs before it starts, 0.6 MB a version, because its archives are rebuilt from the versions and its worker verifies all of it. `send_records_ahead` sends those while the job runs.
 - A moved job's result lacks the checkpoints from before its move, as it always did.
-- A periodic checkpoint that waited for the next commit would have a fifth of the state.

@@ -65,7 +65,7 @@ These runs had `batch_size = 2`.
 
 Every kept change, and the late acknowledgement, gave the same versions, events, history rows and link rows.
 
-**Small messages.** The sender writes its history and link rows first, so a report carries nothing that a direct send could not. A slot with a sync still
+**Small messages.** The coordinator used to carry only times and counts. It now passes these batches on, and still holds no protocol state. The sender writes its history and link rows first, so a report carries nothing that a direct send could not. A slot with a sync still
 reports first and sends directly, and so does a host on another machine, whose sends wait for the root's acknowledgement.
 
 **The early plan.** Only the death of the sensors' host can change a predicted plan, and that ends a standing host's job. A changed plan fails the job;

@@ -40,7 +40,7 @@ def create_duplicate_trial(directory, monkeypatch):
 
 def create_stale_upload_trial(directory, monkeypatch):
     """Cut off a relay that trains until later versions exist. Its link needs grants."""
-    monkeypatch.setattr(GatewaySelector, "_is_uncontended", lambda *_: False)
+    monkeypatch.setattr(GatewaySelector, "_are_uncontended", lambda *_: False)
     outage = {
         "kind": "link_outage",
         "trigger": "training_started",
