@@ -39,6 +39,18 @@ def test_each_attempt_keeps_to_its_share_of_the_bytes_in_flight(attempt_count):
     assert attempt_count * max(counts) <= transfers.MAX_IN_FLIGHT_BYTE_COUNT
 
 
+def test_pieces_are_decoded_under_the_write_lock_but_awaited_without_it(monkeypatch):
+    def record_lock(*arguments):
+        states.append(transfers.write_lock.locked())
+        return [b""]
+
+    states, channel = [], transfers.Channel(None, "worker", None, ())
+    channel.call_task = record_lock
+    monkeypatch.setattr(transfers, "decode_contents", record_lock)
+    list(transfers.Download(channel, "attempt", None).read_pieces(divide_range("file", 0, 0)))
+    assert states == [False, True]
+
+
 def test_calls_leave_no_task_group_in_the_scheduler(cluster):
     def count_groups(dask_scheduler):
         return sum(len(span.groups) for span in dask_scheduler.extensions["spans"].spans.values())
@@ -70,7 +82,7 @@ def test_large_arguments_leave_nothing_in_the_scheduler(cluster):
         assert channel.call_task(zlib.crc32, content := os.urandom(50_000)) == zlib.crc32(content)
     with distributed.Client(cluster.address, set_as_default=False) as client:
         byte_count, group_count = client.run_on_scheduler(measure_scheduler)
-    assert byte_count < 20 * transfers.MAX_INLINE_BYTE_COUNT
+    assert byte_count < 50_000
     assert group_count == 1
     session.release()
     connection.close()

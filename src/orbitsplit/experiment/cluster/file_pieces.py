@@ -17,8 +17,8 @@ from orbitsplit.threads import map_in_threads
 
 MAX_PIECE_BYTE_COUNT = 1 << 20
 
-# The launcher's threads write one at a time. Otherwise each system call passes the GIL to another
-# of them, and Dask's thread waits behind all for each TLS record. No holder waits for a worker.
+# The launcher's threads decode and write one at a time. Otherwise each hash or system call passes the
+# GIL to another, and Dask's thread waits behind all for each TLS record. No holder waits for a worker.
 write_lock = threading.Lock()
 
 

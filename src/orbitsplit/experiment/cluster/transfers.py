@@ -24,6 +24,7 @@ from orbitsplit.experiment.cluster.file_pieces import (
     divide_range,
     encode_contents,
     group_pieces,
+    write_lock,
 )
 from orbitsplit.records import layout
 from orbitsplit.records.ownership import list_entries
@@ -94,7 +95,8 @@ class Download:
     def read_pieces(self, pieces: list[Piece]) -> Iterator[Iterable[tuple[Piece, bytes]]]:
         def read_batch(batch: list[Piece]) -> Iterable[tuple[Piece, bytes]]:
             message = self.call_function(attempt_files.read_pieces, batch)
-            return zip(batch, decode_contents(batch, message), strict=True)
+            with write_lock:
+                return zip(batch, decode_contents(batch, message), strict=True)
 
         return self.channel.map_batches(read_batch, pieces)
 
