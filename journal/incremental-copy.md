@@ -104,6 +104,41 @@ A Dask worker with three jobs used 0.195 cores, and 0.16 without Dask's profiler
 
 Dask's scheduler also kept each task group for ever, about 3 KB, and starts a new group whenever all calls of a function have ended. Short calls now share the group of the sessions.
 
+## Forty jobs at once
+
+The full-size run at f1971969 (40 jobs, 16 workers, TLS) found three problems that 10 jobs on 4 workers had not shown.
+
+| Problem | Cause | Change |
+|---|---|---|
+| The launcher took 1.25 cores, half of it system time, for 25 MB/s | Each hash and system call of 40 threads passed the GIL on, and Dask's thread needs it for each TLS record. | `write_lock`: one thread at a time decodes or writes. No holder waits for a worker or a sync. |
+| | The main thread read 40 statuses four times a second. | Without a terminal, it reads one when its line is due: once in 10 s. |
+| A moved job was on no machine for 12 to 104 s | Its transfers shared the launcher equally with every periodic checkpoint. | `TransferPriority`: a checkpoint waits up to 30 s for results and moves. An unanswered call loses its priority after 5 s. |
+| The launcher grew by 0.15 GB every 240 s, to 1.9 GB | Free memory in the threads' malloc arenas, which `malloc_trim` does not return in full | One heap, trimmed every 10 s |
+| The scheduler held 445 MB | It logs its last 1,000 messages to each worker, with the calls' arguments. | Arguments over 2 KB are scattered to the worker. |
+
+The reproduction has 40 threads that copy synthetic checkpoints without a pause, over TLS from three workers, for 12 s. The launcher has three cores.
+A checkpoint has 23 MB: 312 appends, 12 versions with their sums, and a state of 15 MB. It also builds 12 archives. These are the ranges of three runs each:
+
+| | Before | All but the lock | The lock around writes | Around decoding too (chosen) |
+|---|---|---|---|---|
+| Received, MB/s | 99 to 112 | 104 to 106 | 122 to 141 | 160 to 162 |
+| User time for a checkpoint, ms | 146 to 161 | 155 to 158 | 134 to 150 | 117 to 120 |
+| System time, ms | 153 to 170 | 156 to 161 | 98 to 113 | 68 to 72 |
+| Voluntary context switches | 9,449 to 9,777 | 9,300 to 9,751 | 3,774 to 4,446 | 1,758 to 2,182 |
+| The main thread's time, ms | 8 to 10 | 3 | 3 to 4 | 2 |
+| The scheduler's logged messages, KB for a checkpoint | 38 | 4 | 4 | 4 |
+| Peak RSS, MiB | 725 to 820 | 399 to 473 | 471 to 483 | 432 to 509 |
+| RSS at the end, after `malloc_trim`, MiB | 356 to 363 | 114 to 115 | 118 to 120 | 118 to 119 |
+
+- An urgent transfer of the same size took 6.5 and 8.7 s beside the 40, and 0.6, 1.0 and 1.8 s with the priority and the lock around writes.
+- A switch interval of 0.5 ms changed nothing clearly: 342 ms of CPU time against 338 without the lock, in one run each. The threads release the GIL long before either interval.
+- The garbage collector freed nothing, so the growth was not cycles. The thread of each `_await_client` is harmless with one heap.
+- The first version left a task group in the scheduler for each scatter, as uploads already did. Scattered data now shares the sessions' group.
+- The reproduction is four times as fast as the full-size launcher, and too short to show the slow growth. These changes have not run at full size.
+
+The launcher still holds 800 bytes for each file of a running job, and that job's `metrics.csv`. For 40 jobs of 1,000 versions, that is an estimated 0.25 GB, which it frees as they end.
+The lock also limits a single job's transfer to one core for decoding and writing, which was not measured.
+
 ## Left
 
 - A job that moves still gets its versions, sums and logs before it starts, 0.6 MB a version, because its archives are rebuilt from the versions and its worker verifies all of it. `send_records_ahead` sends those while the job runs.
