@@ -1,6 +1,6 @@
 # Where the time of the full-size sweep goes
 
-All figures are of commit ce4b07bf, and of `benchmarks/scenarios/week.toml`: 40 jobs of a simulated week each.
+All figures are of `benchmarks/scenarios/week.toml`: 40 jobs of a simulated week each. They are of commit ce4b07bf, up to [the second run](#the-second-run).
 
 ## The main job at full size
 
@@ -83,9 +83,75 @@ The kernels are near their limit. The time is lost in three places:
 | The results' transfer | 504 s after the last verdict; 243 GB written for 72 kept | Tail | Send and write each byte once |
 | Moves and the last job | 97 moves of 45 s; 488 s from the median machine to the last | Tail and waiting | Count a move's cost, and move or repeat a slow machine's last job |
 
-## Questions for real machines
+## The second run
 
-1. Do the incremental copy and the planner of moves behave on machines of unequal speed, with a slow output volume, as they do in namespaces?
-   Four workers and ten jobs of a tenth of the week answer that, with the full size's 2.5 jobs for each machine.
-2. How long does all of week.toml then take on 16 workers, where does its time go, and do the launcher and the scheduler stay within 4 GiB and 1 GiB?
-   One machine cannot hold its 72 GB, or show 16 senders on one launcher.
+The questions for real machines were written down first:
+
+1. Do the incremental copy and the planner of moves behave on machines of unequal speed as they do in namespaces?
+2. How long does all of week.toml then take, where does its time go, and do the launcher and the scheduler stay within 4 GiB and 1 GiB?
+
+Ten jobs on four workers answered the first. A fifth of the week took 683 s, or 2.3 times its limit, with 4.7% idle and 4 s on no machine for a move. A shorter trial on a striped volume agreed.
+They showed [moves on start-up noise](bugs/move-on-part-of-a-version.md), and hid that forty jobs saturate the launcher.
+
+The whole sweep then ran once at f1971969, with the same method and sizes of machines. The output volume wrote 239 MB/s. It exited with 0 and 40 clean verdicts.
+
+| | ce4b07bf | f1971969 | Target |
+|---|---|---|---|
+| Wall time, s | 4,801 | **3,632** | |
+| Jobs an hour | 30.0 | 39.6 | |
+| The kernels' limit, s: before, after, and by their mean rate | 1,450, 1,714, 1,570 | 1,541, 1,608, 1,574 | |
+| Wall time over that limit | 3.1 | **2.3** | 2, missed |
+| The CPU time, spread perfectly, s | 3,381 | 3,156 | |
+| Start: half of the machines, 90%, last, s | 10, 10, 10 | 9, 13, 13 | |
+| Training | 3,774, 4,026, 4,262 | 3,377, 3,573, 3,597 | |
+| Verification | 3,790, 4,054, 4,282 | 3,397, 3,593, 3,617 | |
+| Transfer and installation | 4,628, 4,786, 4,786 | 3,416, 3,604, 3,623 | |
+| From 90% to the last, in training | 4.9% | 0.7% | 2%, met |
+| From the last verdict to the exit | 10.8% | 0.4% | 2%, met |
+| Moves, and their job-seconds on no machine | 97, 3,844 | 16, 1,064 | |
+| The hosts' CPU-s | 136,647 | 117,594 | Half, missed |
+| The launcher's RSS | 20.8 GB | 2.4 GiB at 2,685 s, and growing | 4 GiB, peak not recorded |
+| The scheduler's | 4.9 GB | 1.05 GiB at the end | 1 GiB, missed |
+| A worker's peak disk, GB | 18.9 | 7.8 | |
+| Bytes written for each one kept, with checkpoints' states | 3.4 | 1.7 in the first 1,661 s | 1.3 without them, not separated |
+
+| The workers' time until 90% had trained | ce4b07bf | f1971969 |
+|---|---|---|
+| Computing: training | 44.4% | 49.5% |
+| Computing: hosts of satellites, relays and sensors | 12.5%, 11.5%, 2.5% | 12.2%, 11.4%, 2.2% |
+| Computing: coordinators; verifiers and evaluators; Linux's threads | 3.1%; 3.4%; 2.7% | 3.4%; 3.7%; 2.6% |
+| Sending: Dask, TLS, copying, the network and other processes | 3.2% | 3.2% |
+| Waiting for the disk | 0.1% | 0.2% |
+| Stolen by the hypervisor | 5.6% | 3.7% |
+| Idle with no job, one job, and more (target: 5% in all, missed) | 5.4%, 3.6%, 2.7% | 4.5%, 2.0%, 2.1% |
+
+**The launcher's samples after 1,661 s, and `results.csv`, were lost**: the machines were released before their copy was checked. The workers' samples are complete, and the jobs' ends were read from the launcher's output during the run.
+So the limit uses the first run's count of clips, and the two runs' digests were not compared. They are equal for the first 4,800 simulated seconds. The launcher was also profiled for 15 s, and the scheduler's heap inspected twice, during the run.
+
+**Why the last were last.** [The launcher was saturated](incremental-copy.md) by periodic checkpoints, at 25 MB/s and 1.25 cores. A moved job committed its next version after 12 to 346 s, where the trials took about 4.
+The planner counted that cost and moved little, so half of the machines had finished 220 s before the last. The three last jobs had each been on no machine for 52 to 164 s.
+The first results took up to 150 s to install. The fixes of that saturation and of both heaps, and checkpoints at commits, came after this run and are not measured at full size.
+
+### On one machine
+
+30283b74 and ce4b07bf, alternately on 32 vCPUs (AMD EPYC), in wall seconds. The last two rows are of 55b9df0a, on another such machine. The host was contended in each first run of ce4b07bf.
+
+| Sweep | Now | ce4b07bf | Ratio of the medians | Target |
+|---|---|---|---|---|
+| week.toml to 4,800 s | 117.0, 116.8, 105.5 | 139.6, 115.2, 117.8 | 1.01 | 1.2, missed |
+| sweep.toml | 53.0, 46.6, 48.2 | 59.6, 50.5, 47.8 | 1.05 | 1, met |
+| models.toml | 118.4, 108.2, 115.7 | 129.2, 108.3, 114.9 | 0.99 | 1, within the noise |
+
+No difference exceeds the noise. The first row [had been 4.6% slower](format-6-cost.md). The digests of the first two are the release's. Those of models.toml already differed before these changes.
+
+### What stands in the way
+
+The workers' CPU time alone, spread perfectly and with nothing stolen, is 2.0 times the limit. So no schedule reaches the target: without idle time, this run would have taken 2.1 times the limit.
+
+| Part | CPU-s over the kernels' 201,500 | Why it stays |
+|---|---|---|
+| Training | 1.12 | [Seven eighths of it are the kernels](pool-order.md). |
+| Hosts | 0.58 | [A wake-up's fixed cost is only 0.13 ms](wake-ups.md), and two thirds of them are needed. The rest is the interpreter's [cache misses](frame-cost.md) in [hundreds of small functions](node-cost.md), and [syncs, hashes and logs](cell-and-disk-cost.md). |
+| All others | 0.30 | No part exceeds 0.08, and the profiles of the coordinators, verifiers and evaluators are flat. |
+
+Those entries have each change's own gain, and the options that failed. Halving the hosts needs fewer messages, which changes simulated times, or fewer processes.
