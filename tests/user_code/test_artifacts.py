@@ -23,6 +23,7 @@ from tests.experiment.studies import (
 
 from orbitsplit import InputError, load_run
 from orbitsplit.errors import JobError
+from orbitsplit.user_code import artifacts
 
 LOGGING_STRATEGY = format_strategy(
     """
@@ -199,12 +200,27 @@ def test_files_are_kept_if_the_identity_file_gets_another_inode(tmp_path):
     assert "2" in read_artifact_words(run_study(study, "../run", verify=False), "versions.log")
 
 
-def test_run_that_is_moved_during_its_job_gets_its_files_at_the_resume(tmp_path):
+@pytest.mark.parametrize("is_locked", [False, True])
+def test_run_that_is_moved_during_its_job_gets_its_files_at_the_resume(
+    tmp_path, monkeypatch, is_locked
+):
+    """With `is_locked`, another command's clean-up holds the workspace at the first attempt."""
     move = f"return version != 2 or 1 + 0 * __import__('os').system('cd {tmp_path}; test -e moved || mv run moved')"
     source = LOGGING_STRATEGY.replace("return 1", move)
     study = write_study(tmp_path / "study", STRATEGY_SETTINGS, {"strategy.py": source})
     with pytest.raises((JobError, OSError)):
         run_study(study, "../run")
+    if is_locked:
+        skipped_calls, remove_orphans = [], artifacts.remove_orphans
+
+        def skip_first_call(kind, save_content=None):
+            if skipped_calls:
+                remove_orphans(kind, save_content)
+            skipped_calls.append(kind)
+
+        monkeypatch.setattr(artifacts, "remove_orphans", skip_first_call)
+        artifacts.remove_orphaned_workspaces(tmp_path / "moved")
+        assert list_artifacts(tmp_path / "moved", "versions.log")
     run = run_study(study, "../moved", resume=True)
     assert [path.parents[1].name for path in list_artifacts(run, "versions.log")] == ["1", "2"]
 

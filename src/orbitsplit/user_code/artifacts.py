@@ -41,6 +41,7 @@ ROOT_NAME = "root"  # in a workspace's directory: the copy of the launcher's `/`
 PLACEHOLDER_TIME_NS = 946_597_162 * 10**9
 OUTSIDE_NAME = "_outside"  # the artifacts from outside `files.directory`, by their absolute paths
 LINK_SUFFIX = ".symlink"  # of an artifact that holds the target of a symbolic link
+ORPHAN_ATTEMPT_COUNT, ORPHAN_RETRY_DELAY_S = 40, 0.05
 _STATE_NAME = "artifacts.json"
 _RECEIVED_NAME = "received"  # in a workspace's directory: the other machines' files, by machine
 
@@ -175,7 +176,16 @@ def remove_orphaned_workspaces(run_directory: Path | None = None) -> None:
         if not (save_artifacts(workspace_directory) or is_temporary):
             raise FileNotFoundError(f"run {state.run_id} is not at {state.destination}")
 
-    remove_orphans(WORKSPACE_KIND, save_orphan)
+    # Another command's call briefly locks a moved run's workspace, and cannot save it.
+    for _ in range(ORPHAN_ATTEMPT_COUNT):
+        remove_orphans(WORKSPACE_KIND, save_orphan)
+        states = map(read_state, list_private_directories(WORKSPACE_KIND) if run_id else [])
+        if not any(
+            state.run_id == run_id and not state.is_outbox and not os.path.exists(state.destination)
+            for state in filter(None, states)
+        ):
+            break
+        time.sleep(ORPHAN_RETRY_DELAY_S)
     remove_orphans(STORE_KIND)
 
 
