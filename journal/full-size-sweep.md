@@ -155,3 +155,12 @@ The workers' CPU time alone, spread perfectly and with nothing stolen, is 2.0 ti
 | All others | 0.30 | No part exceeds 0.08, and the profiles of the coordinators, verifiers and evaluators are flat. |
 
 Those entries have each change's own gain, and the options that failed. Halving the hosts needs fewer messages, which changes simulated times, or fewer processes.
+
+## The third run
+
+The questions for real machines were written down first:
+
+1. After the fixes of the launcher's saturation, do the launcher and the scheduler stay within 4 GiB and 1 GiB for all of week.toml, and what does a move then cost? One machine cannot run forty such jobs at their real rate.
+2. If one worker is destroyed and the launcher is cut off, does the sweep end with forty clean verdicts, and with the digests of undisturbed jobs?
+
+A short trial on three workers first checks the scripts and both faults.
