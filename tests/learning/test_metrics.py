@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 import torch
+from tests.allocations import measure_peak_bytes
 from torch.nn import functional
 
-from orbitsplit.learning.metrics import compute_evaluation
+from orbitsplit.learning import metrics
+from orbitsplit.learning.metrics import compute_evaluation, compute_own_metrics
 from orbitsplit.learning.training import losses
 
 GENERATOR = np.random.default_rng(0)
@@ -54,3 +56,20 @@ def test_multilabel_loss_and_gradient_equal_pytorch():
     gradient, _ = losses.compute_logit_gradient(LOGITS, labels, offsets, 60)
     np.testing.assert_allclose(gradient, logits.grad, atol=1e-7)
     assert compute_evaluation(LOGITS + offsets, FLAGS, True).loss == pytest.approx(loss.item())
+
+
+@pytest.mark.parametrize("labels", [FLAGS, FLAGS.argmax(axis=1)], ids=["flags", "indices"])
+def test_block_size_changes_no_bit_of_a_metric(labels, monkeypatch):
+    logits, results = np.random.default_rng(1).standard_normal(LOGITS.shape, np.float32), []
+    for logit_count in (1 << 20, 30):
+        monkeypatch.setattr(metrics, "BLOCK_LOGIT_COUNT", logit_count)
+        own = compute_own_metrics(logits, labels, np.array([0, 2]))
+        results.append((repr(compute_evaluation(logits, labels, labels.ndim == 2)), own.tobytes()))
+    assert results[0] == results[1]
+
+
+def test_evaluation_allocates_less_than_its_logits():
+    logits = np.random.default_rng(1).standard_normal((10_000, 500), np.float32)
+    labels = np.arange(10_000) % 500
+    assert measure_peak_bytes(compute_evaluation, logits, labels, False) < logits.nbytes / 2
+    assert measure_peak_bytes(compute_own_metrics, logits, labels, np.arange(6)) < logits.nbytes / 2

@@ -1,14 +1,17 @@
 """The metrics of a model's outputs. docs/reference/detection.md defines them."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from orbitsplit.data.clip_array import list_batches
 from orbitsplit.data.holdings import Holdings
 from orbitsplit.learning.layout import Array, FloatArray
 from orbitsplit.records.names import list_region_columns
+
+BLOCK_LOGIT_COUNT = 1 << 18  # bounds the temporary arrays of clips x classes
 
 
 @dataclass(frozen=True)
@@ -74,9 +77,35 @@ def compute_log_scores(logits: FloatArray, is_multilabel: bool) -> Array:
     values = logits.astype(np.float64)
     if is_multilabel:
         return np.negative(np.logaddexp(0, -values))
-    values -= values.max(axis=1, keepdims=True)
-    values -= np.log(np.exp(values).sum(axis=1, keepdims=True))
+    maxima, log_sums = _compute_softmax_terms(values)
+    values -= maxima[:, None]
+    values -= log_sums[:, None]
     return values
+
+
+def _compute_softmax_terms(logits: Array) -> Array:
+    """Return the two values by clip that the logarithm of the softmax subtracts, in that order."""
+    values = logits.astype(np.float64)
+    values -= (maxima := values.max(axis=1))[:, None]
+    return np.stack([maxima, np.log(np.exp(values).sum(axis=1))])
+
+
+def _list_blocks(logits: FloatArray) -> list[slice]:
+    return list_batches(len(logits), BLOCK_LOGIT_COUNT // logits.shape[1] + 2)
+
+
+def _iterate_class_scores(
+    logits: FloatArray, classes: Iterable[int], is_multilabel: bool
+) -> Iterator[Array]:
+    """Yield each column of `compute_log_scores`, with -inf for a clip that has a non-finite logit."""
+    blocks = [logits[rows] for rows in _list_blocks(logits)]
+    is_finite = np.concatenate([np.isfinite(block).all(axis=1) for block in blocks])
+    if not is_multilabel:
+        maxima, log_sums = np.hstack([_compute_softmax_terms(block) for block in blocks])
+    for label in classes:
+        column = logits[:, label]
+        scores = compute_log_scores(column, True) if is_multilabel else column - maxima - log_sums
+        yield np.where(is_finite, scores, -np.inf)
 
 
 @np.errstate(all="ignore")
@@ -85,17 +114,21 @@ def compute_evaluation(logits: FloatArray, labels: Array, is_multilabel: bool) -
 
     A clip with a non-finite logit has no recalled label, and the lowest score in every class.
     """
-    is_finite = np.isfinite(logits).all(axis=1, keepdims=True)
-    is_positive, is_hit = find_hits(logits, labels)
-    hit_counts = np.count_nonzero(is_hit, axis=0)
-    positive_counts = np.count_nonzero(is_positive, axis=0)
-    recalls = hit_counts / positive_counts
-    log_scores = compute_log_scores(logits, is_multilabel)
-    loss = -log_scores[is_positive].sum()
-    if is_multilabel:
-        loss -= compute_log_scores(-logits, True)[~is_positive].sum()
-    class_scores = np.ascontiguousarray(np.where(is_finite, log_scores, -np.inf).T)
-    areas = [_compute_areas(*pair) for pair in zip(class_scores, is_positive.T, strict=True)]
+    classes, positive_scores = range(logits.shape[1]), []
+    hit_counts, positive_counts = np.zeros((2, len(classes)), np.int64)
+    for rows in _list_blocks(logits):
+        is_positive, is_hit = find_hits(logits[rows], labels[rows])
+        hit_counts += np.count_nonzero(is_hit, axis=0)
+        positive_counts += np.count_nonzero(is_positive, axis=0)
+        positive_scores.append(compute_log_scores(logits[rows], is_multilabel)[is_positive])
+    recalls, loss = hit_counts / positive_counts, -np.concatenate(positive_scores).sum()
+    if is_multilabel:  # A sum by blocks would be rounded differently.
+        losses = logits[~labels].astype(np.float64)
+        loss += np.logaddexp(0, losses, out=losses).sum()
+    areas = [
+        _compute_areas(scores, labels == label if labels.ndim == 1 else labels[:, label])
+        for label, scores in enumerate(_iterate_class_scores(logits, classes, is_multilabel))
+    ]
     return Evaluation(
         float(hit_counts.sum() / positive_counts.sum()),
         float(np.nanmean(recalls)),
@@ -131,13 +164,16 @@ def compute_own_metrics(logits: FloatArray, labels: Array, classes: Array) -> Ar
 
     The clips are those of `find_own_clips`. Neither area is defined without a negative one.
     """
-    is_positive, is_hit = find_hits(logits, labels)
-    log_scores = compute_log_scores(logits, labels.ndim == 2)
-    others = compute_log_scores(-logits, True) if labels.ndim == 2 else 0
-    losses = -np.where(is_positive, log_scores, others).sum(axis=1, keepdims=True)
-    scores = np.where(np.isfinite(logits).all(axis=1), log_scores.T[classes], -np.inf)
-    is_positive = is_positive[:, classes]
-    sums = np.stack([is_hit[:, classes], np.where(is_positive, losses, 0)]).sum(axis=1)
+    is_multilabel, blocks = labels.ndim == 2, []
+    for rows in _list_blocks(logits):
+        is_positive, is_hit = find_hits(logits[rows], labels[rows])
+        log_scores = compute_log_scores(logits[rows], is_multilabel)
+        others = compute_log_scores(-logits[rows], True) if is_multilabel else 0
+        losses = -np.where(is_positive, log_scores, others).sum(axis=1, keepdims=True)
+        blocks.append((is_positive[:, classes], is_hit[:, classes], losses))
+    is_positive, is_hit, losses = map(np.concatenate, zip(*blocks, strict=True))
+    sums = np.stack([is_hit, np.where(is_positive, losses, 0)]).sum(axis=1)
+    scores = _iterate_class_scores(logits, classes, is_multilabel)
     areas = np.reshape(list(map(_compute_areas, scores, is_positive.T)), (-1, 2))
     areas[is_positive.all(axis=0)] = np.nan
     return np.hstack([(sums / is_positive.sum(axis=0)).T, areas])
