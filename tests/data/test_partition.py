@@ -1,9 +1,13 @@
 import json
 from dataclasses import dataclass
+from datetime import UTC, datetime
+from functools import partial
 
 import numpy as np
 import pytest
+from tests.allocations import measure_peak_bytes
 
+from orbitsplit.data import partition as partition_module
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.partition import Partition, build_partition
 from orbitsplit.data.skew import summarize_skew
@@ -225,3 +229,25 @@ def test_invalid_partition_file_is_refused(tmp_path, rows, message):
     path.write_text("sensor,clip_index\n" + rows)
     with pytest.raises(InputError, match=f"partition.csv.*{message}"):
         create_partition(partition_path=str(path))
+
+
+SEASONS = [{"end_utc": datetime(2027, 4, 1, tzinfo=UTC), "species": [0, 1]}]
+
+
+@pytest.mark.parametrize("kind", ["species", "dirichlet", "iid"])
+def test_block_size_changes_no_clip_or_time(kind, monkeypatch):
+    results = []
+    for value_count in (1 << 20, 50):
+        monkeypatch.setattr(partition_module, "BLOCK_VALUE_COUNT", value_count)
+        results.append(create_partition(partition=kind, seasons=SEASONS, max_held_clips=2))
+    whole, divided = (result.partition for result in results)
+    assert np.array_equal(whole.clip_indices, divided.clip_indices)
+    assert np.array_equal(whole.times_us, divided.times_us)
+    distance = pytest.approx(results[0].skew["sensor_distance"])
+    assert results[1].skew == results[0].skew | {"sensor_distance": distance}
+
+
+@pytest.mark.parametrize(("settings", "clip_byte_count"), [({}, 4), ({"seasons": SEASONS}, 12)])
+def test_partition_and_its_summary_allocate_little_beyond_the_result(settings, clip_byte_count):
+    create = partial(create_partition, clips_per_sensor=5000, **settings)
+    assert measure_peak_bytes(create) < (clip_byte_count + 3) * 800 * 5000

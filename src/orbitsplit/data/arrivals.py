@@ -12,7 +12,6 @@ from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.shares import Integers
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
-from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.keys import format_suggestion
 from orbitsplit.scenario.sections.base import convert_to_utc
@@ -42,37 +41,33 @@ def read_arrivals(path: Path, sensor_count: int, clip_count: int) -> Arrivals:
     )
 
 
-def draw_season_times_us(
-    scenario: Scenario,
-    dataset: Dataset,
-    region_names: Sequence[str],
-    regions: Integers,
-    clip_indices: NDArray[np.int32],
-) -> Integers:
-    """Return for each clip a uniform time of its species' seasons, in the region of that index.
+class SeasonSampler:
+    """Draws for each clip a uniform time of its species' seasons, from one random stream.
 
     A clip with several labels follows the species whose seasons are the shortest.
     """
-    schedules, schedule_indices = _list_schedules(scenario, dataset.class_names, region_names)
-    labels = dataset.train_labels
-    if dataset.is_multilabel:  # The longest schedule is the last, and suits a clip without a label.
-        last = len(schedules) - 1
-        by_clip = np.stack([np.where(labels, row, last).min(axis=1) for row in schedule_indices])
-        indices = by_clip[regions, clip_indices]
-    else:
-        indices = schedule_indices[regions, labels[clip_indices]]
-    generator = np.random.default_rng([scenario.get_world_seed(), *b"seasons"])
-    fractions, times_s = generator.random(len(indices)), np.empty(len(indices), np.int64)
-    ends = np.cumsum(np.bincount(indices, minlength=len(schedules)))
-    groups = np.split(np.argsort(narrow_integers(indices), kind="stable"), ends[:-1])
-    for periods, rows in zip(schedules, groups, strict=True):
-        starts_s, ends_s = np.array(periods).T
-        totals_s = np.cumsum(ends_s - starts_s)
-        offsets_s = (fractions[rows] * totals_s[-1]).astype(np.int64)
-        times_s[rows] = (
-            offsets_s + (ends_s - totals_s)[np.searchsorted(totals_s, offsets_s, "right")]
-        )
-    return times_s * SECOND_US
+
+    def __init__(self, scenario: Scenario, dataset: Dataset, region_names: Sequence[str]) -> None:
+        schedules, indices = _list_schedules(scenario, dataset.class_names, region_names)
+        self._columns = labels = dataset.train_labels  # of `_schedule_indices`, by clip
+        if dataset.is_multilabel:  # The last schedule is the longest, for a clip without a label.
+            last, self._columns = len(schedules) - 1, np.arange(len(labels))
+            indices = np.stack([np.where(labels, row, last).min(axis=1) for row in indices])
+        self._schedule_indices = indices
+        self._generator = np.random.default_rng([scenario.get_world_seed(), *b"seasons"])
+        # The periods of all schedules follow each other on one axis.
+        starts_s, self._ends_s = np.concatenate(schedules).T
+        self._totals_s = np.cumsum(self._ends_s - starts_s)
+        self._bounds_s = np.append(0, self._totals_s[np.cumsum(list(map(len, schedules))) - 1])
+
+    def draw_times_us(self, regions: Integers, clip_indices: NDArray[np.int32]) -> Integers:
+        indices = self._schedule_indices[regions, self._columns[clip_indices]]
+        durations_s = self._bounds_s[indices + 1] - self._bounds_s[indices]
+        offsets_s = (self._generator.random(len(indices)) * durations_s).astype(np.int64)
+        offsets_s += self._bounds_s[indices]
+        periods = self._totals_s.searchsorted(offsets_s, "right")
+        times_s: Integers = offsets_s + self._ends_s[periods] - self._totals_s[periods]
+        return times_s * SECOND_US
 
 
 def _list_schedules(

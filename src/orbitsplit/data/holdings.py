@@ -1,5 +1,6 @@
 """How many clips of each class each relay has. A sensor's clips count at its home relay."""
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -24,19 +25,28 @@ class Holdings(NamedTuple):
 def list_holdings(
     dataset: Dataset, partition: Partition, relays: Relays, sensors: Sensors
 ) -> Holdings:
-    clip_sensors, labels = list_held_labels(dataset, partition)
-    counts = np.bincount(sensors.home_relay[clip_sensors] * dataset.class_count + labels)
-    holders, classes = np.divmod(np.flatnonzero(counts), dataset.class_count)
+    counts = count_relay_labels(dataset, partition, relays, sensors)
+    holders, classes = counts.nonzero()
     return Holdings(
         holders, relays.region_index[holders], classes, counts[counts > 0], len(relays.region_names)
     )
 
 
-def list_held_labels(dataset: Dataset, partition: Partition) -> tuple[Integers, Integers]:
-    """Return the sensor and the class of each label of each clip that a sensor ever holds."""
-    clip_sensors = np.repeat(np.arange(len(partition.clip_counts)), np.diff(partition.offsets))
-    labels = dataset.train_labels[partition.clip_indices]
-    if dataset.is_multilabel:
-        held_clips, labels = labels.nonzero()
-        clip_sensors = clip_sensors[held_clips]
-    return clip_sensors, labels
+def count_relay_labels(
+    dataset: Dataset, partition: Partition, relays: Relays, sensors: Sensors
+) -> Integers:
+    """Return the clip counts by relay and class."""
+    counts = np.zeros(relays.count * dataset.class_count, np.int64)
+    for holders, labels in iterate_held_labels(dataset, partition):
+        np.add.at(counts, sensors.home_relay[holders] * dataset.class_count + labels, 1)
+    return counts.reshape(relays.count, -1)
+
+
+def iterate_held_labels(
+    dataset: Dataset, partition: Partition
+) -> Iterator[tuple[Integers, Integers]]:
+    """Yield by block the sensor and the class of each label of each clip that a sensor ever holds."""
+    for rows, holders in partition.iterate_blocks():
+        labels = dataset.train_labels[partition.clip_indices[rows]]
+        clips, labels = labels.nonzero() if dataset.is_multilabel else (slice(None), labels)
+        yield holders[clips], labels

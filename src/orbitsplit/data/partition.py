@@ -1,10 +1,12 @@
 """Which training clips each sensor holds, and when.
 
-A generated partition has three stages, each vectorised over all sensors: the sensors' shares of
+A generated partition has three stages, each vectorised over many sensors: the sensors' shares of
 each pool of clips (`shares.py`), whole clip counts from those shares, and the clips themselves.
 """
 
+import itertools
 from bisect import bisect_right
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -12,7 +14,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.data.arrivals import Arrivals, draw_season_times_us, read_arrivals
+from orbitsplit.data.arrivals import Arrivals, SeasonSampler, read_arrivals
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.shares import Integers, Shares, draw_shares
 from orbitsplit.errors import InputError
@@ -24,6 +26,7 @@ from orbitsplit.scenario.sections.data import MAX_CLIPS_PER_SENSOR, Data, LogNor
 from orbitsplit.units import NEVER_US, SECOND_US
 
 MAX_HELD_CLIP_COUNT = 200_000_000
+BLOCK_VALUE_COUNT = 1 << 16  # bounds the temporary arrays that have a value for each held clip
 
 
 @dataclass(frozen=True, eq=False)
@@ -67,14 +70,26 @@ class Partition:
         counts: Integers = self._find_ends(self.times_us, time_us) - self.offsets[:-1]
         return np.minimum(counts, self.clip_counts)
 
+    def iterate_blocks(self) -> Iterator[tuple[slice, Integers]]:
+        """Yield ranges of `clip_indices` that divide no sensor's clips, with each clip's sensor."""
+        offsets = self.offsets
+        firsts = offsets.searchsorted(np.arange(0, offsets[-1], BLOCK_VALUE_COUNT), "right") - 1
+        for first, end in itertools.pairwise([*np.unique(firsts).tolist(), len(offsets) - 1]):
+            holders = np.repeat(np.arange(first, end), np.diff(offsets[first : end + 1]))
+            yield slice(offsets[first], offsets[end]), holders
+
     def list_distinct_clips(self, time_us: int | None) -> NDArray[np.int32]:
         """Return those that any sensor holds at `time_us` or, without it, ever records."""
-        clip_indices = self.clip_indices
-        if self.times_us is not None and time_us is not None:
-            ends, counts = self._find_ends(self.times_us, time_us), self.count_held_clips(time_us)
-            starts = np.repeat(ends - np.cumsum(counts), counts)
-            clip_indices = clip_indices[starts + np.arange(len(starts))]
-        return np.flatnonzero(np.bincount(clip_indices)).astype(np.int32)
+        is_held = np.zeros(self.clip_indices.max() + 1, bool)
+        if self.times_us is None or time_us is None:
+            is_held[self.clip_indices] = True
+        else:
+            ends = self._find_ends(self.times_us, time_us)
+            for rows, holders in self.iterate_blocks():
+                ages = ends[holders] - np.arange(rows.start, rows.stop)
+                is_recent = (ages > 0) & (ages <= self.clip_counts[holders])
+                is_held[self.clip_indices[rows][is_recent]] = True
+        return np.flatnonzero(is_held).astype(np.int32)
 
     def _find_ends(self, times_us: Integers, time_us: int) -> Integers:
         """Return by sensor the position after its last clip up to `time_us`, by a binary search."""
@@ -93,29 +108,31 @@ def build_partition(
     scenario: Scenario, dataset: Dataset, relays: Relays, sensors: Sensors
 ) -> Partition:
     """Read `data.partition_path` and `data.arrivals_path`, or generate them from the world seed."""
-    settings, parts = scenario.data, []
-    if settings.arrivals_path is not None:
-        path = Path(settings.arrivals_path)
-        with scenario.runtime.use_reader_rules():
-            parts.append(read_arrivals(path, sensors.count, len(dataset.train_labels)))
-    if settings.partition_path is not None or not parts:
-        if settings.partition_path is None:
-            partition = _generate_partition(scenario, dataset, relays, sensors)
+    settings, arrivals = scenario.data, None
+    with scenario.runtime.use_reader_rules():
+        if path := settings.arrivals_path:
+            arrivals = read_arrivals(Path(path), sensors.count, len(dataset.train_labels))
+        if path := settings.partition_path:
+            partition = _read_partition(Path(path), dataset, sensors.count)
+        elif arrivals:
+            partition = _create_partition(np.empty(0, np.int32), np.zeros(sensors.count, np.int64))
         else:
-            with scenario.runtime.use_reader_rules():
-                partition = _read_partition(Path(settings.partition_path), dataset, sensors.count)
-        if not settings.has_arrivals():
-            return partition
-        holders = np.repeat(np.arange(sensors.count), partition.clip_counts)
-        times_us = np.zeros_like(holders)
-        if settings.seasons:
-            regions = relays.region_index[sensors.home_relay][holders]
-            times_us = draw_season_times_us(
-                scenario, dataset, relays.region_names, regions, partition.clip_indices
-            )
-        parts.append(Arrivals(holders, partition.clip_indices, times_us))
-    _require_clip_before_stop(scenario, min(int(part.times_us.min()) for part in parts))
-    return _order_arrivals(parts, sensors.count, settings.max_held_clips)
+            partition = _generate_partition(scenario, dataset, relays, sensors)
+    if not settings.has_arrivals():
+        return partition
+    times_us = np.zeros(len(partition.clip_indices), np.int64)
+    if settings.seasons and len(times_us):
+        sampler = SeasonSampler(scenario, dataset, relays.region_names)
+        for rows, holders in partition.iterate_blocks():
+            regions = relays.region_index[sensors.home_relay[holders]]
+            times_us[rows] = sampler.draw_times_us(regions, partition.clip_indices[rows])
+    if arrivals:
+        partition, times_us = _add_arrivals(partition, times_us, arrivals)
+    _require_clip_before_stop(scenario, int(times_us.min()))
+    for rows, holders in partition.iterate_blocks():
+        _sort_arrivals(holders, partition.clip_indices[rows], times_us[rows])
+    clip_counts = partition.clip_counts.clip(max=settings.max_held_clips or len(times_us))
+    return replace(partition, clip_counts=clip_counts, times_us=times_us)
 
 
 def _require_clip_before_stop(scenario: Scenario, first_arrival_us: int) -> None:
@@ -128,25 +145,29 @@ def _require_clip_before_stop(scenario: Scenario, first_arrival_us: int) -> None
         )
 
 
-def _order_arrivals(parts: list[Arrivals], sensor_count: int, max_count: int | None) -> Partition:
-    """Of two clips with one time, the one with the higher index counts as the later."""
-    holders, clip_indices, times_us = map(np.concatenate, zip(*parts, strict=True))
-    clip_counts = np.bincount(holders, minlength=sensor_count)
+def _add_arrivals(
+    partition: Partition, times_us: Integers, arrivals: Arrivals
+) -> tuple[Partition, Integers]:
+    order = np.argsort(arrivals.sensors)
+    positions = partition.offsets[arrivals.sensors[order]]
+    clip_indices = np.insert(partition.clip_indices, positions, arrivals.clip_indices[order])
+    added_counts = np.bincount(arrivals.sensors, minlength=len(partition.clip_counts))
+    partition = _create_partition(clip_indices, partition.clip_counts + added_counts)
+    return partition, np.insert(times_us, positions, arrivals.times_us[order])
+
+
+def _sort_arrivals(holders: Integers, clip_indices: NDArray[np.int32], times_us: Integers) -> None:
+    """Sort each holder's clips by time, in place. Of two with one time, the lower index is first."""
     first_us, clip_limit = int(times_us.min()), int(clip_indices.max()) + 1
     unit_us = 1 if (times_us % SECOND_US).any() else SECOND_US
     time_limit = (int(times_us.max()) - first_us) // unit_us + 1
-    if sensor_count * time_limit * clip_limit < 2**63:  # One key sorts twenty times as fast.
+    if (int(holders[-1]) + 1) * time_limit * clip_limit < 2**63:  # One key sorts 20 times as fast.
         keys = (holders * time_limit + (times_us - first_us) // unit_us) * clip_limit + clip_indices
-        keys.sort()
-        keys, clip_indices = np.divmod(keys, clip_limit)
-        times_us = keys % time_limit * unit_us + first_us
+        keys, clip_indices[:] = np.divmod(np.sort(keys), clip_limit)
+        times_us[:] = keys % time_limit * unit_us + first_us
     else:
         order = np.lexsort((clip_indices, times_us, holders))
-        clip_indices, times_us = clip_indices[order], times_us[order]
-    partition = _create_partition(clip_indices.astype(np.int32), clip_counts)
-    return replace(
-        partition, clip_counts=clip_counts.clip(max=max_count or len(holders)), times_us=times_us
-    )
+        clip_indices[:], times_us[:] = clip_indices[order], times_us[order]
 
 
 def _generate_partition(
@@ -161,21 +182,36 @@ def _generate_partition(
     shares = draw_shares(generator, scenario, dataset, relays, sensors)
     pool_count = len(shares.pool_names)
     pool_sizes = np.bincount(shares.clip_pools, minlength=pool_count)[:pool_count]
+    # `values` has each held clip's pool, then its index in `pooled_clips`, and then the clip.
     if settings.clips_per_sensor == "all":
         counts = _divide_pools(generator, shares, pool_sizes)
-    elif settings.partition == "species":
-        counts = _divide_evenly(shares.weights > 0, clip_counts)
+        values = np.repeat(shares.pools.reshape(-1), counts.reshape(-1)).astype(np.int32)
+        partition = _create_partition(values, counts.sum(axis=1))
     else:
-        counts = generator.multinomial(clip_counts, shares.compute_proportions())
-    pools = np.repeat(shares.pools.reshape(-1), counts.reshape(-1))
+        values = np.empty(clip_counts.sum(), np.int32)
+        partition = _create_partition(values, clip_counts)
+        for rows, holders in partition.iterate_blocks():
+            block = slice(holders[0], holders[-1] + 1)
+            weights = shares.weights[block]
+            if settings.partition == "species":
+                counts = _divide_evenly(weights > 0, clip_counts[block])
+            else:
+                proportions = weights / weights.sum(axis=1, keepdims=True)
+                counts = generator.multinomial(clip_counts[block], proportions)
+            values[rows] = np.repeat(shares.pools[block].reshape(-1), counts.reshape(-1))
     pool_offsets = np.cumsum(pool_sizes) - pool_sizes
+    blocks = np.split(values, range(BLOCK_VALUE_COUNT, len(values), BLOCK_VALUE_COUNT))
     if is_disjoint:
-        ranks = _rank_within_pools(pools, pool_sizes, shares.pool_names)
+        values[:] = pool_offsets[values] + _rank_within_pools(values, pool_sizes, shares.pool_names)
     else:
-        ranks = (generator.random(len(pools)) * pool_sizes[pools]).astype(np.int64)
+        for pools in blocks:
+            ranks = (generator.random(len(pools)) * pool_sizes[pools]).astype(np.int64)
+            pools[:] = pool_offsets[pools] + ranks
     shuffled_clips = generator.permutation(len(shares.clip_pools)).astype(np.int32)
     pooled_clips = shuffled_clips[np.argsort(shares.clip_pools[shuffled_clips], kind="stable")]
-    return _create_partition(pooled_clips[pool_offsets[pools] + ranks], counts.sum(axis=1))
+    for indices in blocks:
+        indices[:] = pooled_clips[indices]
+    return partition
 
 
 def _create_partition(clip_indices: NDArray[np.int32], clip_counts: Integers) -> Partition:
@@ -246,7 +282,9 @@ def _divide_pools(generator: np.random.Generator, shares: Shares, pool_sizes: In
     return counts.reshape(shares.weights.shape)
 
 
-def _rank_within_pools(pools: Integers, pool_sizes: Integers, names: list[str]) -> Integers:
+def _rank_within_pools(
+    pools: NDArray[np.int32], pool_sizes: Integers, names: list[str]
+) -> Integers:
     """Number the draws from each pool from 0, so that no two take the same clip."""
     demands = np.bincount(pools, minlength=len(pool_sizes))
     worst = int(np.argmax(demands - pool_sizes))

@@ -36,10 +36,6 @@ class Shares:
     clip_pools: Integers
     pool_names: list[str]
 
-    def compute_proportions(self) -> Floats:
-        proportions: Floats = self.weights / self.weights.sum(axis=1, keepdims=True)
-        return proportions
-
 
 def draw_shares(
     generator: np.random.Generator,

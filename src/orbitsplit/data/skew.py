@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from orbitsplit.data.datasets import Dataset
-from orbitsplit.data.holdings import list_held_labels
+from orbitsplit.data.holdings import count_relay_labels, iterate_held_labels
 from orbitsplit.data.partition import Partition
 from orbitsplit.data.shares import Integers
 from orbitsplit.fleet.relays import Relays
@@ -22,29 +22,38 @@ def summarize_skew(
     A clip counts once for each of its labels.
     """
     class_count = dataset.class_count
-    clip_sensors, labels = list_held_labels(dataset, partition)
-    class_totals = np.bincount(labels, minlength=class_count)
+    relay_counts = count_relay_labels(dataset, partition, relays, sensors)
+    class_totals, label_count = relay_counts.sum(axis=0), relay_counts.sum()
     summary: dict[str, Any] = {
         "held_clip_count": len(partition.clip_indices),
-        "distinct_clip_count": int(np.count_nonzero(np.bincount(partition.clip_indices))),
+        "distinct_clip_count": len(partition.list_distinct_clips(None)),
         "train_clip_count": len(dataset.train_labels),
         "empty_sensor_count": int(np.count_nonzero(partition.clip_counts == 0)),
         "clips_per_sensor": _summarize_counts(partition.clip_counts),
         "clips_by_class": class_totals.tolist(),
         "unheld_classes": [dataset.class_names[k] for k in np.flatnonzero(class_totals == 0)],
     }
-    for tier, node_count, sensor_nodes in (
-        ("sensor", sensors.count, np.arange(sensors.count)),
-        ("relay", relays.count, sensors.home_relay),
+    sensor_blocks = (
+        np.unique(holders * class_count + labels, return_counts=True)
+        for holders, labels in iterate_held_labels(dataset, partition)
+    )
+    relay_blocks = [(np.flatnonzero(relay_counts), relay_counts[relay_counts > 0])]
+    for tier, node_count, blocks in (
+        ("sensor", sensors.count, sensor_blocks),
+        ("relay", relays.count, relay_blocks),
     ):
-        clip_nodes = sensor_nodes[clip_sensors]
-        keys, counts = np.unique(clip_nodes * class_count + labels, return_counts=True)
-        nodes, classes = np.divmod(keys, class_count)
-        expected = np.bincount(nodes, counts)[nodes] * class_totals[classes] / len(labels)
-        species_counts = np.bincount(nodes, minlength=node_count)
+        species_counts, holder_counts = np.zeros(node_count, int), np.zeros(class_count, int)
+        excess_count = 0.0
+        for keys, counts in blocks:
+            nodes, classes = np.divmod(keys, class_count)
+            np.add.at(species_counts, nodes, 1)
+            np.add.at(holder_counts, classes, 1)
+            indices = nodes - nodes[:1]
+            expected = np.bincount(indices, counts)[indices] * class_totals[classes] / label_count
+            excess_count += np.maximum(counts - expected, 0).sum()
         summary[f"species_per_{tier}"] = _summarize_counts(species_counts)
-        summary[f"{tier}s_by_class"] = np.bincount(classes, minlength=class_count).tolist()
-        summary[f"{tier}_distance"] = float(np.maximum(counts - expected, 0).sum() / len(labels))
+        summary[f"{tier}s_by_class"] = holder_counts.tolist()
+        summary[f"{tier}_distance"] = float(excess_count / label_count)
     return summary
 
 
@@ -52,11 +61,8 @@ def list_class_holders(
     dataset: Dataset, partition: Partition, relays: Relays, sensors: Sensors
 ) -> list[dict[str, Any]]:
     """Return, by class, its clips in each region, and its relays as ranges such as `0-3 7`."""
-    clip_sensors, labels = list_held_labels(dataset, partition)
-    keys = labels.astype(np.int64) * relays.count + sensors.home_relay[clip_sensors]
-    counts = np.bincount(keys, minlength=dataset.class_count * relays.count)
     holders = []
-    for relay_counts in counts.reshape(-1, relays.count):
+    for relay_counts in count_relay_labels(dataset, partition, relays, sensors).T:
         edges = np.flatnonzero(np.diff(relay_counts > 0, prepend=False, append=False))
         ranges = (
             f"{first}-{end - 1}" if end - first > 1 else str(first)

@@ -21,10 +21,13 @@ class ArrivalTable(NamedTuple):
 
 
 def write_arrivals(run_directory: Path, table: ArrivalTable, clip_indices: NDArray[Any]) -> None:
-    times_s, remainders_us = np.divmod(table.times_us, SECOND_US)
+    if (table.times_us % SECOND_US).any():
+        times_s = table.times_us / SECOND_US
+    else:
+        times_s = narrow_integers(table.times_us // SECOND_US)
     tensors = {
         "offsets": table.offsets,
-        "time_s": table.times_us / SECOND_US if remainders_us.any() else narrow_integers(times_s),
+        "time_s": times_s,
         "clip_index": narrow_integers(clip_indices),
     }
     write_record(run_directory, ARRIVALS_FILE, safetensors.numpy.save(tensors))
@@ -41,5 +44,7 @@ def read_arrivals(run_directory: Path, sensor_count: int) -> ArrivalTable | None
         return None
     if not len(times_s) or (np.diff(offsets) < 0).any():
         return None
-    times_us = np.rint(times_s.astype(np.float64) * SECOND_US).astype(np.int64)
+    times_us = np.multiply(times_s, SECOND_US, dtype=np.result_type(times_s, np.int64))
+    if times_us.dtype.kind == "f":
+        times_us = np.rint(times_us, out=times_us).astype(np.int64)
     return ArrivalTable(offsets.astype(np.int64), times_us)

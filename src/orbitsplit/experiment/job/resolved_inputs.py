@@ -78,5 +78,6 @@ def _hash_values(values: Iterable[Any]) -> str:
     for value in values:
         array = np.asarray("" if value is None else value)
         array = array.astype(np.float32) if array.dtype.kind == "f" else array
-        digest.update(repr(array.shape).encode() + array.tobytes())
+        digest.update(repr(array.shape).encode())
+        digest.update(array.ravel().view(np.uint8).data)
     return digest.hexdigest()
