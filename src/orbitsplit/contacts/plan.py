@@ -322,12 +322,15 @@ class ContactPlan(InlineAttributes):
             start_us = max(start_us, region_pass.end_us)
         return start_us >= end_us
 
-    def list_ground_contacts(self, start_us: int, end_us: int) -> Rows:
-        """Return the uplinks and downlinks that overlap the range."""
-        batches = [
-            select_overlapping(self.blocks.get_ground_contacts(index), start_us, end_us)
-            for index in range(start_us // BLOCK_US, (end_us - 1) // BLOCK_US + 1)
-        ]
+    def list_ground_contacts(self, start_us: int, end_us: int, nodes: Sequence[int] = ()) -> Rows:
+        """Return the uplinks and downlinks that overlap the range: those of `nodes`, or else all."""
+        batches = []
+        for index in range(start_us // BLOCK_US, (end_us - 1) // BLOCK_US + 1):
+            rows = self.blocks.get_ground_contacts(index)
+            if nodes:  # Of a ground link's two nodes, the relay has the higher number.
+                relay_nodes = np.maximum(rows["source"], rows["destination"])
+                rows = select_rows(rows, np.isin(relay_nodes, nodes))
+            batches.append(select_overlapping(rows, start_us, end_us))
         contacts = concatenate_contacts(batches)
         return merge_overlapping(contacts) if len(contacts) else contacts
 

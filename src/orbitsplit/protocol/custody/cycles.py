@@ -33,22 +33,22 @@ def list_cycles(environment: Environment, is_loaded: bool) -> list[list[Cycles]]
     plan, relays = environment.plan, environment.relays
     sample_us = min(FORECAST_US, (plan.get_coverage_end_us() or 2 * FORECAST_US) // 2)
     closes_us = np.linspace(0, sample_us, CLOSE_SAMPLE_COUNT, endpoint=False, dtype=np.float64)
+    samples = []  # by region: the sampled relays, and the number that share the links
+    for region in range(len(relays.region_names)):
+        members = np.flatnonzero(relays.region_index == region)
+        slowest = members[np.argsort(relays.uplink_kbit_s[members], kind="stable")[:1]]
+        sampled = np.union1d(members[:: len(members) // SAMPLED_RELAY_COUNT + 1], slowest)
+        samples.append((sampled.tolist(), len(members) if is_loaded else 1))
+    nodes = [plan.node_table.get_relay_node(relay) for own, _ in samples for relay in own]
     for margin_us in (FORECAST_US // 4, FORECAST_US, 2 * FORECAST_US):
         end_us = min(sample_us + margin_us, plan.get_coverage_end_us() or 3 * FORECAST_US)
-        contacts, regions = plan.list_ground_contacts(0, end_us), []
+        contacts = plan.list_ground_contacts(0, end_us, nodes)
         if plan.is_onboard:  # Its links have no end.
             contacts["end_us"] = end_us
-        for region in range(len(relays.region_names)):
-            members = np.flatnonzero(relays.region_index == region)
-            slowest = members[np.argsort(relays.uplink_kbit_s[members], kind="stable")[:1]]
-            sampled = np.union1d(members[:: len(members) // SAMPLED_RELAY_COUNT + 1], slowest)
-            count = len(members) if is_loaded else 1
-            regions.append(
-                [
-                    _compute_cycles(environment, contacts, relay, count, closes_us)
-                    for relay in sampled.tolist()
-                ]
-            )
+        regions = [
+            [_compute_cycles(environment, contacts, relay, count, closes_us) for relay in own]
+            for own, count in samples
+        ]
         if all(item.arrivals_us[-1] <= end_us for cycles in regions for item in cycles):
             break
     return regions
