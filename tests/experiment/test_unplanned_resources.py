@@ -179,7 +179,6 @@ def test_oversized_model_is_refused_within_the_memory_limit(tmp_path):
             {"data.synthetic.class_count": 10, "data.synthetic.test_clips_per_class": 2000},
             {"data.synthetic.class_count": 500, "data.synthetic.test_clips_per_class": 40},
             id="evaluation",
-            marks=mark_open_bug("compute_evaluation holds float64 arrays of clips x classes"),
         ),
         pytest.param(
             {"mobility.mobile_fraction": 0},
@@ -217,7 +216,6 @@ def test_memory_estimate_grows_with_the_peak_rss(tmp_path, common, small, large)
     assert used_byte_count <= 1.5 * max(planned_byte_count, 0) + RSS_TOLERANCE_BYTE_COUNT
 
 
-@mark_open_bug("list_cycles loads the contacts of every relay to sample five of them")
 def test_memory_estimate_grows_with_the_carrier_forecast(tmp_path):
     peak_byte_counts, reserved_byte_counts = [], []
     for relay_count in (20, 400):
@@ -236,7 +234,6 @@ def test_memory_estimate_grows_with_the_carrier_forecast(tmp_path):
     assert used_byte_count <= 1.5 * reserved_byte_count + 10 * MIB
 
 
-@mark_open_bug("the disk estimate has no term for the payloads on former replicas")
 def test_disk_estimate_grows_with_the_payloads_of_a_median(tmp_path):
     common = create_fleet_overrides(60) | ONE_STEP | NO_CHECKPOINTS
     common |= {
@@ -255,7 +252,6 @@ def test_disk_estimate_grows_with_the_payloads_of_a_median(tmp_path):
     assert used["median"] - used["mean"] <= 1.25 * (planned["median"] - planned["mean"])
 
 
-@mark_open_bug("the disk estimate has no term for the carriers' buffers")
 def test_peak_disk_estimate_covers_the_payloads_on_carriers(tmp_path):
     overrides = create_fleet_overrides(25, 4) | RINGS | FAST_LINKS | ONE_STEP | NO_CHECKPOINTS
     overrides |= {
@@ -264,7 +260,6 @@ def test_peak_disk_estimate_covers_the_payloads_on_carriers(tmp_path):
         "stop.max_versions": 10,
     }
     directory, byte_counts = tmp_path / "run", []
-    # The nodes' files grow until the job's end, so any late sample is close to the peak.
     run_unverified_job(
         directory,
         overrides,

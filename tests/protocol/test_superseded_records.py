@@ -6,10 +6,10 @@ from orbitsplit.protocol.consensus import leader
 from orbitsplit.protocol.stored import read_blob, read_record
 
 
-def run_ring(directory):
+def run_ring(directory, overrides=()):
     """Return by satellite how far its record lags, and whether it has the strategy's state."""
     directory.mkdir()
-    scenario = create_ring_scenario(directory, satellite_count=24)
+    scenario = create_ring_scenario(directory, satellite_count=24, overrides=overrides)
     (trial := create_trial(scenario, 12 * WINDOW_S)).run()
     records = [(record, disk) for disk in trial.list_disks() if (record := read_record(disk))]
     return trial.versions, [
@@ -27,5 +27,11 @@ def test_only_outdated_records_lose_their_state_and_no_version_changes(tmp_path,
     monkeypatch.setattr(leader, "MIN_ANNOUNCED_VERSION", 0)
     versions, states = run_ring(tmp_path / "long")
     assert [item.version for item in versions] == [item.version for item in expected_versions]
+    assert {has_state for lag, has_state in states if lag == 0} == {True}
+    assert {has_state for lag, has_state in states if lag > 2} == {False}
+
+
+def test_former_replicas_of_a_median_release_their_blobs_from_the_first_version(tmp_path):
+    _, states = run_ring(tmp_path / "median", {"strategy.aggregation": "median"})
     assert {has_state for lag, has_state in states if lag == 0} == {True}
     assert {has_state for lag, has_state in states if lag > 2} == {False}

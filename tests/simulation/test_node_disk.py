@@ -9,7 +9,10 @@ from functools import partial
 import numpy as np
 import pytest
 from tests.disk_damage import add_bad_sector, find_offsets, flip_bit
+from tests.experiment.studies import TINY_SCENARIO
 
+from orbitsplit import load_scenario
+from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.node_disk import DAMAGED_DISK_FILE, NodeDisk, compact_disks, read_snapshot
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import BLOCK_BYTES, CHUNK_BYTES
@@ -17,6 +20,7 @@ from orbitsplit.records.disk_reader import DISK_FILE, SQLITE_DISK_FILE, open_dis
 from orbitsplit.records.packing import pack_value
 from orbitsplit.records.sync_queue import Sync, SyncQueue
 from orbitsplit.simulation.storage import DiskLostError
+from orbitsplit.simulation.world import build_world
 
 SECTOR_BYTES = 512
 
@@ -275,6 +279,38 @@ def test_compaction_frees_deleted_values(tmp_path, values, block_count):
     assert (tmp_path / DISK_FILE).stat().st_size == block_count * BLOCK_BYTES
     node_disk.commit({"later": b"2"}, needs_sync=True)
     assert read_disk(tmp_path) == {"later": b"2", **values}
+
+
+@pytest.mark.parametrize(("node", "shrinks"), [("satellites", True), ("relays", False)])
+def test_running_satellite_returns_the_space_of_deleted_payloads(tmp_path, node, shrinks):
+    world = build_world(load_scenario(TINY_SCENARIO))
+    files, node = RunFiles(world, tmp_path, 30), getattr(world.node_table, node)[0]
+    payloads = {f"payload-{index}": os.urandom(1 << 18) for index in range(8)}
+    files.commit(node, 0, payloads | {"record": b"1"}, needs_sync=True)
+    files.commit(node, 0, dict.fromkeys(payloads), needs_sync=False)
+    (path,) = tmp_path.glob(f"nodes/*/{DISK_FILE}")
+    assert (path.stat().st_size < 1 << 18) == shrinks
+    files.commit(node, 0, {"later": b"2"}, needs_sync=True)
+    assert read_disk(path.parent) == {"record": b"1", "later": b"2"}
+    files.release_descriptors()
+
+
+def test_disk_that_is_replaced_while_it_shrinks_is_lost(tmp_path, monkeypatch):
+    node_disk = NodeDisk(tmp_path)
+    node_disk.commit({"payload": os.urandom(1 << 21), "record": b"1"}, needs_sync=True)
+    old_content, release_descriptors = (
+        (tmp_path / DISK_FILE).read_bytes(),
+        NodeDisk.release_descriptors,
+    )
+    node_disk.commit({"payload": None, "record": b"2"}, needs_sync=True)
+
+    def restore_old_file(disk):
+        release_descriptors(disk)
+        (tmp_path / DISK_FILE).write_bytes(old_content)
+
+    monkeypatch.setattr(NodeDisk, "release_descriptors", restore_old_file)
+    with pytest.raises(DiskLostError):
+        node_disk.shrink_file()
 
 
 def write_sqlite_disk(directory, original=b"", replacement=b""):

@@ -118,6 +118,8 @@ class RunFiles:
         ):
             self._take_snapshot(node, node_disk, time_us // self._world.timing.round_us)
         node_disk.commit(stores, needs_sync)
+        if None in stores.values() and self._world.node_table.is_router(node):
+            node_disk.shrink_file()  # A relay needs its free blocks again in the next round.
         if needs_sync and self._request_wakeup:
             self._syncing_nodes.add(node)
 

@@ -2,7 +2,7 @@
 
 `records/disk_format.py` has the layout. A commit never overwrites a block of the last synced commit
 or of the current one. It reuses all other blocks, so the file stops growing, and `fdatasync` then
-has no metadata to write.
+has no metadata to write. `shrink_file` returns the space of a former replica or an empty buffer.
 """
 
 import bisect
@@ -50,6 +50,8 @@ from orbitsplit.threads import map_in_threads
 
 MIN_RECLAIMED_BYTES = 64 * 1024  # A smaller gain is not worth the syncs of a compaction.
 MIN_RECLAIMED_FRACTION = 1 / 16  # Nor is a long job's archive rewritten for a few deleted values.
+# A running node reuses its free blocks, so its file shrinks only if it is mostly free.
+MIN_SHRINK_BYTES, MIN_SHRINK_FRACTION = 1 << 20, 3 / 4
 DAMAGED_DISK_FILE = "node.damaged"
 _ZERO_BLOCK = memoryview(bytes(BLOCK_BYTES))
 
@@ -191,11 +193,22 @@ class NodeDisk:
         """Write a snapshot to `path`, for `read_snapshot`."""
         write_atomically(path, encode_disk(self._read_all()))
 
-    def has_reclaimable_space(self) -> bool:
-        used_block_count = sum(item.end_block - item.block for item in self._extents.values())
+    def has_reclaimable_space(
+        self, min_bytes: int = MIN_RECLAIMED_BYTES, min_fraction: float = MIN_RECLAIMED_FRACTION
+    ) -> bool:
         file_bytes = self._fingerprint[1] if self._fingerprint else 0
-        free_bytes = file_bytes - used_block_count * BLOCK_BYTES
-        return free_bytes >= max(MIN_RECLAIMED_BYTES, MIN_RECLAIMED_FRACTION * file_bytes)
+        free_bytes = file_bytes - self._used_block_count * BLOCK_BYTES
+        return free_bytes >= max(min_bytes, min_fraction * file_bytes)
+
+    def shrink_file(self) -> None:
+        """Compact a file that is mostly free. A damaged value stays, until the node replaces it."""
+        if self.has_reclaimable_space(MIN_SHRINK_BYTES, MIN_SHRINK_FRACTION) and all(
+            map(self.has_value, self._extents)
+        ):
+            checksums = {key: extent.checksum for key, extent in self._extents.items()}
+            self.compact()
+            if checksums != {key: extent.checksum for key, extent in self._extents.items()}:
+                raise DiskLostError(f"{self._directory} was changed during its compaction")
 
     def compact(self, is_forced: bool = False) -> None:
         """Give the blocks of deleted values back to the file system, and put the archive first."""
@@ -252,6 +265,7 @@ class NodeDisk:
         self._needs_initial_sync = os.access(self._path, os.F_OK)  # Its writer may not have synced.
         self._is_directory_synced = False
         self._free_blocks = FreeBlocks(filter(None, (self._root.index, *self._extents.values())))
+        self._used_block_count = _count_extent_blocks(self._extents.values())
         self._pinned_extents: list[Extent] = []  # deleted, but part of the last synced commit
         self._unindexed_keys: set[str] = set()  # Their deletion needs no entry in the root.
 
@@ -302,6 +316,8 @@ class NodeDisk:
                 else:
                     self._free_blocks.release_extents([extent])
         self._root = root
+        self._used_block_count -= _count_extent_blocks(map(extents.get, added))
+        self._used_block_count += _count_extent_blocks(added.values())
         apply_changes(extents, added)
         for key, value in stores.items():
             self._shared_values.pop(key, None)
@@ -379,6 +395,10 @@ class NodeDisk:
             self._fingerprint = self._read_fingerprint()
         if self._fingerprint is None or (previous and previous[0] != self._fingerprint[0]):
             raise DiskLostError(f"{self._directory} was replaced during a write")
+
+
+def _count_extent_blocks(extents: Iterable[Extent | None]) -> int:
+    return sum(extent.end_block - extent.block for extent in extents if extent)
 
 
 def read_snapshot(path: Path) -> dict[str, bytes]:

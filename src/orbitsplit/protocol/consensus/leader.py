@@ -27,7 +27,7 @@ from orbitsplit.protocol.messages import (
 from orbitsplit.protocol.network import Network
 from orbitsplit.records.events import HandoffStarted, ReplicasChanged, TermStarted, VotersChanged
 
-# The former replicas of a shorter job hold too little to be worth a field in every announcement.
+# Until then, former replicas without payloads hold too little for a field in every announcement.
 MIN_ANNOUNCED_VERSION = 32
 
 
@@ -238,7 +238,8 @@ class TermLeader:
             self._uninformed_satellites = self._network.find_unreachable(satellites)
             replicas = tuple(member.satellite for member in confirmed.members)
             number = confirmed.round.versions[-1].number
-            version = number if number >= MIN_ANNOUNCED_VERSION else 0
+            keeps_payloads = self._context.environment.learner.merger.keeps_payloads
+            version = number if keeps_payloads or number >= MIN_ANNOUNCED_VERSION else 0
             self._network.multicast(
                 satellites - self._uninformed_satellites,
                 Announcement(self.term, replicas, self._idle_regions, version),
