@@ -1,5 +1,6 @@
 """Checkpoints, moves and the result of a job on a worker are one incremental copy."""
 
+import errno
 import os
 import shutil
 import subprocess
@@ -15,11 +16,12 @@ from tests.experiment.transfers import SETTINGS_NAMES, LocalSource
 
 from orbitsplit import load_run, run_job
 from orbitsplit.errors import RestartError
-from orbitsplit.experiment.cluster import file_pieces
+from orbitsplit.experiment.cluster import file_pieces, record_copy
 from orbitsplit.experiment.cluster.range_digests import RangeDigests
 from orbitsplit.experiment.cluster.record_copy import RecordCopy
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     count_copied_versions,
+    read_saved_state,
     restore_checkpoint_copy,
 )
 from orbitsplit.experiment.remote_result import install_result
@@ -118,9 +120,9 @@ def truncate_file(path):
     os.truncate(path, path.stat().st_size // 2)
 
 
-def flip_bit_silently(path):
+def flip_bit_silently(path, offset=10):
     status = path.stat()
-    flip_bit(path)
+    flip_bit(path, offset)
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
@@ -211,15 +213,62 @@ def test_result_replaces_what_the_launcher_has_lost(sources, directory, pattern,
     assert_same_files(directory, sources / "finished")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy is not read a second time.")
-def test_result_replaces_a_bit_that_the_device_has_flipped(sources, directory):
+def flip_bits_on_device(copy, directory, pattern):
+    """A device's error sets no change time."""
+    paths = list(directory.glob(f"checkpoints/copy/{pattern}"))
+    assert paths
+    for path in paths:
+        flip_bit_silently(path, 9000 if "disks" in pattern else 10)
+        for digests in (copy._digests, copy._disks.digests):
+            digests.add_link(str(path), str(path))
+
+
+@pytest.mark.parametrize(
+    "pattern", ["*/versions/000002.*", "*/audit/000002.*", "*/history/reader.log", "disks/*"]
+)
+def test_result_replaces_a_bit_that_the_device_has_flipped(sources, directory, pattern):
     receive_checkpoint(copy := RecordCopy(directory), sources / "late")
-    [path] = directory.glob("checkpoints/copy/*/versions/000002.safetensors")
-    flip_bit_silently(path)
-    copy._digests.add_link(str(path), str(path))  # A device's error sets no change time.
+    flip_bits_on_device(copy, directory, pattern)
     receive_result(copy, sources / "finished")
-    install_result(directory)
+    assert install_result(directory)
     assert_same_files(directory, sources / "finished")
+
+
+def test_results_that_wait_delay_only_for_the_unique_records(sources, directory, monkeypatch):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    for pattern in ("*/versions/*", "*/audit/*", "*/history/*", "*/links/*", "*/run.json"):
+        flip_bits_on_device(copy, directory, pattern)
+    monkeypatch.setattr(record_copy, "_waiting_copies", {object()})
+    receive_result(copy, sources / "finished")
+    assert copy._disks.digests.miss_count == 0
+    assert install_result(directory)
+    assert_same_files(directory, sources / "finished")
+
+
+def test_result_replaces_a_file_that_the_device_cannot_read(sources, directory, monkeypatch):
+    """The error appears only once the page cache lacks the file."""
+
+    def evict_pages(descriptor, offset, byte_count, advice):
+        if os.fstat(descriptor).st_ino == inode and advice == os.POSIX_FADV_DONTNEED:
+            raise OSError(errno.EIO, "Input/output error")
+
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    inode = next(directory.glob("checkpoints/copy/*/audit/000002.*")).stat().st_ino
+    monkeypatch.setattr(os, "posix_fadvise", evict_pages)
+    assert sum_counts(receive_result(copy, sources / "finished"), "audit/000002.")
+    assert install_result(directory)
+    assert_same_files(directory, sources / "finished")
+
+
+def test_no_flipped_bit_changes_a_saved_state(sources, directory):
+    receive_checkpoint(RecordCopy(directory), sources / "early")
+    path, expected = read_saved_state(directory)
+    content = path.read_bytes()
+    fields_offset = content.rindex(b"byte_counts") - 1
+    for offset in (*range(80), *range(fields_offset, len(content))):
+        flip_bit(path, offset)
+        assert read_saved_state(directory) in (None, (path, expected)), offset
+        path.write_bytes(content)
 
 
 @pytest.mark.parametrize("damage", [os.unlink, truncate_file, flip_bit_silently])
@@ -256,7 +305,7 @@ def test_move_reads_no_file_of_the_copy(sources, directory, tmp_path):
     moved = shutil.copytree(sources / "late", tmp_path / "moved")
     (moved / "contacts.partial.csv").unlink()  # so that the tree is replaced
     receive_checkpoint(copy, moved, "second")
-    receive_result(copy, sources / "finished")
+    copy.receive_checkpoint(LocalSource(moved, "second"), lambda: None, is_last=True)
     assert copy._digests.miss_count == 0
 
 

@@ -153,7 +153,7 @@ class RecordChecker:
 
     def hash_record(self, name: str) -> str:
         """Return the file's SHA-256, or `DAMAGED` unless it is as its writer left it."""
-        with _ignore_absence():
+        with ignore_absence():
             path = self._run.find_record_path(name)
             if name not in self._checksums and name.endswith(".log"):
                 content = path.read_bytes()
@@ -245,7 +245,7 @@ class RecordChecker:
     def _has_log_prefix(self, name: str, byte_count: int) -> bool:
         ends = self._intact_byte_counts.setdefault(name, {0})
         start = max(end for end in ends if end <= byte_count)
-        with _ignore_absence(), self._run.find_record_path(name).open("rb") as stream:
+        with ignore_absence(), self._run.find_record_path(name).open("rb") as stream:
             stream.seek(start)
             if has_intact_frames(stream.read(byte_count - start), byte_count - start):
                 ends.add(byte_count)
@@ -269,7 +269,7 @@ def _has_intact_extents(path: Path) -> bool:
 
 
 @contextlib.contextmanager
-def _ignore_absence() -> Iterator[None]:
+def ignore_absence() -> Iterator[None]:
     """Any other error, such as that of a lost file server, says nothing about the file."""
     try:
         yield

@@ -45,14 +45,14 @@ class ArchiveDisks:
     def __init__(self, directory: Path) -> None:
         """`directory` gets a file with the name of each node that holds an archive."""
         self._directory = directory
-        self._digests = RangeDigests(ARCHIVE_START)
+        self.digests = RangeDigests(ARCHIVE_START)
         self._contents: dict[str, tuple[list[int], int]] = {}  # each file's versions and their end
 
     def find_ranges(self) -> dict[str, tuple[str, HeldRange]]:
         """Return each file's path and range, by the path of its disk in the result."""
         ranges = {}
         for path in self._directory.glob("*"):
-            if held := self._digests.find_range(
+            if held := self.digests.find_range(
                 str(path), self._contents.get(path.name, ([], None))[1]
             ):
                 ranges[f"{layout.NODE_DIRECTORY}/{path.name}/{DISK_FILE}"] = str(path), held
@@ -91,13 +91,13 @@ class ArchiveDisks:
 
     def _append_content(self, path: str, offset: int, content: bytes) -> bool:
         """Return False if the file was truncated. An earlier command may have written `content`."""
-        if (running_hash := self._digests.prepare_append(path, offset)) is None:
+        if (running_hash := self.digests.prepare_append(path, offset)) is None:
             return False
         with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b") as stream:
             if os.pread(stream.fileno(), len(content), offset) != content:
                 stream.seek(offset)
                 stream.write(content)
-        self._digests.finish_append(path, running_hash, offset, content)
+        self.digests.finish_append(path, running_hash, offset, content)
         return True
 
 

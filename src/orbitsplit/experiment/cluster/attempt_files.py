@@ -63,7 +63,7 @@ def list_checkpoint(directory: Path, message: bytes) -> bytes:
     if update is None:
         return msgspec.msgpack.encode(None)
     saved = checkpoint_copy.SavedState([], update.state, update.byte_counts, tree_name=tree_name)
-    _packed_states[_get_state_key(directory)] = state = msgspec.msgpack.encode(saved)
+    _packed_states[_get_state_key(directory)] = state = saved.encode()
     pieces = [piece for pieces in update.additions.values() for piece in pieces]
     pieces += divide_content(STATE_NAME, 0, state)
     ranges = read_archive_ranges(directory, update.name)

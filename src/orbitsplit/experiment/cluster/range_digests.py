@@ -1,12 +1,15 @@
-"""The running SHA-256 of the files that a launcher writes, so that it need not read them again."""
+"""The running SHA-256 of the files that a launcher writes, so that no checkpoint reads them again."""
 
 import contextlib
 import hashlib
 import os
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from orbitsplit.experiment.cluster.file_pieces import MAX_PIECE_BYTE_COUNT, HeldRange
+from orbitsplit.experiment.cluster.file_pieces import HeldRange, divide_range
+from orbitsplit.records.checksums import ignore_absence
 from orbitsplit.records.files import Stamp, get_stamp
+from orbitsplit.threads import map_in_threads
 
 
 class _Entry(NamedTuple):
@@ -57,12 +60,21 @@ class RangeDigests:
             ):
                 self._entries[target] = entry._replace(change_time_ns=status.st_ctime_ns)
 
+    def reload_entries(self, should_read: Callable[[str], bool]) -> None:
+        """Hash the paths with `should_read` again, because a device's error changes no time."""
+
+        def reload_entry(path: str) -> None:
+            if should_read(path) and (entry := self._entries.pop(path, None)):
+                self._load_entry(path, entry.stop)
+
+        map_in_threads(reload_entry, list(self._entries))
+
     def remove_entries(self, prefix: str) -> None:
         for path in [path for path in list(self._entries) if path.startswith(prefix)]:
             del self._entries[path]
 
     def _load_entry(self, path: str, stop: int | None) -> _Entry | None:
-        with contextlib.suppress(FileNotFoundError):
+        with ignore_absence():
             status = os.stat(path)
             entry = _create_entry(status, status.st_size if stop is None else stop, None)
             if (known := self._entries.get(path)) and known[:3] == entry[:3]:
@@ -70,11 +82,11 @@ class RangeDigests:
             if self._start <= entry.stop <= status.st_size:
                 self.miss_count += 1
                 entry = entry._replace(running_hash=hashlib.sha256())
-                with open(path, "rb") as stream:
-                    stream.seek(self._start)
-                    while content := stream.read(
-                        min(MAX_PIECE_BYTE_COUNT, entry.stop - stream.tell())
-                    ):
+                with open(path, "rb", buffering=0) as stream:
+                    # The page cache would hide what the device has.
+                    os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    for piece in divide_range(path, self._start, entry.stop):
+                        content = os.pread(stream.fileno(), piece.byte_count, piece.offset)
                         entry.running_hash.update(content)
                 self._entries[path] = entry
                 return entry

@@ -6,6 +6,7 @@ that the saved state covers never changes, so a kill or a defective result leave
 
 import contextlib
 import os
+import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -51,6 +52,9 @@ from orbitsplit.records.run import Run
 
 DISK_DIRECTORY = "disks"
 MIN_FLUSHED_FILE_COUNT = 256  # Fewer are synced sooner one by one.
+
+_reload_lock = threading.Lock()  # One result at a time reads its copy, so the first ones end early.
+_waiting_copies: set["RecordCopy"] = set()  # for that lock
 
 
 class Source(Protocol):
@@ -136,6 +140,8 @@ class RecordCopy:
     def stage_result(self, source: Source) -> None:
         """Fill the job's staging directory for `install_result`. The source's attempt has ended."""
         tree = self._directory / self._tree_name
+        with _unlock_directory(source):
+            self._reload_digests(tree)
         ranges = self._find_ranges(source, tree, self._byte_counts)
         held = {name: (f"{tree}/{name}", item) for name, item in ranges.items()}
         if layout.PARTIAL_CONTACTS_FILE in held:
@@ -176,6 +182,25 @@ class RecordCopy:
         if len(files) - len(receipt.sources) >= MIN_FLUSHED_FILE_COUNT:
             with _unlock_directory(source):
                 flush_file_system(staging)
+
+    def _reload_digests(self, tree: Path) -> None:
+        """Read the copy from the device, because the worker deletes its files after the result.
+
+        Checkpoints and archives repeat the other records, so they are read only while no result waits.
+        """
+        prefix, checkpoint_prefix = f"{tree}/", f"{tree}/{layout.CHECKPOINT_DIRECTORY}/"
+        if not self._tree_name:
+            return
+        _waiting_copies.add(self)
+        with _reload_lock:
+            _waiting_copies.discard(self)
+            self._digests.reload_entries(
+                lambda path: (
+                    path.startswith(prefix)
+                    and not (_waiting_copies and path.startswith(checkpoint_prefix))
+                )
+            )
+            self._disks.digests.reload_entries(lambda _: not _waiting_copies)
 
     def _is_compared(self, source: Source) -> bool:
         """Return whether the tree has the source's files, as far as the digests have noticed."""

@@ -21,7 +21,7 @@ from orbitsplit.experiment.cluster.pools import PoolGroup
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt
 from orbitsplit.experiment.cluster.scratch import ScratchError
 from orbitsplit.experiment.cluster.transfer_priority import MAX_CHECKPOINT_DELAY_S
-from orbitsplit.experiment.cluster.transfers import Channel, Download, Upload
+from orbitsplit.experiment.cluster.transfers import Channel, Download, Upload, report_storage_error
 from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.output_directory import require_own_directory
 from orbitsplit.records.files import write_volatile
@@ -307,7 +307,7 @@ class RemoteJob:
             if attempt.is_ended or self.result:
                 raise OSError("the attempt was cancelled")
             resume = self.task.resume or (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
-            with _report_storage_error("the job's records cannot be read"):
+            with report_storage_error():
                 names = tasks.PROGRESS_FILE_NAMES if resume else (MACHINE_FILE,)
                 present_names = [name for name in names if (self._directory / name).exists()]
                 archive = msgspec.msgpack.encode(pack_files(self._directory, present_names))
@@ -356,7 +356,7 @@ class RemoteJob:
                 if attempt.is_ended or self.result or self._downloader is not attempt:
                     raise InterruptedError("another transfer of the job has begun")
                 require_own_directory(self._directory)
-                with _report_storage_error(f"the job's {subject} cannot be stored"):
+                with report_storage_error(f"the job's {subject} cannot be stored"):
                     yield
 
         with self._lock:
@@ -384,7 +384,7 @@ class RemoteJob:
             if attempt.is_ended or self.result:
                 return False
             require_own_directory(self._directory)
-            with _report_storage_error("the job's progress cannot be stored"):
+            with report_storage_error("the job's progress cannot be stored"):
                 metrics_directory = self._directory
                 if (self._directory / RUN_FILE).exists():
                     files, metrics_directory = _separate_from_records(files, self.task)
@@ -478,12 +478,3 @@ def _separate_from_records(files: dict[str, bytes], task: Task) -> tuple[dict[st
         status["progress_directory"] = f"{CACHE_DIRECTORY}/{relative_path}"
         files[STATUS_FILE] = msgspec.json.encode(status | {"is_ahead_of_records": True})
     return files, Path(task.cache_directory, relative_path)
-
-
-@contextlib.contextmanager
-def _report_storage_error(message: str) -> Iterator[None]:
-    """An OSError of the launcher's own files must not be mistaken for the loss of the worker."""
-    try:
-        yield
-    except OSError as error:
-        raise JobError(f"{message}: {error}") from error

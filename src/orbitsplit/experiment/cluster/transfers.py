@@ -121,7 +121,8 @@ class Upload:
                     return
 
     def _send_files(self, channel: Channel) -> None:
-        leaves = _read_storage(_list_start_files, self._directory)
+        with report_storage_error():
+            leaves = _list_start_files(self._directory)
         directories = [name for name, count in leaves.items() if count is None]
         arguments = (self._session_id, self.name, msgspec.msgpack.encode(directories))
         if not channel.call_task(tasks.prepare_upload, *arguments):
@@ -146,7 +147,8 @@ class Upload:
         }
 
     def _send_batch(self, channel: Channel, batch: list[Piece]) -> None:
-        message = _read_storage(partial(encode_contents, pieces=batch), self._directory)
+        with report_storage_error():
+            message = encode_contents(self._directory, batch)
         channel.call_task(
             tasks.write_upload, self._session_id, self.name, msgspec.msgpack.encode(batch), message
         )
@@ -176,9 +178,10 @@ def _list_start_files(directory: Path) -> dict[str, int | None]:
     return leaves
 
 
-def _read_storage(function: Callable[[Path], _Reply], directory: Path) -> _Reply:
+@contextlib.contextmanager
+def report_storage_error(message: str = "the job's records cannot be read") -> Iterator[None]:
     """An OSError of the launcher's own files must not be mistaken for the loss of the worker."""
     try:
-        return function(directory)
+        yield
     except OSError as error:
-        raise JobError(f"the job's records cannot be read: {error}") from error
+        raise JobError(f"{message}: {error}") from error

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Generic, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from orbitsplit.backends.cluster.archive import Archive, compress_content, unpack_files
 from orbitsplit.backends.host_files import LogFiles
@@ -55,7 +56,7 @@ from orbitsplit.simulation.state_files import (
     read_checked,
 )
 
-_DAMAGE_ERRORS = (msgspec.DecodeError, zlib.error, FileNotFoundError, KeyError)
+_DAMAGE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, zlib.error, FileNotFoundError, KeyError)
 _OPTIONAL_NAMES = (layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
 # A blob that has lasted for this many versions, as a frozen model's archive does, is sent no more.
 _LASTING_VERSION_COUNT = 16
@@ -86,6 +87,23 @@ class SavedState(msgspec.Struct):
     byte_counts: dict[str, int] = {}
     base: _Base | None = None
     tree_name: str = ""
+    checksum: int | None = None  # Formats before 6, which had no tree, lack it.
+
+    @classmethod
+    def load(cls, path: Path) -> "SavedState":
+        """Raise one of `_DAMAGE_ERRORS` if the file is damaged."""
+        saved = msgspec.msgpack.decode(path.read_bytes(), type=cls)
+        is_checked = saved.tree_name or saved.checksum is not None
+        if is_checked and saved.checksum != saved._compute_checksum():
+            raise msgspec.DecodeError(f"{path.name} fails its CRC-32 check")
+        return saved
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(replace(self, checksum=self._compute_checksum()))
+
+    def _compute_checksum(self) -> int:
+        fields = msgspec.msgpack.encode(replace(self, state=b"", checksum=None))
+        return zlib.crc32(self.state, zlib.crc32(fields))
 
     def read_file(self, name: str) -> bytes:
         return zlib.decompress(msgspec.msgpack.decode(self.state, type=dict[str, memoryview])[name])
@@ -290,7 +308,7 @@ class CheckpointCopy:
         """
         if (path := _find_state_path(source_directory)) is None:
             raise FileNotFoundError(f"{source_directory} has no copy of a checkpoint")
-        saved = msgspec.msgpack.decode(path.read_bytes(), type=SavedState)
+        saved = SavedState.load(path)
         self._directory.mkdir(parents=True, exist_ok=True)
         targets = [self._directory / name for name in saved.increment_names]
         for target in targets:
@@ -332,7 +350,7 @@ class CheckpointCopy:
     def _write_state(self, checkpoint_name: str, saved: SavedState) -> None:
         manifest = saved.read_file(_format_manifest_name(checkpoint_name))
         state_name = f"{checkpoint_name}{layout.CHECKPOINT_COPY_SUFFIX}"
-        write_atomically(self._directory / state_name, msgspec.msgpack.encode(saved), sync=True)
+        write_atomically(self._directory / state_name, saved.encode(), sync=True)
         for parent in self._directory.parents[:2]:
             sync_directory(parent)
         self.name, self._manifest, self._base = checkpoint_name, manifest, saved.base
@@ -346,7 +364,7 @@ def has_all_increments(run_directory: Path) -> bool:
     """Return whether it has a copy with every file. Its writer may replace that meanwhile."""
     while path := _find_state_path(run_directory):
         with contextlib.suppress(*_DAMAGE_ERRORS):
-            saved = msgspec.msgpack.decode(path.read_bytes(), type=SavedState)
+            saved = SavedState.load(path)
             if set(os.listdir(path.parent)).issuperset(saved.increment_names):
                 return True
         if _find_state_path(run_directory) == path:
@@ -358,7 +376,7 @@ def read_saved_state(run_directory: Path) -> tuple[Path, SavedState] | None:
     """Return the copy's state and its path, or None if that is absent or damaged."""
     if path := _find_state_path(run_directory):
         with contextlib.suppress(*_DAMAGE_ERRORS):
-            saved = msgspec.msgpack.decode(path.read_bytes(), type=SavedState)
+            saved = SavedState.load(path)
             saved.read_checkpoint(path.stem)
             return path, saved
     return None
@@ -396,7 +414,7 @@ def stage_former_copy(run_directory: Path) -> Path | None:
     """Unpack the checkpoint's copy and return its directory, if it is intact and of an earlier format."""
     if state_path := _find_state_path(run_directory):
         try:
-            saved = msgspec.msgpack.decode(state_path.read_bytes(), type=SavedState)
+            saved = SavedState.load(state_path)
             first_increment = state_path.with_name(saved.increment_names[0]).read_bytes()
             files = msgspec.msgpack.decode(first_increment, type=dict[str, memoryview])
             info = msgspec.json.decode(zlib.decompress(files[layout.RUN_FILE]))
@@ -459,7 +477,7 @@ def _find_state_path(run_directory: Path) -> Path | None:
 
 
 def _unpack_copy(state_path: Path, directory: Path) -> SavedState:
-    saved = msgspec.msgpack.decode(state_path.read_bytes(), type=SavedState)
+    saved = SavedState.load(state_path)
     if saved.base:
         _copy_base(saved.base, state_path.parents[2], directory)
     if saved.tree_name:
