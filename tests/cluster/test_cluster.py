@@ -310,6 +310,20 @@ def test_worker_with_other_source_is_refused(start_cluster, scenario_path, tmp_p
     assert launcher.returncode == 1
 
 
+@pytest.mark.parametrize("statement", ["module.SOURCE_DIGEST = 'old'", "del module.SOURCE_DIGEST"])
+def test_scheduler_with_other_source_is_refused(start_cluster, scenario_path, tmp_path, statement):
+    source = (
+        "import sys\nif 'scheduler' in sys.orig_argv:\n"
+        f"    import orbitsplit.backends.build_identity as module\n    {statement}\n"
+    )
+    cluster = start_cluster(environment=patch_environment(tmp_path / "patch", source))
+    launcher = cluster.start_command(
+        "run", scenario_path, "--output", tmp_path / "run", stderr=subprocess.PIPE
+    )
+    assert b"restart the scheduler" in launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
+    assert launcher.returncode == 1
+
+
 def test_summary_warns_of_mixed_cpu_types(start_cluster, scenario_path, tmp_path):
     source = (
         "import orbitsplit.backends.processes as processes\n"

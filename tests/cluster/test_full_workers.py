@@ -70,6 +70,33 @@ def test_job_leaves_a_worker_whose_disk_fills(
     assert (tmp_path / "filled").exists()
 
 
+def test_worker_runs_only_the_jobs_whose_peaks_fit_its_disk(start_sweep, tmp_path):
+    """The probe finds less than two jobs need. The worker lists its attempts as each one begins."""
+    source = f"""
+import shutil
+from orbitsplit.experiment.cluster import tasks
+
+def read_usage(path):
+    return shutil.disk_usage(path)._replace(free=100_000)
+
+def run_task(session, task, *arguments):
+    if task.kind != "job":
+        return run_any_task(session, task, *arguments)
+    running.add(task)
+    with open({str(tmp_path / "counts")!r}, "a") as stream:
+        print(len(running), file=stream)
+    try:
+        return run_any_task(session, task, *arguments)
+    finally:
+        running.remove(task)
+
+running, run_any_task, tasks._run_task = set(), tasks._run_task, run_task
+tasks.shutil = type("shutil", (), {{"disk_usage": read_usage, "rmtree": shutil.rmtree}})
+"""
+    assert start_sweep(source, has_other_worker=False).wait(WAIT_TIMEOUT_S) == 0
+    assert (tmp_path / "counts").read_text().split() == ["1", "1", "1"]
+
+
 @pytest.mark.parametrize("other_cpu", ["other", "cpu"])
 def test_job_leaves_the_only_matching_worker_if_that_is_full(tmp_path, other_cpu):
     record_machine(tmp_path, MachineIdentity("cpu", compute_build_digest("", "avx2"), "digest"))

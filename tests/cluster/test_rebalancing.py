@@ -155,6 +155,7 @@ def plan_move(create_job):
         rates=(0.5, 0.5),
         core_counts=(8, 8),
         memory_byte_count=MACHINE.memory_byte_count,
+        disk_job_count=math.inf,
         destinations="01",
         later_version=0,
         later_destinations="01",
@@ -172,7 +173,7 @@ def plan_move(create_job):
         running = {name: [job for job in jobs if jobs[job][0] == int(name)] for name in "01"}
         machines = {name: MACHINE._replace(core_count=core_counts[int(name)]) for name in "01"}
         machines["1"] = machines["1"]._replace(memory_byte_count=memory_byte_count)
-        planner = MovePlanner()
+        planner = MovePlanner(lambda _, tasks: len(tasks) <= disk_job_count)
         for time_s in (-102, -100, -1, 0):
             for job, (worker, version) in jobs.items():
                 if version:
@@ -206,6 +207,7 @@ def plan_move(create_job):
         ([[500, 500], []], {"core_counts": (8, 2)}, None),
         ([[500, 500], [900]], {"rates": (0.3, 0.8)}, (500, 1)),
         ([[500, 500], [900]], {"rates": (0.3, 0.8), "memory_byte_count": 768 << 20}, None),
+        ([[500, 500], [900]], {"rates": (0.3, 0.8), "disk_job_count": 1}, None),
         ([[500, 500], []], {"destinations": "0"}, None),
         ([[500, 500], []], {"later_destinations": "0"}, "cancelled"),
         ([[850], [1000]], {"rates": (0.3, 0.8), "later_version": 995}, "cancelled"),
@@ -223,6 +225,7 @@ def plan_move(create_job):
         "small_destination",
         "shared_destination",
         "full_destination",
+        "full_disk",
         "other_type",
         "destination_lost_during_copy",
         "gain_lost_during_copy",

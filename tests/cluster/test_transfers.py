@@ -88,9 +88,13 @@ def test_large_arguments_leave_nothing_in_the_scheduler(cluster):
     connection.close()
 
 
-def test_threads_of_transfers_share_one_heap_that_is_trimmed(cluster):
+@pytest.mark.parametrize("is_command", [True, False])
+def test_only_the_commands_threads_share_one_heap_that_is_trimmed(cluster, is_command):
+    """A user's program keeps its allocator's settings."""
     source = """
-import ctypes, sys, threading
+import contextlib, ctypes, sys, threading
+from orbitsplit import InputError
+from orbitsplit.cli.main import app
 from orbitsplit.experiment.cluster import connection
 from orbitsplit.learning.memory import read_anonymous_memory
 from tests.cluster.loopback import wait_until
@@ -101,18 +105,21 @@ def receive_messages():
     digests.append(b"x" * len(messages[0]))  # It keeps `free` from shrinking the heap.
     barrier.wait()
 
+if is_command := sys.argv[2] == "True":
+    with contextlib.suppress(InputError):
+        app(["sweep", "absent.toml", "--output=absent", f"--cluster={sys.argv[1]}"])
 client, digests, barrier = connection.SchedulerConnection(sys.argv[1]), [], threading.Barrier(40)
 byte_count = read_anonymous_memory()
 threads = [threading.Thread(target=receive_messages) for _ in range(40)]
 [thread.start() for thread in threads]
 [thread.join() for thread in threads]
 ctypes.CDLL(None).malloc_stats()
-wait_until(lambda: read_anonymous_memory() - byte_count < 32 << 20)
+wait_until(lambda: not is_command or read_anonymous_memory() - byte_count < 32 << 20)
 """
-    command = [sys.executable, "-c", source, cluster.address]
+    command = [sys.executable, "-c", source, cluster.address, str(is_command)]
     reply = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[2])
     assert reply.returncode == 0, reply.stderr
-    assert 1 <= reply.stderr.count("Arena") <= 2
+    assert (1 <= reply.stderr.count("Arena") <= 2) == is_command
 
 
 def test_rows_are_appended_to_the_launchers_metrics(tmp_path):

@@ -3,11 +3,16 @@
 import csv
 import shutil
 
+import msgspec
 import pytest
 from tests.experiment.releases import resume_sweep
 
 from orbitsplit import InputError, run_sweep
 from orbitsplit.experiment import sweep_checks
+from orbitsplit.experiment.executor import DiskSize
+from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.sweep_checks import SweepChecks
 
 CENTRAL_JOBS = 'training.scheme = "central"\nmodel.hidden_units = [2048]\n[grid]\nseed = [1, 2]\n'
 
@@ -119,3 +124,29 @@ def test_disk_space_covers_the_sum_of_all_jobs(tmp_path, monkeypatch):
     limit_free_space(monkeypatch, 10 * count_version_bytes(tmp_path / "short"))
     with pytest.raises(InputError, match="of disk"):
         resume_sweep(tmp_path / "sweep", tables=f'{CENTRAL_JOBS}"stop.max_versions" = [1, 30]\n')
+
+
+@pytest.mark.parametrize(("peak_count", "expected_count"), [(0.5, 1), (1.5, 2), (2.5, 3)])
+def test_jobs_start_only_while_their_peaks_fit_the_disk(
+    tmp_path, monkeypatch, peak_count, expected_count
+):
+    """Beside one job's peak and all results, the disk has room for `peak_count` jobs' other files."""
+    final_count, temporary_count, running_counts = 1000, 10_000, []
+
+    def accept_check(self, job, result):
+        size = DiskSize(final_count, final_count + temporary_count)
+        accept_any_check(self, job, msgspec.structs.replace(result, disk_size=size))
+
+    def prepare_attempt(self, job):
+        prepare_any_attempt(self, job)
+        running_counts.append(sum(job.state == "running" for job in self.jobs))
+
+    accept_any_check, prepare_any_attempt = SweepChecks._accept_check, Scheduler._prepare_attempt
+    monkeypatch.setattr(SweepChecks, "_accept_check", accept_check)
+    monkeypatch.setattr(Scheduler, "_prepare_attempt", prepare_attempt)
+    monkeypatch.setattr(LocalExecutor, "has_capacity", lambda *_: True)
+    limit_free_space(monkeypatch, 4 * final_count + int((1 + peak_count) * temporary_count))
+    tables = "stop.max_versions = 1\n[grid]\nseed = [1, 2, 3, 4]\n"
+    rows = resume_sweep(tmp_path / "sweep", tables=tables).rows
+    assert [row["status"] for row in rows] == ["finished"] * 4
+    assert max(running_counts) == expected_count

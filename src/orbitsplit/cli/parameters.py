@@ -5,6 +5,16 @@ from typing import Annotated
 
 import typer
 
+
+def _prepare_heap(cluster: str | None) -> str | None:
+    """Each arena would keep its peak of the messages that a cluster's launcher receives in threads."""
+    if cluster:
+        from orbitsplit.learning.memory import disable_thread_arenas
+
+        disable_thread_arenas()
+    return cluster
+
+
 ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario's TOML file.")]
 RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A run directory.")]
 RunOrSweepPath = Annotated[
@@ -21,7 +31,9 @@ ProcessLimit = Annotated[
     int | None,
     typer.Option("--processes", metavar="N", help="Pack each job's nodes into N processes."),
 ]
-Cluster = Annotated[str | None, typer.Option(metavar="ADDRESS", help="A Dask scheduler.")]
+Cluster = Annotated[
+    str | None, typer.Option(metavar="ADDRESS", callback=_prepare_heap, help="A Dask scheduler.")
+]
 VerifyFlag = Annotated[bool, typer.Option(help="Check every promise when a job ends.")]
 ReportFlag = Annotated[bool, typer.Option(help="Write report.html at the end.")]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]

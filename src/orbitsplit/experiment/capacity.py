@@ -328,8 +328,8 @@ def count_job_bytes(run_directory: Path) -> int:
     return sum(count_stored_bytes(run_directory / name) for name in names)
 
 
-def check_disk_space(directory: Path, byte_count: int, subject: str) -> None:
-    """Raise InputError unless `byte_count` bytes are free in `directory`."""
+def check_disk_space(directory: Path, byte_count: int, subject: str) -> float:
+    """Return the free bytes in `directory`. Raise InputError if they are fewer than `byte_count`."""
     usage = shutil.disk_usage(directory)
     if usage.total and byte_count > usage.free:  # Some network file systems report no size.
         raise DiskSpaceError(
@@ -337,6 +337,7 @@ def check_disk_space(directory: Path, byte_count: int, subject: str) -> None:
             f"{format_bytes(usage.free)} free; choose another output directory, lower "
             "stop.max_versions or use a smaller model"
         )
+    return usage.free if usage.total else math.inf
 
 
 def measure_machine() -> Resources:

@@ -42,6 +42,14 @@ class JobSize(msgspec.Struct, frozen=True):
         return self.satellite_count + self.relay_count
 
 
+class DiskSize(msgspec.Struct, frozen=True):
+    """The estimated size of a job's directory, with the versions that it is certain to commit."""
+
+    final_byte_count: int = 0
+    peak_byte_count: int = 0
+    worker_byte_count: int = 0  # the peak on a cluster's worker
+
+
 class Inspection(msgspec.Struct, frozen=True):
     """What only a process with the job's model can tell about a stored job."""
 
@@ -60,7 +68,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     |---|---|---|
     | `contacts` | scenario.toml | the start of the contact plan, in `cache_directory` |
     | `inputs` | scenario.toml | none: later tasks find the data set loaded |
-    | `check` | scenario.toml | `TaskResult.size`, `.disk_byte_count` and `.inspection` |
+    | `check` | scenario.toml | `TaskResult.size`, `.disk_size` and `.inspection` |
     | `plan` | scenario.toml | plan.json |
     | `job` | scenario.toml | the run directory, with a live status.json |
     | `verify` | a run | verdict.json |
@@ -92,6 +100,7 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     has_current_verdicts: bool = False  # For a report: every job's saved verdict was just checked.
     has_current_figures: bool = False  # For a report: a `figures` task has seen every summary.
     size: JobSize | None = None
+    disk_size: DiskSize = DiskSize()
     hosts_key: str = ""  # Jobs with one key share standing hosts. Without one, a job forks its own.
     is_preemptible: bool = False  # The task is lost after `hang_timeout_s` without progress.
 
@@ -108,7 +117,7 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     outcome: TaskOutcome
     reason: str = ""
     size: JobSize | None = None
-    disk_byte_count: int = 0  # For a check: the least that the job's run directory will hold.
+    disk_size: DiskSize = DiskSize()  # For a check.
     inspection: Inspection | None = None  # For a check with a `stored_directory`.
     report_path: str | None = None
     is_preempted: bool = False

@@ -14,7 +14,7 @@ from orbitsplit.experiment.capacity import (
     fit_process_count,
     limit_process_count,
 )
-from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.executor import DiskSize, JobSize, Task
 from orbitsplit.experiment.preview.carriers import explain_exclusion
 from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes, estimate_node_disk_bytes
@@ -132,13 +132,19 @@ def explain_slow_crosslinks(world: World) -> str | None:
     )
 
 
+def estimate_disk_size(world: World, size: JobSize) -> DiskSize:
+    version_count = count_certain_versions(world)
+    final_count, peak_count = estimate_disk_bytes(world, size, version_count)
+    # At its end, a job on a worker writes its archives again beside the former ones.
+    worker_count = peak_count + estimate_node_disk_bytes(size, version_count)
+    return DiskSize(final_count, peak_count, worker_count)
+
+
 def check_job_disk(
     world: World, size: JobSize, directory: Path, is_resumed: bool, is_on_worker: bool = False
 ) -> None:
-    version_count = count_certain_versions(world)
-    byte_count = estimate_disk_bytes(world, size, version_count)[1]
-    if is_on_worker:  # At its end, it writes its archives again beside the former ones.
-        byte_count += estimate_node_disk_bytes(size, version_count)
+    version_count, disk_size = count_certain_versions(world), estimate_disk_size(world, size)
+    byte_count = disk_size.worker_byte_count if is_on_worker else disk_size.peak_byte_count
     if is_resumed:
         byte_count = max(byte_count - count_job_bytes(directory), _count_replay_bytes(directory))
     if (directory / CLUSTER_AGENTS_FILE).exists():

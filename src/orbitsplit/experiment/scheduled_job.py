@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 from orbitsplit.experiment.continuation.decision import Continuation
 from orbitsplit.experiment.continuation.stored_job import StoredJob
-from orbitsplit.experiment.executor import JobSize, TaskKind
+from orbitsplit.experiment.executor import DiskSize, JobSize, TaskKind
 from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.job_snapshot import JobSnapshot
 from orbitsplit.experiment.output_directory import write_scenario
@@ -31,6 +31,7 @@ class ScheduledJob:
     directory: Path
     settings: dict[str, object] = field(default_factory=dict)
     size: JobSize | None = None
+    disk_size: DiskSize = field(default_factory=DiskSize)
     is_checked: bool = True  # A sweep's job waits for the check that finds its `size`.
     refusal: str = ""  # From that check. The job then fails with this reason, without a process.
     # With `--join`, a job is `leased` while another command has it, or this one publishes it.

@@ -174,7 +174,7 @@ class Scheduler:
                     for job in self.jobs
                     if job.is_checked and job.state in ("pending", "verifying")
                 ]
-                self._start_tasks(sorted(waiting_jobs, key=rank_job))
+                self._start_tasks(sorted(waiting_jobs, key=rank_job), checks)
                 if sweep_directory and self._start_figures(sweep_directory):
                     sweep_directory = None
                 if not self.has_cluster:  # Its executor writes one, also while it waits.
@@ -259,6 +259,7 @@ class Scheduler:
             has_current_verdicts=kind == "report"
             and all(other.verdict and other.verdict.passed for other in self.jobs),
             size=size,
+            disk_size=job.disk_size,
             hosts_key=hosts_key,
             # The user's code may block. A job that is only slow loses at most one attempt.
             is_preemptible=kind in ("check", "job")
@@ -379,12 +380,14 @@ class Scheduler:
             job.verdict = None
             self._accept_summary(job, job.summary or {})
 
-    def _start_tasks(self, jobs: Sequence[ScheduledJob]) -> None:
+    def _start_tasks(self, jobs: Sequence[ScheduledJob], checks: SweepChecks | None) -> None:
         for kind, state in (("verify", "verifying"), ("job", "pending")):
             active_names = {job.name for task, job in self._active.items() if task.kind == kind}
             for job in jobs:
                 if job.state != state or job.name in active_names or not self._is_available(job):
                     continue
+                if kind == "job" and checks and not checks.has_disk_space(job):
+                    break
                 offer = self.create_task("job" if kind == "job" else "verify", job.directory, job)
                 if not (job.refusal or self.executor.has_capacity(offer)):
                     break

@@ -4,6 +4,7 @@ A large sweep starts once a sample of its jobs is checked. The other checks run 
 A job that is infeasible, or that a late check refuses, gets a `refusal` and stops no other.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -15,12 +16,14 @@ from orbitsplit.experiment.capacity import (
     check_disk_space,
     check_memory,
     count_job_bytes,
+    count_stored_bytes,
     measure_machine,
 )
 from orbitsplit.experiment.executor import Executor, Task, TaskKind, TaskResult
 from orbitsplit.experiment.job_order import JobOrder
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT, require_completion, run_tasks
+from orbitsplit.records.layout import REPLAYED_ENTRIES
 from orbitsplit.scenario import SEED_KEYS
 
 FIRST_CHECK_COUNT = 64
@@ -49,6 +52,8 @@ class SweepChecks:
         self._running: dict[Task, ScheduledJob] = {}
         self._attempt_counts: dict[str, int] = {}
         self._disk_byte_counts: dict[str, int] = {}  # that each checked job has yet to write
+        self._temporary_byte_counts: dict[str, int] = {}  # that it also needs while it runs
+        self._disk_budget = math.inf  # in bytes, for both
         for job in jobs:
             job.is_checked = False
 
@@ -112,6 +117,14 @@ class SweepChecks:
         except InputError as error:
             raise DiskFullError(f"{str(error).rstrip('.')}. {LATE_REFUSAL}") from error
 
+    def has_disk_space(self, job: ScheduledJob) -> bool:
+        """Return whether the peak of `job` fits beside the results and the running jobs' peaks."""
+        started = [other for other in self._jobs if other.state != "pending"]
+        running = [other for other in started if other.state == "running"]
+        byte_count = _sum_counts(self._disk_byte_counts, [job, *started])
+        byte_count += _sum_counts(self._temporary_byte_counts, [job, *running])
+        return not running or byte_count <= self._disk_budget
+
     def _create_check(self, job: ScheduledJob) -> Task:
         return replace(self._create_task("check", job), resume=job.continuation.is_replayed)
 
@@ -124,13 +137,26 @@ class SweepChecks:
         elif job.size and self._is_local:
             check_memory(job.size, self._machine)
         stored_byte_count = count_job_bytes(job.directory) if job.continuation.is_replayed else 0
-        self._disk_byte_counts[job.name] = max(result.disk_byte_count - stored_byte_count, 0)
+        disk_size = job.disk_size = result.disk_size
+        self._disk_byte_counts[job.name] = max(disk_size.final_byte_count - stored_byte_count, 0)
+        # A replay keeps the former disks and logs until the new ones replace them.
+        self._temporary_byte_counts[job.name] = (
+            disk_size.peak_byte_count
+            - disk_size.final_byte_count
+            + sum(count_stored_bytes(job.directory / name) for name in REPLAYED_ENTRIES)
+        )
 
     def _check_disk_space(self) -> None:
-        """Each job also checks the room for itself, and for its temporary files, as it starts."""
+        """The results must fit. `has_disk_space` leaves room for the running jobs' other files."""
         jobs = [job for job in self._jobs if job.is_checked and job.state == "pending"]
-        byte_count = sum(self._disk_byte_counts.get(job.name, 0) for job in jobs)
-        check_disk_space(self._output_directory, byte_count, f"{len(jobs):,} jobs")
+        ended = [job for job in self._jobs if job.state in ("verifying", "ended")]
+        byte_count = _sum_counts(self._disk_byte_counts, jobs)
+        free_count = check_disk_space(self._output_directory, byte_count, f"{len(jobs):,} jobs")
+        self._disk_budget = free_count + _sum_counts(self._disk_byte_counts, ended)
+
+
+def _sum_counts(byte_counts: dict[str, int], jobs: Sequence[ScheduledJob]) -> int:
+    return sum(byte_counts.get(job.name, 0) for job in jobs)
 
 
 def require_feasible_job(jobs: Sequence[ScheduledJob]) -> None:

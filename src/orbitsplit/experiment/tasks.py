@@ -41,18 +41,18 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.continuation.inspection import inspect_job
 from orbitsplit.experiment.continuation.stored_job import list_record_paths
-from orbitsplit.experiment.executor import Task, TaskOutcome, TaskResult
+from orbitsplit.experiment.executor import DiskSize, Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.job_limits import (
     check_job_disk,
     check_new_job,
     check_training_duration,
+    estimate_disk_size,
     fit_job,
 )
 from orbitsplit.experiment.live_verification import can_be_long, follow_job
 from orbitsplit.experiment.output_directory import write_json
-from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
-from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
+from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.remote_result import install_result
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.fleet.relays import build_relays
@@ -182,7 +182,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         raise JobError("its worker runs another version of orbitsplit than the launcher")
     directory = Path(task.directory)
     size = report_path = inspection = None
-    disk_byte_count, has_verdict = 0, False
+    disk_size, has_verdict = DiskSize(), False
     # Jobs do not need the checker or Matplotlib, so only their own tasks import them.
     match task.kind:
         case "contacts":
@@ -194,7 +194,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             if not (task.resume or task.stored_directory):
                 check_new_job(world)
             size = measure_job_size(world)
-            disk_byte_count = estimate_disk_bytes(world, size, count_certain_versions(world))[0]
+            disk_size = estimate_disk_size(world, size)
             if task.stored_directory:
                 check_job_disk(world, size, Path(task.stored_directory), is_resumed=True)
                 inspection = inspect_job(world, Path(task.stored_directory))
@@ -243,7 +243,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         task=task,
         outcome="completed",
         size=size,
-        disk_byte_count=disk_byte_count,
+        disk_size=disk_size,
         inspection=inspection,
         report_path=report_path,
         has_current_verdict=has_verdict,

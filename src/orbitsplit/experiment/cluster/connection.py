@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import pkgutil
 import threading
 import uuid
 from collections.abc import Callable
@@ -10,14 +11,15 @@ from typing import Any
 
 import distributed
 
-from orbitsplit.errors import InputError
+from orbitsplit.backends import build_identity
+from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.cluster.tasks import (
     await_remote_job,
     read_tls_settings,
     run_pool,
     run_remote_job,
 )
-from orbitsplit.learning.memory import disable_thread_arenas, release_free_memory
+from orbitsplit.learning.memory import release_free_memory
 
 RETRY_INTERVAL_S = 1.0
 CLOSE_TIMEOUT_S = 5.0
@@ -39,7 +41,6 @@ class SchedulerConnection:
     """
 
     def __init__(self, address: str) -> None:
-        disable_thread_arenas()  # Each would keep its peak of the messages that threads receive.
         self._address = address
         self._handlers: dict[str, Callable[[Any], None]] = {}  # by topic
         self._is_closed = threading.Event()
@@ -54,6 +55,24 @@ class SchedulerConnection:
         client = self._current[0]
         self.tls = read_tls_settings(client.security, "client", client.scheduler.address)
         threading.Thread(target=self._watch_scheduler, daemon=True).start()
+
+    def check_scheduler_version(self) -> None:
+        """The scheduler imports each task's function, so another version would fail every job."""
+        name = f"{build_identity.__name__}:SOURCE_DIGEST"
+        try:
+            digest = self._await_client(
+                lambda client: client.run_on_scheduler(pkgutil.resolve_name, name)
+            )
+        except OSError:  # The wait for a worker reports a scheduler that stays silent.
+            return
+        except (ImportError, AttributeError):
+            digest = ""
+        if digest != build_identity.SOURCE_DIGEST:
+            self.close()
+            raise JobError(
+                f"the scheduler at {self._address} runs another version of orbitsplit than the "
+                "launcher: install the same one, and restart the scheduler"
+            )
 
     def is_connected(self) -> bool:
         return self._is_intact(*self._current)

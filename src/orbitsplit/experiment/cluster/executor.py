@@ -40,6 +40,7 @@ REBALANCE_INTERVAL_S = 0.25
 class ClusterExecutor:
     def __init__(self, address: str, verify: bool, local: LocalExecutor) -> None:
         self._client = SchedulerConnection(address)
+        self._client.check_scheduler_version()
         self._verify = verify
         self._local = local
         self._local_tasks: dict[Task, Task] = {}  # as started, to as requested
@@ -331,7 +332,10 @@ class ClusterExecutor:
         if self._speeds.has_ended_job():
             machines = adjust_machines(machines, task, pending_count)
         for worker in self._sort_workers({worker: len(running[worker]) for worker in selected}):
-            if not running[worker] or can_fit_jobs((any_task, *running[worker]), machines[worker]):
+            jobs = (any_task, *running[worker])
+            if not running[worker] or (
+                can_fit_jobs(jobs, machines[worker]) and self._workers.has_disk_space(worker, jobs)
+            ):
                 return worker
         return None
 

@@ -15,7 +15,7 @@ class JobMover:
     def __init__(self, workers: WorkerTable, matcher: WorkerMatcher) -> None:
         self._workers = workers
         self._matcher = matcher
-        self._planner = MovePlanner()
+        self._planner = MovePlanner(workers.has_disk_space)
         self._uploads: dict[JobProgress, threading.Thread] = {}
         self.progress: dict[RemoteJob, JobProgress] = {}
 

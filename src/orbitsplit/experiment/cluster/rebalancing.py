@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.experiment.capacity import Resources, can_fit_jobs
+from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.pooling.job_progress import JobProgress
 from orbitsplit.experiment.pooling.rate_model import (
     RateModel,
@@ -69,7 +70,10 @@ class Move(NamedTuple):
 class MovePlanner:
     """A chosen job runs on at its source while its records are copied, until `confirm_move`."""
 
-    def __init__(self) -> None:
+    def __init__(
+        self, has_disk_space: Callable[[str, Sequence[Task]], bool] = lambda *_: True
+    ) -> None:
+        self._has_disk_space = has_disk_space
         self._rates = RateModel()
         self._running: Mapping[str, Sequence[JobProgress]] = {}
         self._machines: Mapping[str, Resources] = {}
@@ -147,9 +151,10 @@ class MovePlanner:
 
     def _has_room(self, move: Move) -> bool:
         """A job that is about to leave the destination may yet stay."""
-        arriving = [job for job, own in self._chosen.items() if own.destination == move.destination]
-        jobs = (move.job, *arriving, *self._running[move.destination])
-        return can_fit_jobs(tuple(job.task for job in jobs), self._machines[move.destination])
+        worker = move.destination
+        arriving = [job for job, own in self._chosen.items() if own.destination == worker]
+        jobs = tuple(job.task for job in (move.job, *arriving, *self._running[worker]))
+        return can_fit_jobs(jobs, self._machines[worker]) and self._has_disk_space(worker, jobs)
 
     def _create_forecasts(self) -> dict[str, _Forecast]:
         """Omit each worker with a job whose remaining time is unknown."""

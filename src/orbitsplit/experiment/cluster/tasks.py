@@ -105,6 +105,7 @@ class MachineProfile(msgspec.Struct):
     attempts: list[AttemptState]  # of any launcher, whose files are on this machine
     location: tuple[str, bytes] = ("", b"")  # its host and directory, which outlast its address
     former_entries: list[str] = []  # of its directory, from earlier releases
+    free_disk_byte_count: int = 0  # in its directory; some network file systems report none
 
 
 class JobRequest(msgspec.Struct):
@@ -145,6 +146,7 @@ def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
     location = socket.gethostname(), os.fsencode(scratch_directory)
     profile = MachineProfile(measure_machine(), get_machine_type(), loop_time_s, attempts, location)
     profile.former_entries = attempt_store.list_former_entries(scratch_directory)
+    profile.free_disk_byte_count = shutil.disk_usage(scratch_directory).free
     is_unchanged = compute_source_digest() == SOURCE_DIGEST  # Jobs run in new interpreters.
     return SOURCE_DIGEST if is_unchanged else "", msgspec.msgpack.encode(profile)
 

@@ -8,7 +8,7 @@ import threading
 import time
 import uuid
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import msgspec
@@ -21,6 +21,7 @@ from orbitsplit.experiment.cluster.attempt_store import AttemptState
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.cluster.launcher_link import LINK_TOPIC, SessionLinks
 from orbitsplit.experiment.cluster.scratch import ScratchError
+from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.heartbeat import HeartbeatWriter
 
 STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered, if a job needs them all
@@ -135,6 +136,11 @@ class WorkerTable:
 
     def list_timely_workers(self) -> list[str]:
         return [worker for worker in self.machines if not self.is_late(worker)]
+
+    def has_disk_space(self, worker: str, jobs: Iterable[Task]) -> bool:
+        """Return whether the peaks of `jobs` fit at once in what was free when `worker` joined."""
+        byte_count = sum(job.disk_size.worker_byte_count for job in jobs)
+        return not 0 < self.profiles[worker].free_disk_byte_count < byte_count
 
     def find_current_address(self, worker: str) -> str | None:
         """Return that of a timely worker with the files of `worker`, which may have restarted."""

@@ -36,6 +36,10 @@ class JoinedChecks(SweepChecks):
         )
         super().start_tasks()
 
+    def has_disk_space(self, job: ScheduledJob) -> bool:
+        """Its jobs run outside the output directory."""
+        return True
+
     def _add_checks(self, count: int) -> None:
         """Each command draws from the next jobs, so that few are checked by several."""
         if count <= 0:
