@@ -29,6 +29,7 @@ from growth_benchmark import measure_directory_bytes
 from orbitsplit import load_scenario
 from orbitsplit.experiment import capacity
 from orbitsplit.experiment.preview import costs, disk_space
+from orbitsplit.experiment.preview.forecast import forecast_job
 from orbitsplit.simulation.world import build_world
 
 # A checkpoint after an interval of wall time would make the disk depend on the load.
@@ -88,10 +89,8 @@ def measure_job(path: Path, process_limit: int | None, settings: list[str]) -> d
 
 def create_estimator(path: Path, process_limit: int | None, settings: list[str]) -> Estimator:
     world = build_world(load_scenario(path, settings))
-    forecast = costs.forecast_job(world)
-    return partial(
-        costs.estimate_forecast, world, forecast, process_limit, capacity.measure_machine()
-    )
+    forecast = forecast_job(world)
+    return partial(costs.estimate_costs, world, forecast, process_limit, capacity.measure_machine())
 
 
 def fit_constants(

@@ -12,8 +12,9 @@ from orbitsplit.experiment.capacity import count_stored_bytes, measure_machine
 from orbitsplit.experiment.continuation.backup import create_backup
 from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.job_limits import check_job_disk, fit_job
-from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
+from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
+from orbitsplit.experiment.preview.forecast import forecast_certain_workload, forecast_workload
 from orbitsplit.simulation.world import build_world
 
 
@@ -81,7 +82,9 @@ def test_spread_job_needs_space_for_the_disks_that_it_collects(
         resume=True,
         encoded_agents=b"agents",
     )
-    peak_byte_count = estimate_disk_bytes(world, measure_job_size(world), 4)[1]
+    peak_byte_count = estimate_disk_bytes(
+        world, measure_job_size(world), forecast_workload(world, 4)
+    )[1]
     shutil.rmtree(directory / "nodes")
     limit_free_space(monkeypatch, peak_byte_count)
     fit_job(world, task, measure_machine())
@@ -96,7 +99,7 @@ def test_job_on_a_worker_needs_space_to_sort_its_archives(
     world = build_world(load_scenario(complete_directory / "scenario.toml"), tmp_path)
     size = measure_job_size(world)
     limit_free_space(
-        monkeypatch, estimate_disk_bytes(world, size, count_certain_versions(world))[1]
+        monkeypatch, estimate_disk_bytes(world, size, forecast_certain_workload(world))[1]
     )
     check_job_disk(world, size, tmp_path, is_resumed=False)
     with pytest.raises(InputError, match="of disk"):

@@ -27,7 +27,7 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.preview.costs import estimate_costs, measure_job_size
-from orbitsplit.protocol.custody.forecast import forecast_regions
+from orbitsplit.experiment.preview.forecast import forecast_job
 from orbitsplit.simulation.world import build_world
 
 MIB = 1 << 20
@@ -139,7 +139,10 @@ def test_default_process_count_fits_the_memory_limit(tmp_path):
     overrides = create_fleet_overrides(200) | {"stop.max_versions": 200}
     world = build_world(load_scenario(TINY_SCENARIO, overrides), tmp_path)
     machine = Resources(998, 4, int(USABLE_MEMORY_FRACTION * limit_byte_count))
-    assert estimate_costs(world, None, machine)["memory_byte_count"] <= limit_byte_count
+    assert (
+        estimate_costs(world, forecast_job(world), None, machine)["memory_byte_count"]
+        <= limit_byte_count
+    )
 
 
 @mark_open_bug("capacity.py has no term for a job's data set")
@@ -221,10 +224,10 @@ def test_memory_estimate_grows_with_the_carrier_forecast(tmp_path):
     for relay_count in (20, 400):
         scenario = load_scenario(TINY_SCENARIO, RINGS | create_fleet_overrides(relay_count))
         world = build_world(scenario, tmp_path)
-        forecast_regions(world)  # It fills the cache of contact blocks.
+        forecast_job(world)  # It fills the cache of contact blocks.
         tracemalloc.start()
         try:
-            forecast_regions(world)
+            forecast_job(world)
             peak_byte_counts.append(tracemalloc.get_traced_memory()[1])
         finally:
             tracemalloc.stop()

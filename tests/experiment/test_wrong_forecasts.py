@@ -1,23 +1,17 @@
-"""Open bugs: forecasts of `plan` that contradict the job.
-
-A violated precondition calls `pytest.fail`, which the xfail marks do not accept.
-"""
+"""The forecasts of `plan`, and the refusals that follow from them, agree with the job."""
 
 from pathlib import Path
 
 import pytest
 
 from orbitsplit import load_run, plan_job, run_job
-from orbitsplit.errors import InfeasibleError
+from orbitsplit.errors import InputError
 from orbitsplit.records import events
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import DAY_S
 
 TINY_SCENARIO_PATH = Path(__file__).parents[1] / "scenarios/tiny.toml"
 NON_STRICT_SETTINGS = {"runtime.strict_inputs": False}
-IGNORED_SEASONS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="forecast_timeline ignores data.seasons"
-)
 
 
 def create_carrier_settings(distant_relay_count):
@@ -69,9 +63,6 @@ def find_refused_relays(run):
     return {row.relay for row in rows if isinstance(row, events.ContributionRefused)}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason='forecast_regions ignores commit_rule = "buffer"'
-)
 def test_job_with_an_always_stale_region_is_refused(tmp_path):
     settings = create_carrier_settings(distant_relay_count=2) | {
         "training.sensor_step_s": 50,
@@ -82,21 +73,12 @@ def test_job_with_an_always_stale_region_is_refused(tmp_path):
         "stop.max_time_s": 13_000,
         "stop.max_versions": 1000,
     }
-    try:
-        run = run_finished_job(Scenario(), tmp_path / "run", settings)
-    except InfeasibleError as error:
-        if "smokies" not in str(error):
-            raise
-        return
-    merged_relays = find_merged_relays(run)
-    if not {4, 5} & (merged_relays | find_refused_relays(run)):
-        pytest.fail("no contribution of region smokies has an outcome")
-    assert {4, 5} & merged_relays, "the job was admitted, but merged nothing of region smokies"
+    with pytest.raises(InputError, match="excludes region 'smokies'"):
+        run_finished_job(Scenario(), tmp_path / "refused", settings)
+    run = run_finished_job(Scenario(), tmp_path / "run", settings | NON_STRICT_SETTINGS)
+    assert find_merged_relays(run) == set(range(4)) and {4, 5} <= find_refused_relays(run)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InfeasibleError, reason='forecast_regions ignores commit_rule = "all"'
-)
 def test_job_that_merges_every_relay_is_admitted(tmp_path):
     settings = create_carrier_settings(distant_relay_count=4) | {
         "round.commit_rule": "all",
@@ -104,17 +86,13 @@ def test_job_that_merges_every_relay_is_admitted(tmp_path):
         "round.max_staleness_versions": 10,
         "stop.max_time_s": 14_000,
     }
-    try:
-        reference = run_finished_job(Scenario(), tmp_path / "run", settings | NON_STRICT_SETTINGS)
-    except InfeasibleError as error:
-        pytest.fail(f"the job is refused with runtime.strict_inputs = false: {error}")
+    reference = run_finished_job(Scenario(), tmp_path / "run", settings)
     assert find_merged_relays(reference) == set(range(8))
     assert not find_refused_relays(reference)
     regions = plan_job(Scenario(), overrides=settings)["ground"]["regions"]
     assert [region["merges_per_relay_day"] > 0 for region in regions] == [True, True]
 
 
-@IGNORED_SEASONS
 def test_forecast_duration_is_that_of_a_job_that_waits_for_a_season(tmp_path):
     season = {"start_utc": "2027-01-01T10:00:00Z", "end_utc": "2027-01-01T12:00:00Z"}
     settings = {"data.seasons": [season]}
@@ -124,7 +102,6 @@ def test_forecast_duration_is_that_of_a_job_that_waits_for_a_season(tmp_path):
     assert duration_s / 2 <= forecast_s <= 2 * duration_s
 
 
-@IGNORED_SEASONS
 def test_forecast_duration_includes_two_days_before_the_first_clip():
     """Time 0 is 2027-01-01T00:00:00Z. The job takes 174,806 simulated seconds."""
     season = {"start_utc": "2027-01-03T00:00:00Z", "end_utc": "2027-01-04T00:00:00Z"}
@@ -132,11 +109,6 @@ def test_forecast_duration_includes_two_days_before_the_first_clip():
     assert 2 * DAY_S <= costs["simulated_time_s"] <= 4 * DAY_S
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="simulate_protocol ends at empty batteries without a failure, and extrapolates its rates",
-)
 def test_simulated_plan_accounts_for_empty_batteries():
     duration_s = 14_400
     settings = {"energy.deplete_batteries": True, "energy.battery_wh": 0.0001}
@@ -146,9 +118,6 @@ def test_simulated_plan_accounts_for_empty_batteries():
     assert simulation["failure"] or simulation["versions_per_day"] <= 1.1 * expected_rate
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="plan's epsilon assumes stop.max_versions releases"
-)
 def test_forecast_epsilon_respects_the_time_limit(tmp_path):
     settings = {
         "privacy.clip_norm": 0.01,

@@ -109,11 +109,14 @@ def test_moving_sensors_weights_ignore_another_relays_steps(load_tiny, assign_st
 
 def test_plan_uses_each_sensors_steps(load_tiny, assign_steps):
     equal = preview_scenario(load_tiny(assign_steps({})))
-    unequal = preview_scenario(load_tiny(assign_steps(dict.fromkeys(range(40, 48), 2000))))
+    unequal, extreme = (
+        preview_scenario(load_tiny(assign_steps(dict.fromkeys(range(40, 48), count))))
+        for count in (20, 2000)  # The first fits each round, and the second lasts longer than 3W.
+    )
     sizes = equal["bytes"]
-    added_count = 8 * 1998 * (sizes["step_uplink"] + sizes["step_downlink"])
+    added_count = 8 * 18 * (sizes["step_uplink"] + sizes["step_downlink"])
     assert (
         unequal["bytes"]["sensor_tier_per_version"]
         == sizes["sensor_tier_per_version"] + added_count
     )
-    assert unequal["three_window_promise"]["feasible"]
+    assert extreme["three_window_promise"]["feasible"]

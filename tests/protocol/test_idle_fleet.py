@@ -8,7 +8,7 @@ from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial,
 from tests.seeded.promises import select_rows
 
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.preview.duty_cycles import forecast_timeline
+from orbitsplit.experiment.preview.forecast import forecast_job
 from orbitsplit.protocol.aggregation.aggregator import Aggregator
 from orbitsplit.protocol.messages import UploadPart
 from orbitsplit.protocol.relay import Relay
@@ -120,9 +120,9 @@ def test_promises_hold_with_a_fault_while_all_sensors_sleep(tmp_path, fault, at_
 
 def test_plan_predicts_the_versions_of_a_job_that_sleeps_longer_than_the_commit_gap(tmp_path):
     trial = run_job(create_sleeping_scenario(tmp_path, {"stop.max_versions": 9}), 2 * DUTY_PERIOD_S)
-    timeline = forecast_timeline(trial.world, trial.world.timing.round_us)
-    assert abs(timeline.duration_us - trial.versions[9].time_us) < WINDOW_S * SECOND_US
-    assert timeline.longest_sleep_us / SECOND_US == pytest.approx(DUTY_PERIOD_S - AWAKE_S, abs=20)
+    forecast = forecast_job(trial.world)
+    assert abs(forecast.workload.duration_us - trial.versions[9].time_us) < WINDOW_S * SECOND_US
+    assert forecast.longest_sleep_us / SECOND_US == pytest.approx(DUTY_PERIOD_S - AWAKE_S, abs=20)
 
 
 def test_stall_fails_a_job_whose_sensors_sleep(tmp_path, monkeypatch):

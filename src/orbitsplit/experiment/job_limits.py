@@ -15,12 +15,12 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import DiskSize, JobSize, Task
-from orbitsplit.experiment.preview.carriers import explain_exclusion
-from orbitsplit.experiment.preview.costs import count_certain_versions, measure_job_size
+from orbitsplit.experiment.preview.carriers import explain_certain_exclusion
+from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes, estimate_node_disk_bytes
+from orbitsplit.experiment.preview.forecast import Workload, forecast_certain_workload, forecast_job
 from orbitsplit.experiment.privacy_budget import check_accountant
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
-from orbitsplit.protocol.custody.forecast import forecast_regions
 from orbitsplit.protocol.timing import (
     compute_step_durations,
     compute_step_timeout_us,
@@ -88,7 +88,7 @@ def check_new_job(world: World) -> None:
         raise InfeasibleError(reason)
     check_crosslinks(world)
     if world.node_table.has_carriers:
-        refuse_exclusion(world.scenario, explain_exclusion(world, forecast_regions(world)))
+        refuse_exclusion(world.scenario, explain_certain_exclusion(world, forecast_job(world)))
 
 
 def check_replica_set(world: World) -> None:
@@ -132,18 +132,19 @@ def explain_slow_crosslinks(world: World) -> str | None:
     )
 
 
-def estimate_disk_size(world: World, size: JobSize) -> DiskSize:
-    version_count = count_certain_versions(world)
-    final_count, peak_count = estimate_disk_bytes(world, size, version_count)
+def estimate_disk_size(world: World, size: JobSize, workload: Workload | None = None) -> DiskSize:
+    workload = workload or forecast_certain_workload(world)
+    final_count, peak_count = estimate_disk_bytes(world, size, workload)
     # At its end, a job on a worker writes its archives again beside the former ones.
-    worker_count = peak_count + estimate_node_disk_bytes(size, version_count)
+    worker_count = peak_count + estimate_node_disk_bytes(size, round(workload.version_count))
     return DiskSize(final_count, peak_count, worker_count)
 
 
 def check_job_disk(
     world: World, size: JobSize, directory: Path, is_resumed: bool, is_on_worker: bool = False
 ) -> None:
-    version_count, disk_size = count_certain_versions(world), estimate_disk_size(world, size)
+    workload = forecast_certain_workload(world)
+    disk_size = estimate_disk_size(world, size, workload)
     byte_count = disk_size.worker_byte_count if is_on_worker else disk_size.peak_byte_count
     if is_resumed:
         byte_count = max(byte_count - count_job_bytes(directory), _count_replay_bytes(directory))
@@ -151,7 +152,9 @@ def check_job_disk(
         # The collected disks are kept in `before-replay/` and in `interrupted-disks/`.
         stored_count = len(Run(directory).list_manifest_paths())
         byte_count += 2 * estimate_node_disk_bytes(size, stored_count)
-    check_disk_space(directory, byte_count, f"the job's first {version_count:,} versions")
+    check_disk_space(
+        directory, byte_count, f"the job's first {workload.version_count:,.0f} versions"
+    )
 
 
 def _count_replay_bytes(directory: Path) -> int:

@@ -7,9 +7,14 @@ from collections import defaultdict
 from typing import Any
 
 from orbitsplit.errors import InputError
+from orbitsplit.protocol.timing import compute_step_durations
 from orbitsplit.records.events import ContributionSent
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.sections.privacy import Privacy
+from orbitsplit.simulation.world import World
+from orbitsplit.units import DAY_S, to_microseconds
+
+MAX_EXAMINED_COVERAGE_S = 8 * DAY_S
 
 
 def check_accountant(settings: Privacy) -> None:
@@ -42,6 +47,36 @@ def _compute_epsilon(settings: Privacy, release_count: int, sensitivity: int) ->
 
     sigma = settings.noise_multiplier / sensitivity / math.sqrt(release_count)
     return float(get_epsilon_gaussian(sigma, settings.delta))
+
+
+def compute_release_limit(world: World) -> int:
+    """Return the most payloads that a relay can send, unless a fault or a refusal makes it retrain.
+
+    It is a bound and no forecast. A relay trains once on each version, for at least one step.
+    """
+    scenario, timing, sensors = world.scenario, world.timing, world.sensors
+    stop = scenario.stop
+    if stop.max_time_s is None or scenario.before_fork:
+        return stop.max_versions
+    end_us = to_microseconds(stop.max_time_s)
+    period_us = compute_step_durations(
+        scenario, world.learner, float(sensors.kbit_s.max()), int(sensors.step_us.min()), 0
+    ).first_us
+    if end_us < stop.max_versions * timing.round_us and _has_full_rounds(world, end_us):
+        period_us = max(period_us, timing.round_us)
+    return min(stop.max_versions, end_us // period_us + 1)
+
+
+def _has_full_rounds(world: World, end_us: int) -> bool:
+    """Return whether no round until `end_us` closes before its duration, as one may before a gap."""
+    timing = world.timing
+    if not world.is_close_scheduled(0) or timing.has_long_rounds():
+        return False
+    if world.node_table.has_carriers or not world.scenario.round.commit_deadline:
+        return world.plan.core_schedule is None
+    end_us += 2 * timing.round_us + timing.expected_training_us
+    is_short = end_us <= to_microseconds(MAX_EXAMINED_COVERAGE_S)
+    return is_short and world.plan.is_coverage_continuous(0, end_us)
 
 
 def count_releases(run: Run) -> int:

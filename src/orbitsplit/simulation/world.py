@@ -20,7 +20,7 @@ from orbitsplit.learning.plugins.datasets import load_job_dataset
 from orbitsplit.protocol.aggregation.commit_rules import check_buffer_size
 from orbitsplit.protocol.aggregation.long_rounds import lengthen_rounds
 from orbitsplit.protocol.context import Environment
-from orbitsplit.protocol.custody.forecast import derive_staleness_limit
+from orbitsplit.protocol.custody.cycles import derive_staleness_limit
 from orbitsplit.protocol.custody.routes import build_carrier_routes
 from orbitsplit.protocol.policies import load_policies
 from orbitsplit.protocol.timing import choose_slot_ms, derive_timing

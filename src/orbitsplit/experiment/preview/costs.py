@@ -6,7 +6,7 @@ constants, and journal/plan-estimates.md has the runs.
 
 import math
 import time
-from typing import Any, NamedTuple
+from typing import Any
 
 from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.isolation import runs_user_code
@@ -22,16 +22,8 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize
-from orbitsplit.experiment.preview.disk_space import estimate_workload_bytes
-from orbitsplit.experiment.preview.duty_cycles import Timeline, forecast_timeline
-from orbitsplit.experiment.preview.workload import (
-    Workload,
-    count_contributions,
-    count_fleet_work,
-    estimate_sensor_steps,
-    estimate_shortest_round_us,
-    forecast_workload,
-)
+from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
+from orbitsplit.experiment.preview.forecast import Forecast, Workload
 from orbitsplit.learning import kernels
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.simulation.placement import count_default_processes
@@ -55,33 +47,23 @@ COPIED_BYTES_PER_PROCESS = 3_400_000
 COPYING_VERSION_COUNT = 200
 
 
-class Forecast(NamedTuple):
-    """What the estimates depend on, apart from their constants and the machine."""
-
-    timeline: Timeline
-    size: JobSize
-    workload: Workload
-    clip_flop_count: int
-    timed_clip_s: float | None  # of a model that runs in PyTorch
-
-
-def estimate_traffic(world: World) -> dict[str, int]:
-    """Return bytes per step, and per version if it is complete and nothing is lost."""
-    learner, step_count = world.learner, estimate_sensor_steps(world)
+def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
+    """Return bytes per step, and their mean per version if nothing is lost."""
+    learner, training_count = world.learner, workload.get_version_mean(workload.training_count)
     gradient_bytes = learner.activation_byte_count + STEP_HEADER_BYTES
     activation_bytes = gradient_bytes + learner.link_label_byte_count
-    sensor_count = _count_selected_sensors(world)
     front_bytes = learner.invitation_byte_count + learner.front_byte_count + 2 * STEP_HEADER_BYTES
+    step_bytes = workload.step_count * (activation_bytes + gradient_bytes)
     return {
         "step_uplink": activation_bytes,
         "step_downlink": gradient_bytes,
         "contribution": learner.max_update_byte_count,
         "version": learner.version_byte_count,
         "sensor_tier_per_version": round(
-            sensor_count * (step_count * (activation_bytes + gradient_bytes) + front_bytes)
+            workload.get_version_mean(step_bytes + workload.sensor_count * front_bytes)
         ),
-        "relay_uplink_per_version": count_contributions(world) * learner.max_update_byte_count,
-        "relay_downlink_per_version": count_contributions(world) * learner.version_byte_count,
+        "relay_uplink_per_version": round(training_count * learner.max_update_byte_count),
+        "relay_downlink_per_version": round(training_count * learner.version_byte_count),
     }
 
 
@@ -103,38 +85,13 @@ def measure_job_size(world: World) -> JobSize:
     )
 
 
-def count_certain_versions(world: World) -> int:
-    """Return the versions that a job commits even if it reaches its target at once."""
-    version_count = forecast_timeline(world, world.timing.round_us).version_count
-    return min(version_count, 2) if world.scenario.stop.has_target() else version_count
-
-
-def estimate_costs(world: World, process_limit: int | None, machine: Resources) -> dict[str, Any]:
-    """Return the costs of a job that runs to its limit."""
-    return estimate_forecast(world, forecast_job(world), process_limit, machine)
-
-
-def forecast_job(world: World) -> Forecast:
-    timeline = forecast_timeline(world, estimate_shortest_round_us(world))
-    size, model = measure_job_size(world), world.learner.describe_model()
-    return Forecast(
-        timeline,
-        size,
-        forecast_workload(world, timeline.version_count),
-        model["front_flops_per_clip"] + model["back_flops_per_clip"],
-        _measure_clip_cpu_s(world) if size.uses_pytorch else None,
-    )
-
-
-def estimate_forecast(
+def estimate_costs(
     world: World, forecast: Forecast, process_limit: int | None, machine: Resources
 ) -> dict[str, Any]:
-    timeline, size, version_count = (
-        forecast.timeline,
-        forecast.size,
-        forecast.timeline.version_count,
-    )
-    arithmetic_s, protocol_s = _estimate_version_cpu_s(world, forecast)
+    """Return the costs of a job that runs to its limit."""
+    size, workload = measure_job_size(world), forecast.workload
+    version_count = round(workload.version_count)
+    arithmetic_s, protocol_s = _estimate_version_cpu_s(world, size, workload)
     host_count = fit_process_count(size, process_limit, machine)
     process_count, _, memory_bytes = estimate_job_resources(size, host_count, machine)
     core_count = choose_pool_size(machine.core_count, host_count, size.relay_count).worker_count
@@ -150,12 +107,12 @@ def estimate_forecast(
     cpu_s, serial_s = arithmetic_s + protocol_s, min(SERIAL_FRACTION, 1) * protocol_s
     version_s = serial_s + (cpu_s - serial_s) / core_count
     start_s = PYTORCH_START_S if size.uses_pytorch else START_S
-    wall_s = start_s + version_count * version_s
-    disk_bytes, peak_disk_bytes = estimate_workload_bytes(world, size, forecast.workload, wall_s)
+    wall_s = start_s + max(version_count, 1) * version_s
+    disk_bytes, peak_disk_bytes = estimate_disk_bytes(world, size, workload, wall_s)
     return {
         "version_count": version_count,
-        "simulated_time_s": to_seconds(timeline.duration_us),
-        "longest_sleep_s": to_seconds(timeline.longest_sleep_us),
+        "simulated_time_s": to_seconds(round(workload.duration_us)),
+        "longest_sleep_s": to_seconds(round(forecast.longest_sleep_us)),
         "process_count": process_count,
         "core_count": core_count,
         "memory_byte_count": memory_bytes,
@@ -192,22 +149,22 @@ def list_capacity_warnings(
     ]
 
 
-def _estimate_version_cpu_s(world: World, forecast: Forecast) -> tuple[float, float]:
+def _estimate_version_cpu_s(world: World, size: JobSize, workload: Workload) -> tuple[float, float]:
     """Return the core-seconds of one version's arithmetic, and of its protocol in one process."""
-    workload, byte_count = forecast.workload, forecast.size.version_byte_count
-    clip_s = forecast.timed_clip_s or forecast.clip_flop_count / NATIVE_FLOPS_PER_S
+    model, byte_count = world.learner.describe_model(), size.version_byte_count
+    clip_s = (model["front_flops_per_clip"] + model["back_flops_per_clip"]) / NATIVE_FLOPS_PER_S
     # An evaluation has no backward pass, which leaves a third of the FLOPs.
-    clip_count = workload.step_count * world.scenario.training.batch_size
+    clip_count = workload.get_version_mean(workload.step_count) * world.scenario.training.batch_size
     clip_count += world.dataset.evaluated_clip_count / 3
-    contribution_s = CONTRIBUTION_CPU_S + byte_count * CONTRIBUTION_CPU_S_PER_BYTE
-    tick_s = workload.satellite_tick_count * SATELLITE_TICK_CPU_S
-    tick_s += workload.idle_relay_tick_count * RELAY_TICK_CPU_S
-    return (
-        clip_count * clip_s,
+    tick_s = size.satellite_count * SATELLITE_TICK_CPU_S + size.relay_count * RELAY_TICK_CPU_S
+    protocol_s = (
         workload.step_count * STEP_CPU_S
-        + workload.contribution_count * contribution_s
-        + byte_count * VERSION_CPU_S_PER_BYTE
-        + tick_s / max(workload.version_count, 1),
+        + workload.training_count * (CONTRIBUTION_CPU_S + byte_count * CONTRIBUTION_CPU_S_PER_BYTE)
+        + workload.count_ticks(world) * tick_s
+    )
+    return (
+        clip_count * (_measure_clip_cpu_s(world) if size.uses_pytorch else clip_s),
+        workload.get_version_mean(protocol_s) + byte_count * VERSION_CPU_S_PER_BYTE,
     )
 
 
@@ -224,9 +181,3 @@ def _measure_clip_cpu_s(world: World) -> float:
         for front, gradient in zip(fronts, back.step(batches), strict=True):
             front.backward(gradient)
     return (time.process_time() - start_s) / (count * training.batch_size)
-
-
-def _count_selected_sensors(world: World) -> int:
-    """Return how many sensors train for one complete version."""
-    count = int(count_fleet_work(world).sensor_counts.sum())
-    return count * count_contributions(world) // world.relays.count

@@ -4,7 +4,7 @@ import math
 from typing import Any
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.preview.workload import estimate_sensor_steps
+from orbitsplit.experiment.preview.sensor_forecast import estimate_sensor_steps
 from orbitsplit.learning.codecs import create_activation_codec
 from orbitsplit.learning.models.building import list_cut_costs
 from orbitsplit.learning.models.cut_costs import CutCost

@@ -3,15 +3,17 @@
 import math
 
 from orbitsplit.contacts.blocks import BLOCK_US, PERMANENT_BLOCK_COUNT
-from orbitsplit.contacts.plan import PAST_BLOCK_COUNT
+from orbitsplit.contacts.carrier_routes import PERMANENT_TABLE_COUNT, SPAN_STEP_COUNT
+from orbitsplit.contacts.plan import MIN_WINDOW_BLOCK_COUNT, PAST_BLOCK_COUNT
 from orbitsplit.experiment.executor import JobSize
 from orbitsplit.experiment.job.checkpoint_retention import (
     RECENT_CHECKPOINT_COUNT,
     compute_span_length,
 )
-from orbitsplit.experiment.preview.workload import Workload, forecast_workload
+from orbitsplit.experiment.preview.forecast import Workload, choose_sample_us
 from orbitsplit.protocol.consensus.leader import MIN_ANNOUNCED_VERSION
 from orbitsplit.protocol.consensus.record import ARCHIVE_COPY_COUNT, REPLICA_COUNT
+from orbitsplit.protocol.custody.cycles import FORECAST_US
 from orbitsplit.protocol.timing import count_kept_payload_bytes
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.world import World
@@ -39,16 +41,15 @@ CHECKPOINT_COPIES_PER_CONTRIBUTION = 0.02
 PENDING_COPIES_PER_CONTRIBUTION = 0.5
 
 
-def estimate_disk_bytes(world: World, size: JobSize, version_count: int) -> tuple[int, int]:
-    """Return the size of the run directory at the job's end, and its peak before that."""
-    return estimate_workload_bytes(world, size, forecast_workload(world, version_count))
-
-
-def estimate_workload_bytes(
+def estimate_disk_bytes(
     world: World, size: JobSize, workload: Workload, wall_time_s: float = 0.0
 ) -> tuple[int, int]:
-    """A job keeps its last checkpoint if `wall_time_s` exceeds their interval."""
-    model_bytes, version_count = size.version_byte_count, workload.version_count
+    """Return the size of the run directory at the job's end, and its peak before that.
+
+    A job keeps its last checkpoint if `wall_time_s` exceeds their interval.
+    """
+    model_bytes, version_count = size.version_byte_count, round(workload.version_count)
+    contribution_count = workload.get_version_mean(workload.merged_count)
     frozen_bytes = len(world.learner.version_format.frozen_part)
     result_bytes = (version_count + 1) * (
         model_bytes + frozen_bytes + world.dataset.class_count * METRIC_BYTES_PER_CLASS
@@ -58,10 +59,9 @@ def estimate_workload_bytes(
     final_bytes = (
         result_bytes
         + REPLICA_COUNT * frozen_bytes
-        + round(version_count * workload.contribution_count + world.relays.count)
-        * world.learner.local_byte_count
+        + round(workload.merged_count + world.relays.count) * world.learner.local_byte_count
         + _estimate_record_bytes(world, size, workload)
-        + _estimate_archive_bytes(size, version_count, workload.contribution_count)
+        + _estimate_archive_bytes(size, version_count, contribution_count)
         + size.disk_node_count * EMPTY_DISK_BYTES
         + _estimate_replica_copies(size, version_count) * model_bytes
     )
@@ -69,7 +69,7 @@ def estimate_workload_bytes(
     checkpoint_bytes = _estimate_checkpoint_bytes(size, workload) + kept_bytes
     span_count = version_count // compute_span_length(version_count)
     final_bytes += span_count * checkpoint_bytes
-    checkpoint_bytes += PENDING_COPIES_PER_CONTRIBUTION * workload.contribution_count * model_bytes
+    checkpoint_bytes += PENDING_COPIES_PER_CONTRIBUTION * contribution_count * model_bytes
     has_last_checkpoint = wall_time_s > world.scenario.runtime.checkpoint_interval_s
     final_bytes += checkpoint_bytes * has_last_checkpoint
     if frozen_bytes and (span_count or has_last_checkpoint):
@@ -78,7 +78,7 @@ def estimate_workload_bytes(
         _estimate_working_bytes(size, version_count)
         + 2 * kept_bytes
         + (RECENT_CHECKPOINT_COUNT + 1) * checkpoint_bytes
-        + _estimate_cache_bytes(world, workload.duration_us)
+        + _estimate_cache_bytes(world, workload)
     )
     return round(final_bytes), round(final_bytes + running_bytes)
 
@@ -95,20 +95,18 @@ def _estimate_record_bytes(world: World, size: JobSize, workload: Workload) -> f
     # A payload is stored twice, as float64.
     payload_bytes: float = 4 * model_bytes if world.scenario.record.payloads else 0
     payload_bytes += count_kept_payload_bytes(world.learner, 1) * PACKED_COPIES_PER_PAYLOAD
-    contribution_bytes = (
-        MANIFEST_BYTES_PER_CONTRIBUTION + LOG_BYTES_PER_CONTRIBUTION + payload_bytes
-    )
-    version_bytes = (
-        SUM_COPIES_PER_VERSION * model_bytes
-        + workload.step_count * LOG_BYTES_PER_STEP
-        + workload.contribution_count * contribution_bytes
-        + 3 * BLOCK_BYTES / 2  # in the last blocks of its three files
-    )
+    # The last term is for the last blocks of a version's three files.
+    version_bytes = SUM_COPIES_PER_VERSION * model_bytes + 3 * BLOCK_BYTES / 2
+    tick_bytes = size.satellite_count * LOG_BYTES_PER_SATELLITE_TICK
+    tick_bytes += size.relay_count * LOG_BYTES_PER_RELAY_TICK
+    hourly_bytes = len(world.plan.blocks.get_block(0).contacts) * CONTACT_ROW_BYTES
     return (
         workload.version_count * version_bytes
-        + workload.satellite_tick_count * LOG_BYTES_PER_SATELLITE_TICK
-        + workload.relay_tick_count * LOG_BYTES_PER_RELAY_TICK
-        + workload.contact_count * CONTACT_ROW_BYTES
+        + workload.merged_count * (MANIFEST_BYTES_PER_CONTRIBUTION + payload_bytes)
+        + workload.training_count * LOG_BYTES_PER_CONTRIBUTION
+        + workload.step_count * LOG_BYTES_PER_STEP
+        + workload.count_ticks(world) * tick_bytes
+        + workload.duration_us / BLOCK_US * hourly_bytes
     )
 
 
@@ -142,18 +140,29 @@ def _estimate_working_bytes(size: JobSize, version_count: int) -> float:
 
 def _estimate_checkpoint_bytes(size: JobSize, workload: Workload) -> float:
     """It refers to `versions/` for each replica's version."""
-    version_count = workload.version_count
+    version_count = round(workload.version_count)
     copy_count = (
         _estimate_replica_copies(size, version_count)
         - _count_replicas(size, version_count)
-        + workload.contribution_count * CHECKPOINT_COPIES_PER_CONTRIBUTION
+        + workload.get_version_mean(workload.merged_count) * CHECKPOINT_COPIES_PER_CONTRIBUTION
     )
     return size.disk_node_count * CHECKPOINT_BYTES_PER_NODE + copy_count * size.version_byte_count
 
 
-def _estimate_cache_bytes(world: World, duration_us: int) -> int:
-    block, ahead_us = world.plan.blocks.get_block(0), world.get_plan_horizon_us(0)
-    block_bytes = block.contacts.nbytes + block.crosslinks.nbytes + block.region_pass_rows.nbytes
-    past_count = min(duration_us // BLOCK_US, PERMANENT_BLOCK_COUNT + PAST_BLOCK_COUNT)
-    block_count = past_count + ahead_us // BLOCK_US + 2
-    return block_count * block_bytes + world.mobility.estimate_cache_bytes(duration_us + ahead_us)
+def _estimate_cache_bytes(world: World, workload: Workload) -> float:
+    """The forecast reads the first hours at once. Later ones leave the cache as the job passes them."""
+    duration_us, ahead_us = round(workload.duration_us), world.get_plan_horizon_us(0)
+    byte_count: float = world.mobility.estimate_cache_bytes(duration_us + ahead_us)
+    read_us = choose_sample_us(world, round(workload.version_count)) + BLOCK_US
+    if routes := world.carrier_routes:
+        ahead_us += routes.horizon_us
+        read_us = FORECAST_US * 3 // 2 + routes.horizon_us
+        past_us = min(duration_us, PERMANENT_TABLE_COUNT * routes.span_us)
+        # Each span has a table in each direction, and one for loaded links once the job nears it.
+        table_count = max(FORECAST_US * 7 / 2, 3 * (past_us + ahead_us)) / routes.span_us
+        byte_count += table_count * 4 * SPAN_STEP_COUNT * len(world.node_table.carriers)
+    past_us = min(duration_us, (PERMANENT_BLOCK_COUNT + PAST_BLOCK_COUNT) * BLOCK_US)
+    block_count = max(max(past_us + ahead_us, read_us) // BLOCK_US + 1, MIN_WINDOW_BLOCK_COUNT)
+    block = world.plan.blocks.get_block(0)
+    row_bytes = block.contacts.nbytes + block.crosslinks.nbytes + block.region_pass_rows.nbytes
+    return byte_count + block_count * (row_bytes + block.adjacency.byte_count)

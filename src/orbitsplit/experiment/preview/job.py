@@ -30,21 +30,22 @@ from orbitsplit.experiment.preview.costs import (
     list_capacity_warnings,
 )
 from orbitsplit.experiment.preview.cuts import describe_cuts
+from orbitsplit.experiment.preview.forecast import Forecast, forecast_job, is_workload_steady
 from orbitsplit.experiment.preview.partitions import (
     explain_fragile_quorum,
     summarize_cut_off_relays,
 )
 from orbitsplit.experiment.preview.seasons import summarize_seasons
 from orbitsplit.experiment.preview.simulation import simulate_protocol
-from orbitsplit.experiment.preview.workload import estimate_shortest_round_us
-from orbitsplit.experiment.privacy_budget import compute_budget
+from orbitsplit.experiment.privacy_budget import compute_budget, compute_release_limit
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, REPLICA_COUNT
+from orbitsplit.protocol.custody.cycles import estimate_version_period_us
 from orbitsplit.protocol.timing import describe_round_limit
 from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.liveness import compute_gap_limit_us
 from orbitsplit.simulation.world import World, build_world
-from orbitsplit.units import to_seconds
+from orbitsplit.units import SECOND_US, to_seconds
 from orbitsplit.verify.inclusion_bound import (
     ATTEMPT_COUNT,
     TURN_COUNT,
@@ -70,8 +71,9 @@ def preview_scenario(
     cycles = estimate_cycles(contacts, world, horizon_us)
     crosslinks = summarize_crosslinks(contacts, world.plan, horizon_us)
     crosslinks["cut_off"] = summarize_cut_off_relays(world, contacts, horizon_us)
-    has_carriers = world.node_table.has_carriers
-    ground = summarize_carriers(world, contacts, horizon_us) if has_carriers else None
+    forecast, has_carriers = forecast_job(world), world.node_table.has_carriers
+    round_us = _estimate_round_us(world, forecast)
+    ground = summarize_carriers(world, forecast, contacts, horizon_us) if has_carriers else None
     cuts, cut_warnings = describe_cuts(world)
     preview = {
         "satellite_count": world.node_table.satellite_count,
@@ -81,7 +83,7 @@ def preview_scenario(
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "slot_ms": world.scenario.links.slot_ms,
         "round_s": to_seconds(world.timing.round_us),
-        "shortest_round_s": to_seconds(estimate_shortest_round_us(world)),
+        "shortest_round_s": to_seconds(estimate_version_period_us(world)),
         "commit_rule": world.scenario.round.get_commit_rule(),
         "training_s": to_seconds(world.timing.training_us),
         "passes": summarize_passes(contacts, world.plan),
@@ -92,19 +94,41 @@ def preview_scenario(
         **summarize_seasons(world),
         "model": world.learner.describe_model(),
         "cuts": cuts,
-        "bytes": estimate_traffic(world),
-        "waits": _summarize_waits(world, cycles),
-        "wait_bound": None if ground else _summarize_wait_bound(world, contacts, horizon_us),
-        "costs": estimate_costs(world, process_limit, machine),
+        "bytes": estimate_traffic(world, forecast.workload),
+        "waits": _summarize_waits(world, cycles, round_us),
+        "wait_bound": None
+        if ground
+        else _summarize_wait_bound(world, contacts, horizon_us, round_us),
+        "costs": estimate_costs(world, forecast, process_limit, machine),
         "three_window_promise": _assess_promise(world, cycles, crosslinks, ground),
     }
     if scenario.privacy.clip_norm:
-        preview["privacy"] = compute_budget(scenario.privacy, scenario.stop.max_versions)
+        preview["privacy"] = compute_budget(scenario.privacy, compute_release_limit(world))
     if simulated_s:
         preview["simulation"] = simulate_protocol(world, simulated_s)
     capacity_warnings = list_capacity_warnings(world, process_limit, machine)
     capacity_warnings += filter(None, [explain_fragile_quorum(world, contacts, horizon_us)])
+    preview["costs"]["unknown_reason"] = _explain_unknown_costs(world, forecast)
     return preview | {"warnings": capacity_warnings + _list_warnings(world, preview) + cut_warnings}
+
+
+def _estimate_round_us(world: World, forecast: Forecast) -> int:
+    """Return the mean duration of a round, without the gaps that lengthen it beyond its timer."""
+    mean_us = round(forecast.workload.get_version_mean(forecast.workload.duration_us))
+    is_counted = world.scenario.round.get_contribution_count(world.relays.count)
+    return min(max(mean_us, 1), world.timing.round_us) if is_counted else world.timing.round_us
+
+
+def _explain_unknown_costs(world: World, forecast: Forecast) -> str | None:
+    """Return why the versions, the duration and the costs can be far from their forecast."""
+    if world.scenario.round.commit_factory:
+        return "round.commit_factory closes the rounds, and the forecast assumes the longest ones"
+    if forecast.is_extrapolated and not is_workload_steady(world):
+        return (
+            f"the clips' arrivals and the batteries are followed for only "
+            f"{forecast.horizon_us / SECOND_US:,.0f} s, and the rest is extrapolated"
+        )
+    return None
 
 
 def _summarize_regions(world: World, cycles: RelayCycles) -> list[dict[str, Any]]:
@@ -121,8 +145,8 @@ def _summarize_regions(world: World, cycles: RelayCycles) -> list[dict[str, Any]
     ]
 
 
-def _summarize_waits(world: World, cycles: RelayCycles) -> dict[str, Any]:
-    round_s, waits_s = to_seconds(estimate_shortest_round_us(world)), cycles.longest_wait_s
+def _summarize_waits(world: World, cycles: RelayCycles, round_us: int) -> dict[str, Any]:
+    round_s, waits_s = to_seconds(round_us), cycles.longest_wait_s
     max_staleness = world.scenario.round.get_max_staleness()
     slowest = int(waits_s.argmax())
     is_served = math.isfinite(waits_s[slowest])
@@ -138,11 +162,12 @@ def _summarize_waits(world: World, cycles: RelayCycles) -> dict[str, Any]:
     }
 
 
-def _summarize_wait_bound(world: World, contacts: Rows, horizon_us: int) -> dict[str, Any] | None:
+def _summarize_wait_bound(
+    world: World, contacts: Rows, horizon_us: int, round_us: int
+) -> dict[str, Any] | None:
     """Return F2's bound, which `verify` checks, or None if the admission policy has none."""
     if not has_inclusion_bound(world.scenario):
         return None
-    round_us = estimate_shortest_round_us(world)
     bounds_s = forecast_wait_bounds_s(contacts, world, horizon_us, round_us)
     finite_s = bounds_s[np.isfinite(bounds_s)]
     return {
@@ -244,6 +269,10 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
             "round.commit_deadline = false turns off P4's rules 1 to 3 and 5, and a round can "
             "last far longer than estimated here; --simulate-s measures it"
         )
+    if reason := preview["costs"]["unknown_reason"]:
+        warnings.append(
+            f"the duration and the costs are unknown: {reason}; --simulate-s measures it"
+        )
     if world.node_table.stations and not world.node_table.has_carriers:
         warnings.append(
             "the ground stations are idle, because the crosslinks connect every relay's satellites "
@@ -283,12 +312,13 @@ def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
             "the last layer of model.factory is a Softmax or a Sigmoid, but the loss expects "
             "logits; remove that layer"
         )
-    end_us = world.plan.get_coverage_end_us()
-    round_us = estimate_shortest_round_us(world)
-    if end_us is not None and end_us < preview["costs"]["version_count"] * round_us:
+    end_us, stop = world.plan.get_coverage_end_us(), world.scenario.stop
+    round_us = estimate_version_period_us(world)
+    count = math.ceil(min(stop.max_versions, (stop.max_time_s or math.inf) * SECOND_US / round_us))
+    if end_us is not None and end_us < count * round_us:
         warnings.append(
             f"the contact plan ends at {to_seconds(end_us):,.0f} s, after at most "
-            f"{end_us // round_us} of {preview['costs']['version_count']} versions"
+            f"{end_us // round_us} of {count} versions"
         )
     return warnings
 

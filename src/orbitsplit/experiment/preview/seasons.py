@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.experiment.preview.workload import estimate_sensor_steps
+from orbitsplit.experiment.preview.sensor_forecast import estimate_sensor_steps
 from orbitsplit.fleet.power import WATT_HOUR_NJ
 from orbitsplit.protocol.training.round_costs import compute_round_costs
 from orbitsplit.simulation.world import World

@@ -16,7 +16,7 @@ from orbitsplit.experiment.job_limits import check_crosslinks
 from orbitsplit.protocol.consensus.record import decode_manifest
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.protocol.stored import Reader
-from orbitsplit.records.events import BufferChanged, ContributionRefused, Row
+from orbitsplit.records.events import BATTERIES_DEPLETED, BufferChanged, ContributionRefused, Row
 from orbitsplit.records.readers import collect_garbage_rarely
 from orbitsplit.simulation.main_loop import Simulation
 from orbitsplit.simulation.world import World
@@ -73,6 +73,8 @@ def simulate_protocol(world: World, duration_s: float) -> dict[str, Any]:
                 simulation.run_slot()
     except (InfeasibleError, JobError) as error:
         failure = str(error)
+    if simulation.stop_reason == BATTERIES_DEPLETED:
+        failure = "the batteries of all sensors are depleted"
     simulated_s, relays = min(to_seconds(simulation.now_us), duration_s), world.relays
     closes_s = list(map(to_seconds, statistics.closes_us)) or [0.0]
     day_count = max(simulated_s, 1) / DAY_S

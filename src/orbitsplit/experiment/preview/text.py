@@ -136,7 +136,7 @@ def _describe_ground(ground: dict[str, Any]) -> dict[str, _Lines]:
     return {
         "Split constellation, whose satellites store and forward": _list_core(ground["split_core"]),
         "Ground stations": stations,
-        "Cycles by region, from a version to its contribution's arrival on idle links": _list_named(
+        "Cycles by region, from a version to its contribution's arrival": _list_named(
             ground["regions"], _describe_cycles
         ),
     }

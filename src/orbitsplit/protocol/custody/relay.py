@@ -12,7 +12,7 @@ from orbitsplit.protocol.access.gateway_selection import PROMPT_RELAY_COUNT, ran
 from orbitsplit.protocol.access.upload import Upload
 from orbitsplit.protocol.backoff import Backoff
 from orbitsplit.protocol.context import AdoptedVersion, NodeContext
-from orbitsplit.protocol.custody.forecast import estimate_version_period_us
+from orbitsplit.protocol.custody.cycles import estimate_version_period_us
 from orbitsplit.protocol.custody.handover import Handover
 from orbitsplit.protocol.custody.reservations import count_region_relays
 from orbitsplit.protocol.custody.status import derive_refusal
