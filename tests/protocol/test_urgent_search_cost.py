@@ -1,9 +1,12 @@
 """The search for an urgent download must not plan every waiting relay after each download."""
 
+from collections import Counter
+
 import pytest
 
 from orbitsplit.experiment.preview.job import preview_scenario
-from orbitsplit.protocol.access.budget import Budget
+from orbitsplit.protocol.access.budget import Budget, WaitingRelay
+from orbitsplit.protocol.access.gateway import Gateway
 from orbitsplit.scenario import load_scenario
 
 RELAY_COUNT = 200
@@ -52,3 +55,35 @@ def test_transfer_plans_per_relay_are_bounded(monkeypatch, sensor_step_s):
     if simulation["failure"] or min(simulation["merged_count"], plan_count) < RELAY_COUNT:
         pytest.fail(f"the relays were not served: plan_count = {plan_count}, {simulation}")
     assert plan_count / RELAY_COUNT <= MAX_PLAN_COUNT_PER_RELAY
+
+
+def test_gateway_reads_its_queues_a_bounded_number_of_times_in_a_slot(monkeypatch):
+    """A slot starts hundreds of transfers, and none of them may read every waiting relay again."""
+    serve_relays, counts, ratios = Gateway._serve_relays, Counter(), []
+
+    def count_reads(name):
+        slot = vars(WaitingRelay)[name]
+
+        def read_attribute(relay):
+            counts["read"] += 1
+            return slot.__get__(relay)
+
+        monkeypatch.setattr(WaitingRelay, name, property(read_attribute, slot.__set__))
+
+    def count_slot(gateway):
+        queues = gateway._uplink.waiting, gateway._downlink.waiting, gateway._prefetches
+        counts["read"], waiting_count = 0, sum(map(len, queues))
+        serve_relays(gateway)
+        if waiting_count > RELAY_COUNT:
+            ratios.append(counts["read"] / waiting_count)
+
+    count_reads("pass_end_us")
+    count_reads("request")
+    monkeypatch.setattr(Gateway, "_serve_relays", count_slot)
+    overrides = {
+        "training.sensor_step_s": 400,
+        "links.satellite_downlink_kbit_s": 2000,
+        "fleet.regions": [SETTINGS["fleet.regions"][0] | {"relay_count": 3 * RELAY_COUNT}],
+    }
+    preview_scenario(load_scenario(None, SETTINGS | overrides), simulated_s=700)
+    assert max(ratios) <= 60

@@ -1,5 +1,6 @@
 """A gateway's shared rate in one direction, and the relays that wait for it."""
 
+import bisect
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from operator import attrgetter
@@ -18,6 +19,7 @@ MIN_KBIT_S = 1e-6
 ROUNDING_MARGIN_US = 2  # by which floating-point sums can shorten a planned transfer
 Request = TypeVar("Request", m.DownloadRequest, m.UploadRequest)
 _get_rank, _get_end_us = attrgetter("rank"), attrgetter("end_us")
+_get_end_order = attrgetter("end_us", "index")
 _get_kbit_s: Callable[["Booking"], float] = attrgetter("kbit_s")
 
 
@@ -57,6 +59,7 @@ class Booking(msgspec.Struct, gc=False):
     rest_us: int  # the link time of the bytes that do not fit the pass
     pass_end_us: int
     is_urgent: bool
+    index: int = 0  # of its node's first booking, which orders equal ends
 
 
 _ENDLESS_BOOKING = Booking(0, 0, 0.0, NEVER_US, 0, NEVER_US, False)
@@ -78,6 +81,10 @@ class Budget(Generic[Request]):
         self._relay_count = context.environment.relays.count
         self._is_long = self._relay_count * self.transfer_us > context.timing.tick_us // 2
         self.bookings: dict[int, Booking] = {}  # the last one of each node
+        self._booking_count = 0
+        self._running: list[Booking] = []  # by `_get_end_order`; the first ones may have ended
+        # While this node keeps its booking, or -1 for none, `choose_urgent_relay` finds no relay.
+        self.settling_node: int | None = None
         self.booked_until_us = 0  # no rate is free before this time
         self.waiting: dict[int, WaitingRelay[Request]] = {}
 
@@ -153,9 +160,10 @@ class Budget(Generic[Request]):
         if is_urgent:
             ahead = [item for item in ahead if item.is_urgent]
         free_kbit_s, rest_count = self.kbit_s - sum(map(_get_kbit_s, ahead)), float(byte_count)
+        pass_end_us = relay.pass_end_us
         for item in (*ahead, _ENDLESS_BOOKING):
-            end_us, kbit_s = min(item.end_us, relay.pass_end_us), min(link_kbit_s, free_kbit_s)
-            if kbit_s > MIN_KBIT_S:
+            end_us = item.end_us if item.end_us < pass_end_us else pass_end_us
+            if free_kbit_s > MIN_KBIT_S and (kbit_s := min(link_kbit_s, free_kbit_s)) > MIN_KBIT_S:
                 capacity = max(end_us - time_us, 0) * kbit_s / 8000
                 if capacity >= rest_count:
                     time_us, rest_count = time_us + compute_transmission_us(rest_count, kbit_s), 0
@@ -164,22 +172,33 @@ class Budget(Generic[Request]):
             time_us, free_kbit_s = end_us, free_kbit_s + item.kbit_s
         rest_us = compute_transmission_us(rest_count, link_kbit_s)
         count = int(byte_count - rest_count)
-        return Booking(version, count, link_kbit_s, time_us, rest_us, relay.pass_end_us, is_urgent)
+        return Booking(version, count, link_kbit_s, time_us, rest_us, pass_end_us, is_urgent)
 
     def book_transfer(self, node: int, booking: Booking) -> None:
         """Add `booking`, in place of any earlier one of `node`."""
+        self._running = self._list_running(node)
         if booking.is_urgent:
             delay_us = compute_transmission_us(booking.byte_count, self.kbit_s)
-            for item in self._list_running(node):
+            for item in self._running:
                 if not item.is_urgent:
                     item.rest_us += max(item.end_us + delay_us - item.pass_end_us, 0)
                     item.end_us = min(item.end_us + delay_us, item.pass_end_us)
+            self._running.sort(key=_get_end_order)
+        if node == self.settling_node:
+            self.settling_node = None
+        self._booking_count += 1
+        booking.index = self.bookings[node].index if node in self.bookings else self._booking_count
         self.bookings[node] = booking
+        bisect.insort(self._running, booking, key=_get_end_order)
         self._update_booked_until()
 
     def cancel_booking(self, node: int) -> None:
+        self._running = self._list_running(node)
         self.bookings.pop(node, None)
         self._update_booked_until()
+
+    def clear_bookings(self) -> None:
+        self.bookings, self._running = {}, []
 
     def release_booking(self, node: int) -> None:
         """Cancel the running booking of `node`, and bring forward those that waited for it."""
@@ -192,6 +211,7 @@ class Budget(Generic[Request]):
             )
             if is_behind and not item.rest_us:
                 item.end_us -= gain_us
+        self._running.sort(key=_get_end_order)
         self.cancel_booking(node)
 
     def _update_booked_until(self) -> None:
@@ -204,9 +224,8 @@ class Budget(Generic[Request]):
 
     def _list_running(self, excluded_node: int = -1) -> list[Booking]:
         """Return the bookings that have not ended, in the order of their ends."""
-        now_us, running = self._context.now_us, []
-        for node, item in self.bookings.items():
-            if item.end_us > now_us and node != excluded_node:
-                running.append(item)
-        running.sort(key=_get_end_us)
-        return running
+        now_us, own = self._context.now_us, self.bookings.get(excluded_node)
+        del self._running[: bisect.bisect_right(self._running, now_us, key=_get_end_us)]
+        if own and own.end_us > now_us:
+            return [item for item in self._running if item is not own]
+        return self._running.copy()

@@ -13,6 +13,7 @@ busy. A contended downlink serves one of them, and each relay whose work is stal
 counts as such a request for the next version.
 """
 
+import bisect
 from collections import deque
 from functools import partial
 from itertools import chain
@@ -158,8 +159,8 @@ class Gateway:
         """Free the memory of a satellite that has left its relays. It may not return for hours."""
         self._cache.evict_versions()
         self._server.downloads.clear()
-        self._uplink.bookings.clear()
-        self._downlink.bookings.clear()
+        self._uplink.clear_bookings()
+        self._downlink.clear_bookings()
         self._upload_due_us.clear()
         self._outcomes.clear()
         self._expected_uploads_us.clear()
@@ -203,6 +204,7 @@ class Gateway:
         context, cache, now_us = self._context, self._cache, self._context.now_us
         needs_version = False
         uplink, downlink = self._uplink, self._downlink
+        uplink.settling_node = downlink.settling_node = None
         if self._upload_due_us:
             self._cancel_unused_grants()
         if uplink.waiting:
@@ -216,10 +218,11 @@ class Gateway:
                     needs_version = True
         if downlink.waiting or self._prefetches:
             self._serve_urgent_download()
+            served_us = sorted(relay.request.last_served_us for relay in uplink.waiting.values())
             for receiver in downlink.iterate_waiting():
                 if not cache.can_serve(receiver.request):
                     needs_version = True
-                elif self._is_uplink_oversubscribed(receiver.request):
+                elif self._is_uplink_oversubscribed(receiver.request, served_us):
                     context.advance_timer(self._serve_relays, now_us + context.timing.tick_us // 2)
                     break
                 else:
@@ -277,19 +280,20 @@ class Gateway:
         if not uplink.waiting:
             return
         closed_us, oldest_base = cache.get_closed_us(), cache.latest - cache.max_staleness
-        bookings = [
-            item
-            for item in uplink.bookings.values()
-            if item.end_us > (context.now_us if item.rest_us else closed_us)
-            and item.version >= oldest_base
-        ]
         overdue_us = RoundDeadline(closed_us, context.timing.pass_window_us).overdue_us
-        is_on_time, waiting = (
-            partial(is_upload_on_time, context, overdue_us),
-            uplink.waiting.values(),
-        )
+
+        def is_for_open_round(booking: Booking) -> bool:
+            start_us = context.now_us if booking.rest_us else closed_us
+            return booking.end_us > start_us and booking.version >= oldest_base
+
         if relay := choose_urgent_relay(
-            bookings, waiting, self._plan_ideal_upload, self._plan_upload, is_on_time, context
+            uplink,
+            is_for_open_round,
+            uplink.waiting.values(),
+            self._plan_ideal_upload,
+            self._plan_upload,
+            partial(is_upload_on_time, context, overdue_us),
+            context,
         ):
             self._grant_upload(relay, is_urgent=True)
 
@@ -308,7 +312,8 @@ class Gateway:
         if not (downlink.waiting or self._prefetches) or context.now_us >= cache.current_until_us:
             return
         if relay := choose_urgent_relay(
-            [item for item in downlink.bookings.values() if item.version == cache.latest],
+            downlink,
+            lambda booking: booking.version == cache.latest,
             chain(downlink.waiting.values(), self._prefetches.values()),
             self._plan_ideal_download,
             self._server.plan_download,
@@ -318,14 +323,13 @@ class Gateway:
             self._start_download(relay, is_urgent=True)
 
     def _plan_ideal_download(self, relay: WaitingRelay[m.DownloadRequest]) -> Booking | None:
-        if (
-            self._downlink.is_contending(relay)
-            and self._cache.can_serve(relay.request)
-            and self._server.find_start_us(relay) <= self._context.now_us
-        ):
-            byte_count = self._server.count_missing_bytes(relay.request, self._cache.latest)
-            return self._downlink.plan_ideal_transfer(relay, byte_count)
-        return None
+        if not (self._downlink.is_contending(relay) and self._cache.can_serve(relay.request)):
+            return None
+        if self._server.find_start_us(relay) > self._context.now_us:
+            self._downlink.settling_node = None  # Another relay's download can end that wait.
+            return None
+        byte_count = self._server.count_missing_bytes(relay.request, self._cache.latest)
+        return self._downlink.plan_ideal_transfer(relay, byte_count)
 
     def _serve_prefetches(self) -> bool:
         """Serve the fastest relays until one gets the whole version. Return whether to query."""
@@ -377,10 +381,11 @@ class Gateway:
             self._context.send(relay.node, grant)
             self._upload_due_us[relay.node] = self._context.now_us + self._grant_timeout_us
 
-    def _is_uplink_oversubscribed(self, request: m.DownloadRequest) -> bool:
+    def _is_uplink_oversubscribed(self, request: m.DownloadRequest, served_us: list[int]) -> bool:
         """Ignore the uploads of relays that were served over W after the sender of `request`.
 
         Relays that prefetch train without a request, and could otherwise fill the uplink for ever.
+        `served_us` has the `last_served_us` of each waiting upload, in ascending order.
         """
         if not self._get_policies().is_just_in_time:
             return False
@@ -389,10 +394,7 @@ class Gateway:
         while expected and expected[0] <= now_us:
             expected.popleft()
         backlog_us = self._uplink.estimate_backlog_us()
-        waiting_count = sum(
-            relay.request.last_served_us <= request.last_served_us + timing.pass_window_us
-            for relay in self._uplink.waiting.values()
-        )
+        waiting_count = bisect.bisect(served_us, request.last_served_us + timing.pass_window_us)
         backlog_us += (len(expected) + waiting_count) * self._uplink.transfer_us
         return backlog_us > timing.training_us + 4 * timing.tick_us
 
@@ -414,3 +416,5 @@ class Gateway:
         if download.duration_us > context.timing.tick_us:  # The next version may commit meanwhile.
             prefetch = m.DownloadRequest(request.last_served_us, download.number + 1, -1, 0, True)
             self._add_request(relay.node, prefetch)
+            if self._cache.can_serve(prefetch):
+                self._downlink.settling_node = None

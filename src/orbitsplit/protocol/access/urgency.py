@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable, Iterable
 
 from orbitsplit.protocol import messages as m
-from orbitsplit.protocol.access.budget import Booking, Request, WaitingRelay
+from orbitsplit.protocol.access.budget import Booking, Budget, Request, WaitingRelay
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.units import NEVER_US, compute_transmission_us
 
@@ -33,22 +33,32 @@ def is_upload_on_time(context: NodeContext, overdue_us: int, booking: Booking) -
 
 
 def choose_urgent_relay(
-    bookings: list[Booking],
+    budget: Budget[Request],
+    has_same_purpose: Callable[[Booking], bool],
     relays: Iterable[WaitingRelay[Request]],
     plan_ideal_transfer: Callable[[WaitingRelay[Request]], Booking | None],
     plan_transfer: Callable[[WaitingRelay[Request], bool], Booking],
     is_on_time: Callable[[Booking], bool],
     context: NodeContext,
 ) -> WaitingRelay[Request] | None:
-    """Return the one of `relays` whose transfer is urgent, given the `bookings` for the same purpose.
+    """Return the one of `relays` whose transfer is urgent, given the bookings of `budget`.
 
     `plan_ideal_transfer` returns None for a relay that cannot be served, and else a bound.
+    A further booking makes no relay a candidate, so a search without one is not repeated until
+    the caller resets `budget.settling_node`.
     """
-    if any(map(is_on_time, bookings)):
+    if budget.settling_node is not None:
         return None
     now_us, margin_us = context.now_us, context.timing.tick_us // 2
     delay_us = context.timing.link_timeout_us
-    best_rank = min((_rank_booking(item, margin_us) for item in bookings), default=(True, NEVER_US))
+    best_rank, budget.settling_node = (True, NEVER_US), -1
+    for node, booking in budget.bookings.items():
+        if has_same_purpose(booking):
+            if is_on_time(booking):
+                budget.settling_node = node
+                return None
+            if (rank := _rank_booking(booking, margin_us)) < best_rank:
+                best_rank, budget.settling_node = rank, node
 
     def can_be_on_time(pass_end_us: int) -> bool:
         return is_on_time(Booking(0, 0, math.inf, now_us, 0, pass_end_us, True))
@@ -62,6 +72,8 @@ def choose_urgent_relay(
         if (ideal := plan_ideal_transfer(relay))
         and (is_on_time(ideal) or _rank_booking(ideal, margin_us, delay_us) < best_rank)
     ]
+    if candidates:
+        budget.settling_node = None
     first = None
     for relay in sorted(candidates, key=_get_order):
         urgent = plan_transfer(relay, True)
