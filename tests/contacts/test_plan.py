@@ -292,3 +292,14 @@ def test_cache_holds_only_the_first_and_the_current_blocks(build_world, tmp_path
         plan.prepare_until((hour + 1) * BLOCK_US, hour * BLOCK_US)
     indices = sorted(int(path.stem) for path in tmp_path.glob("*/*.bin"))
     assert indices == [*range(8), *range(106, 111)]
+
+
+def test_contacts_of_one_relay_are_found_without_reading_the_others(
+    build_world, tmp_path, monkeypatch
+):
+    plan, range_us = build_world({}, tmp_path)[2], (BLOCK_US // 2, 3 * BLOCK_US)
+    rows = plan.list_ground_contacts(*range_us).tolist()
+    monkeypatch.delattr("orbitsplit.contacts.blocks.select_ground_contacts")
+    for node in (plan.node_table.relays[0], plan.node_table.relays[-1]):
+        expected = [row for row in rows if node in row[:2]]
+        assert expected and plan.list_ground_contacts(*range_us, [node]).tolist() == expected

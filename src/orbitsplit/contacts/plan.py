@@ -38,6 +38,7 @@ from orbitsplit.contacts.rows import (
     select_overlapping,
     select_packet_links,
     select_passes,
+    select_relay_links,
     select_rows,
 )
 from orbitsplit.contacts.sources import (
@@ -326,7 +327,12 @@ class ContactPlan(InlineAttributes):
         """Return the uplinks and downlinks that overlap the range: those of `nodes`, or else all."""
         batches = []
         for index in range(start_us // BLOCK_US, (end_us - 1) // BLOCK_US + 1):
-            rows = self.blocks.get_ground_contacts(index)
+            if len(nodes) == 1 and self.blocks.is_shared():  # Every relay of a job can ask that.
+                rows = select_relay_links(
+                    self.blocks.get_block(index).contacts, self.node_table, nodes[0]
+                )
+            else:
+                rows = self.blocks.get_ground_contacts(index)
             if nodes:  # Of a ground link's two nodes, the relay has the higher number.
                 relay_nodes = np.maximum(rows["source"], rows["destination"])
                 rows = select_rows(rows, np.isin(relay_nodes, nodes))

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from orbitsplit.fleet.geodesy import IntArray
 from orbitsplit.records.node_table import NodeTable
+from orbitsplit.units import NEVER_US
 
 Rows: TypeAlias = NDArray[np.void]
 Mask: TypeAlias = NDArray[np.bool_]
@@ -181,6 +182,18 @@ def select_ground_contacts(contacts: Rows, node_table: NodeTable) -> Rows:
     return select_rows(
         contacts, ~node_table.is_crosslink(contacts["source"], contacts["destination"])
     )
+
+
+def select_relay_links(contacts: Rows, node_table: NodeTable, node: int) -> Rows:
+    """Return the uplinks and downlinks of relay `node`, by binary searches of ordered `contacts`."""
+    routers, relays = np.broadcast_arrays(node_table.routers, node)
+    ends = np.append(routers, relays), np.append(relays, routers)
+    first, stop = (
+        contacts.searchsorted(create_rows(CONTACT_DTYPE, *ends, start_us, 0, 0, 0))
+        for start_us in (-NEVER_US, NEVER_US)
+    )
+    counts = stop - first
+    return contacts.take(np.repeat(stop - np.cumsum(counts), counts) + np.arange(counts.sum()))
 
 
 def select_crosslinks(contacts: Rows, node_table: NodeTable) -> Rows:

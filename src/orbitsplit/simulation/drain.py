@@ -156,7 +156,7 @@ class Drain:
             byte_count = 2.0 * world.get_phase(self._progress.version).learner.max_update_byte_count
             total = ContactTotal(since_us, since_us, since_us, byte_count)
             self._contact_totals[node] = total
-        contacts = world.plan.list_ground_contacts(total.until_us, now_us)
+        contacts = world.plan.list_ground_contacts(total.until_us, now_us, [node])
         for row in contacts[contacts["source"] == node].tolist():
             satellite = (contact := Contact(*row)).destination
             start_us = max(contact.start_us, total.until_us)

@@ -12,7 +12,6 @@ import msgspec
 import numpy as np
 
 from orbitsplit.contacts.capacity import GroundLinks
-from orbitsplit.contacts.rows import select_rows
 from orbitsplit.protocol.consensus.record import Value, encode, prefix_digest, strip_digest
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import ReservationRequest
@@ -173,10 +172,7 @@ def _estimate_cycle_end_s(context: NodeContext, training_us: int, horizon_us: in
     """Return when the relay can have fetched, trained and uploaded on idle links, or infinity."""
     environment, node = context.environment, context.node
     links, learner, nodes = environment.scenario.links, environment.learner, range(node, node + 1)
-    contacts = environment.plan.list_ground_contacts(context.now_us, horizon_us)
-    contacts = select_rows(
-        contacts, (contacts["source"] == node) | (contacts["destination"] == node)
-    )
+    contacts = environment.plan.list_ground_contacts(context.now_us, horizon_us, nodes)
     downlinks = GroundLinks(
         contacts, "destination", nodes, links.satellite_downlink_kbit_s, horizon_us
     )
