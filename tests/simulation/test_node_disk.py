@@ -411,3 +411,29 @@ def test_commit_that_an_old_copy_overwrites_during_its_sync_is_not_acknowledged(
     monkeypatch.setattr(os, "fdatasync", lambda descriptor: path.write_bytes(content))
     with pytest.raises(DiskLostError):
         node_disk.commit({"record": b"2"}, needs_sync=True)
+
+
+def test_snapshots_of_a_large_disk_read_only_its_changes(tmp_path, monkeypatch):
+    fault = {"kind": "crash", "targets": ["satellite-0"], "at_s": 1e6, "disk": "old"}
+    world = build_world(load_scenario(TINY_SCENARIO, {"faults": [fault]}))
+    files, round_us, read_keys = RunFiles(world, tmp_path, 30), world.timing.round_us, []
+    read = NodeDisk.read
+    monkeypatch.setattr(
+        NodeDisk, "read", lambda disk, key: read_keys.append(key) or read(disk, key)
+    )
+    states, stores = [{}], {f"version-{index}": os.urandom(1 << 17) for index in range(40)}
+    for index, period in enumerate([0, 1, 2, 3, 4, 9, 10, 20, 21]):
+        read_keys.clear()
+        stores |= {"record": bytes([period]), f"blob-{index}": b"1", f"blob-{index - 1}": None}
+        files.commit(0, period * round_us, stores, needs_sync=True)
+        states.append({key: value for key, value in (states[-1] | stores).items() if value})
+        stores = {}
+        assert index < 3 or len(read_keys) <= 3
+        assert read_snapshot(tmp_path / f"snapshots/satellite-0/{period}") == states[-2]
+    assert sorted(path.name for path in (tmp_path / "snapshots/satellite-0").iterdir()) == [
+        "20",
+        "21",
+    ]
+    files.close_disk(0, 21 * round_us, "old")
+    assert read_disk(tmp_path / "nodes/satellite-0") == states[-3]
+    files.release_descriptors()

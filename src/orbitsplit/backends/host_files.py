@@ -9,7 +9,7 @@ from pathlib import Path
 from orbitsplit.backends.node_disk import NodeDisk, erase_disk, read_snapshot
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import encode_disk
-from orbitsplit.records.disk_reader import DISK_FILE
+from orbitsplit.records.disk_reader import DISK_FILE, DiskReader, open_disk_file
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically, write_once
 from orbitsplit.records.layout import HISTORY_DIRECTORY, NODE_DIRECTORY, SNAPSHOT_DIRECTORY
@@ -22,6 +22,9 @@ from orbitsplit.simulation.storage import DiskLostError
 from orbitsplit.simulation.world import World
 
 RESTORED_BATCH_KEY_COUNT = 96
+MIN_REUSED_SNAPSHOT_BYTES = (
+    4 << 20
+)  # Copying a smaller disk costs less than the syncs of an update.
 
 
 class LogFiles:
@@ -153,9 +156,10 @@ class RunFiles:
                     directory / DISK_FILE, encode_disk(read_snapshot(snapshot)), sync=True
                 )
 
-    def read_snapshots(self, node: int) -> dict[int, dict[str, bytes]]:
-        paths = self._get_directory(SNAPSHOT_DIRECTORY, node).glob("[0-9]*")
-        return {int(path.name): read_snapshot(path) for path in paths}
+    def iterate_snapshots(self, node: int) -> Iterator[tuple[int, DiskReader]]:
+        for path in self._get_directory(SNAPSHOT_DIRECTORY, node).glob("[0-9]*"):
+            with open_disk_file(path) as reader:
+                yield int(path.name), reader
 
     def replace_disk(
         self,
@@ -229,11 +233,15 @@ class RunFiles:
         self._snapshot_periods[node] = period
         directory = self._get_directory(SNAPSHOT_DIRECTORY, node)
         directory.mkdir(parents=True, exist_ok=True)
-        for path in directory.glob("[0-9]*"):
-            if int(path.name) < period - 1:
-                path.unlink()
-        if not (directory / str(period)).exists():
-            node_disk.copy_to(directory / str(period))
+        if (path := directory / str(period)).exists():
+            return
+        # The last one is kept, also if it has expired, so that a later one can be made from it.
+        for earlier in sorted(directory.glob("[0-9]*"), key=lambda item: int(item.name))[:-1]:
+            if earlier.stat().st_size >= MIN_REUSED_SNAPSHOT_BYTES and not path.exists():
+                node_disk.update_copy(earlier, path)
+            earlier.unlink(missing_ok=True)
+        if not path.exists():
+            node_disk.copy_to(path)
 
 
 def create_history_logs(world: World, group_count: int, run_directory: Path) -> None:

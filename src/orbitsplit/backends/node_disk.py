@@ -10,6 +10,7 @@ import contextlib
 import os
 import shutil
 import sys
+import tempfile
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
@@ -191,7 +192,20 @@ class NodeDisk:
 
     def copy_to(self, path: Path) -> None:
         """Write a snapshot to `path`, for `read_snapshot`."""
-        write_atomically(path, encode_disk(self._read_all()))
+        values = {key: value for key in self.list_keys() if (value := self.read(key)) is not None}
+        write_atomically(path, encode_disk(values))
+
+    def update_copy(self, earlier_path: Path, path: Path) -> None:
+        """Turn the snapshot at `earlier_path` into one at `path`, by writing the changed values."""
+        with self._error_translator, tempfile.TemporaryDirectory(".tmp", ".", path.parent) as name:
+            earlier_path.replace(Path(name, DISK_FILE))
+            copy = NodeDisk(Path(name))
+            changes = dict(self._list_checksums() ^ copy._list_checksums())
+            try:  # Without a sync, opening the copy would read every value.
+                copy.commit({key: self.read(key) for key in sorted(changes)}, needs_sync=True)
+            finally:
+                copy.release_descriptors()
+            Path(name, DISK_FILE).replace(path)
 
     def has_reclaimable_space(
         self, min_bytes: int = MIN_RECLAIMED_BYTES, min_fraction: float = MIN_RECLAIMED_FRACTION
@@ -205,9 +219,9 @@ class NodeDisk:
         if self.has_reclaimable_space(MIN_SHRINK_BYTES, MIN_SHRINK_FRACTION) and all(
             map(self.has_value, self._extents)
         ):
-            checksums = {key: extent.checksum for key, extent in self._extents.items()}
+            checksums = self._list_checksums()
             self.compact()
-            if checksums != {key: extent.checksum for key, extent in self._extents.items()}:
+            if checksums != self._list_checksums():
                 raise DiskLostError(f"{self._directory} was changed during its compaction")
 
     def compact(self, is_forced: bool = False) -> None:
@@ -269,8 +283,8 @@ class NodeDisk:
         self._pinned_extents: list[Extent] = []  # deleted, but part of the last synced commit
         self._unindexed_keys: set[str] = set()  # Their deletion needs no entry in the root.
 
-    def _read_all(self) -> dict[str, bytes]:
-        return {key: value for key in self.list_keys() if (value := self.read(key)) is not None}
+    def _list_checksums(self) -> set[tuple[str, int]]:
+        return {(key, extent.checksum) for key, extent in self._extents.items()}
 
     def _write_commit(
         self, stores: Mapping[str, bytes | None], needs_sync: bool, writes_index: bool = False

@@ -183,9 +183,9 @@ class StateWriter:
         disk.values, disk.versions = self._save_values(
             partial(storage.read, node), set(storage.list_keys(node)), catalog
         )
-        for period, snapshot in storage.read_snapshots(node).items():
+        for period, snapshot in storage.iterate_snapshots(node):
             disk.snapshots[period], disk.snapshot_versions[period] = self._save_values(
-                snapshot.get, set(snapshot), catalog
+                snapshot.read, set(snapshot.keys), catalog
             )
         return disk
 

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Protocol
 
 from orbitsplit.errors import RestartError
+from orbitsplit.records.disk_reader import DiskReader
 from orbitsplit.records.events import Row
 
 
@@ -36,8 +37,8 @@ class Storage(Protocol):
     def close_disk(self, node: int, time_us: int, disk: str) -> None:
         """End the node's use of its disk, which is left `intact`, `empty` or `old`."""
 
-    def read_snapshots(self, node: int) -> dict[int, dict[str, bytes]]:
-        """Return, by period, the earlier contents that an `old` disk can have."""
+    def iterate_snapshots(self, node: int) -> Iterator[tuple[int, DiskReader]]:
+        """Yield, with their periods, the earlier contents that an `old` disk can have."""
 
     def replace_disk(
         self,
@@ -45,7 +46,7 @@ class Storage(Protocol):
         values: Iterable[tuple[str, bytes]],
         snapshots: Mapping[int, Mapping[str, bytes]],
     ) -> None:
-        """Give the disk exactly `values`, synced, and the result of `read_snapshots`."""
+        """Give the disk exactly `values`, synced, and the contents of `iterate_snapshots`."""
 
     def read_file(self, name: str) -> bytes:
         """Return a file of the run directory, or no bytes if it is absent."""

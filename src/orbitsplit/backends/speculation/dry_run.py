@@ -23,6 +23,7 @@ from orbitsplit.learning.learner import Update
 from orbitsplit.protocol.consensus.record import ManifestEntry, compute_digest, decode_manifest
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
+from orbitsplit.records.disk_reader import DiskReader
 from orbitsplit.records.events import Row
 from orbitsplit.records.shared_blobs import create_blob
 from orbitsplit.simulation.checkpoint import restore_simulation
@@ -175,8 +176,8 @@ class MemoryStorage:
         if disk == "empty":
             self._disks[node].clear()
 
-    def read_snapshots(self, node: int) -> dict[int, dict[str, bytes]]:
-        return {}
+    def iterate_snapshots(self, node: int) -> Iterator[tuple[int, DiskReader]]:
+        return iter(())
 
     def replace_disk(
         self,
