@@ -40,13 +40,15 @@ class LivenessMonitor:
         # first clip or sunlight was awaited, and otherwise.
         self._idle_us: dict[int, tuple[int, int]] = {}
         self._corruption_ends_us: dict[int, int] = {}  # by relay, of the faults that end
+        self._awaited_ends_us: dict[int, int] = {}  # of those that also restart the commit gap
 
-    def record_corruption(self, row: FaultFired) -> None:
+    def record_corruption(self, row: FaultFired, is_awaited: bool) -> None:
         """A refusal before the end of the `corrupt_update` in `row` shows no divergence."""
         for relay in map(self._world.node_table.get_relay_index, row.nodes):
-            self._corruption_ends_us[relay] = max(
-                row.end_us, self._corruption_ends_us.get(relay, 0)
-            )
+            end_us = max(row.end_us, self._corruption_ends_us.get(relay, 0))
+            self._corruption_ends_us[relay] = end_us
+            if is_awaited:
+                self._awaited_ends_us[relay] = max(row.end_us, self._awaited_ends_us.get(relay, 0))
 
     def record_availability(self, row: SensorAvailability, since_us: int, recharge_us: int) -> None:
         """Exclude from the commit gap the time in `row` in which no relay could start a training.
@@ -79,8 +81,8 @@ class LivenessMonitor:
     def _get_gap_start_us(self, since_us: int) -> int:
         """Version 0 is not a commit. A corruption counts as a fault once it causes a refusal."""
         progress = self._progress
-        if self._corruption_ends_us:
-            ends_us = (self._corruption_ends_us.get(item, 0) for item in progress.diverged_relays)
+        if self._awaited_ends_us:
+            ends_us = (self._awaited_ends_us.get(item, 0) for item in progress.diverged_relays)
             since_us = max(since_us, max(ends_us, default=0))
         return max(progress.commit_us if progress.version > 0 else 0, since_us)
 

@@ -263,10 +263,7 @@ class Simulation:
             self.observer.record_event(row)
             self._depletion.record_fault(row)
             self._apply_fault(row)
-            count = self._occurrence_counts.get(row.fault_index, 0)
-            if count < MAX_AWAITED_OCCURRENCE_COUNT:
-                self._occurrence_counts[row.fault_index] = count + 1
-                self._await_fault_end(row)
+            self._await_fault_end(row)
         if now_us >= self.supervisor.get_next_us():
             self._end_due_faults([])
         if now_us >= self._cold_start_us:
@@ -287,9 +284,12 @@ class Simulation:
     def _await_fault_end(self, row: FaultFired) -> None:
         if row.end_us == NEVER_US:
             return
+        count = self._occurrence_counts.get(row.fault_index, 0) + 1
+        self._occurrence_counts[row.fault_index] = count
+        is_awaited = count <= MAX_AWAITED_OCCURRENCE_COUNT
         if row.kind == "corrupt_update":
-            self._liveness.record_corruption(row)
-        elif not isinstance(row, events.TrainingFaultFired):
+            self._liveness.record_corruption(row, is_awaited)
+        elif is_awaited and not isinstance(row, events.TrainingFaultFired):
             self._fault_end_us = max(self._fault_end_us, row.end_us)
 
     def _apply_fault(self, row: FaultFired) -> None:
