@@ -31,6 +31,20 @@ from orbitsplit.units import SECOND_US
 RELAYS = ["relay-0", "relay-1", "relay-2"]
 FAULT_START_S, FAULT_END_S = 500, 1500
 SCENARIO_FACTORIES = {"connected": create_ring_scenario, "carriers": create_ground_scenario}
+SMALL_JOB_SETTINGS = {
+    "fleet.sensors_per_relay": 2,
+    "mobility.mobile_fraction": 0,
+    "model.conv_channels": [4, 4],
+    "training": {"sensors_per_round": 1, "steps_per_round": 1, "batch_size": 1},
+    "training.sensor_step_s": 8,
+    "training.relay_step_s": 1,
+    "training.learning_rate": 0.005,
+    "data.clips_per_sensor": 4,
+    "data.synthetic": {"class_count": 6, "train_clips_per_class": 8, "test_clips_per_class": 1},
+    "data.synthetic.image_shape": [8, 8],
+    "strategy.optimizer": "fedavg",
+    "stop": {"target_macro_recall": 0, "max_versions": 5},
+}
 
 
 def create_corruption(scale, **fields):
@@ -113,6 +127,51 @@ def test_attempt_starts_from_the_local_tensors_of_the_last_acknowledged_one(tmp_
 def test_corruption_that_outlasts_the_commit_timeout_does_not_fail_the_job(tmp_path):
     overrides = {"stop.max_commit_gap_s": 5 * WINDOW_S}
     run_corrupt_job(tmp_path, "connected", [create_corruption(1e4)], overrides)
+
+
+def create_periodic_corruption_trial(overrides):
+    """Its station's passes are over 80 minutes apart, which is more than eight periods."""
+    settings = SMALL_JOB_SETTINGS | {
+        "seed": 2,
+        "fleet.regions": [
+            {"name": "a", "latitude_deg": -35, "longitude_deg": 150, "relay_count": 4}
+        ],
+        "ground.stations": [{"name": "bremen", "latitude_deg": 53.1, "longitude_deg": 8.8}],
+        "links.crosslink_topology": "none",
+        "round": {"aggregator_site": "ground", "max_staleness_versions": "auto"},
+        "faults": [
+            create_corruption(1e12, targets=["relays"], at_s=0, duration_s=400, every_s=600)
+        ],
+    }
+    return create_trial(load_scenario(None, settings | overrides), 100_000)
+
+
+def test_no_occurrence_of_a_periodic_corruption_counts_as_divergence():
+    (trial := create_periodic_corruption_trial({})).simulate()
+    assert len(trial.versions) > 4
+
+
+def test_periodic_corruption_does_not_hide_a_divergence():
+    overrides = {"strategy.max_update_norm": 1e-9, "stop.max_commit_gap_s": 20_000}
+    with pytest.raises(JobError, match="training diverged"):
+        create_periodic_corruption_trial(overrides).simulate()
+
+
+def test_late_attempt_does_not_stall_a_round_without_a_deadline():
+    """Relay 1 joins round 2 with base 0, and relay 0 never completes a round."""
+    settings = SMALL_JOB_SETTINGS | {
+        "fleet.regions": [{"name": "a", "latitude_deg": 45, "longitude_deg": 10, "relay_count": 6}],
+        "sensors.step_time_sigma": 0.3,
+        "training.sensor_step_s": 200,
+        "strategy.max_update_norm": 5,
+        "round": {"commit_rule": "all", "commit_deadline": False},
+        "faults": [
+            {"kind": "corrupt_update", "targets": ["relay-0"], "scale": 1e4},
+            {"kind": "corrupt_update", "targets": ["relay-1"], "scale": 1e4, "duration_s": 900},
+        ],
+    }
+    (trial := create_trial(load_scenario(None, settings), 30_000)).simulate()
+    assert len(trial.versions) > 4
 
 
 @pytest.mark.parametrize("topology", SCENARIO_FACTORIES)

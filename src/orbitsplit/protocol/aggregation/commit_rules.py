@@ -8,7 +8,7 @@ Under `buffer`, a round keeps a slot for each reservation that is due (`reservat
 it to the queue one tick before its scheduled close. The user's rule closes no such round earlier.
 
 With `round.commit_deadline = false`, the schedule closes a round only in the drain, or when every
-relay has trained on the latest version and refusals have left the round incomplete.
+relay has trained on the latest version or holds its one slot, and refusals have left it incomplete.
 
 Without `round.handoff`, a rotation closes any round that holds a contribution. So under every rule,
 an empty round leaves all uploads in the queue while a reservation is due and its upload is not there.
@@ -111,11 +111,13 @@ class CommitRule:
     def waits_without_deadline(self) -> bool:
         """Return whether the scheduled close is off. It is not once no contribution can follow."""
         context, ledger = self._context, self._ledger
-        return not (
-            context.environment.scenario.round.commit_deadline
-            or context.device.is_training_stopped()
-            or ledger.count_current_outcomes() == context.environment.relays.count
-        )
+        if context.environment.scenario.round.commit_deadline:
+            return False
+        finished_relays = ledger.list_current_relays()
+        if self._has_one_per_relay:  # also with a stale base
+            finished_relays.update(entry.relay for entry in ledger.manifest)
+        is_exhausted = len(finished_relays) == context.environment.relays.count
+        return not (is_exhausted or context.device.is_training_stopped())
 
     def has_queue(self) -> bool:
         return bool(self._queue)

@@ -110,10 +110,10 @@ class Ledger:
         number = self.get_latest().number
         return sum(outcome.version == number for outcome in self._outcomes.values())
 
-    def count_current_outcomes(self) -> int:
-        """Return the number of relays that have an outcome for the latest version as their base."""
+    def list_current_relays(self) -> set[int]:
+        """Return the relays that have an outcome for the latest version as their base."""
         number = self.get_latest().number
-        return sum(outcome.base_version == number for outcome in self._outcomes.values())
+        return {item.relay for item in self._outcomes.values() if item.base_version == number}
 
     def get_last_outcome(self, relay: int) -> Outcome | None:
         return self._outcomes.get(relay)
