@@ -26,7 +26,7 @@ from orbitsplit.records.run import load_run
 from orbitsplit.records.step_columns import unpack_frames
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify import audit, run_index, run_records, verify_run, window_plan
-from orbitsplit.verify.follower import Follower
+from orbitsplit.verify.follower import Follower, _LiveRecords
 
 TINY_SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "tiny.toml"
 SETTINGS = {
@@ -297,3 +297,17 @@ def test_larger_index_leaves_memory_for_fewer_readers(monkeypatch, version_count
     run = mock.Mock(list_manifest_paths=lambda: range(version_count))
     run.node_table.relay_count = 200
     assert readers.count_readers(run, 32) == expected_count
+
+
+def test_steps_of_the_follower_grow_with_the_job(directory, monkeypatch):
+    read_headers, version_counts = _LiveRecords._read_headers, []
+
+    def record_step(records):
+        version_counts.append(records._version_count)
+        return read_headers(records)
+
+    monkeypatch.setattr(_LiveRecords, "_read_headers", record_step)
+    monkeypatch.setattr("orbitsplit.verify.follower.MIN_STEP_FRACTION", 0.5)
+    verdict = follow_run(directory).create_verdict()
+    assert version_counts == [32, 48]
+    assert verdict == verify_run(load_run(directory))

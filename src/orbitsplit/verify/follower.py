@@ -46,6 +46,8 @@ from orbitsplit.verify.work import Work, find_cost_end_us
 
 # Beyond the staleness, the versions after which a window's last outcomes have usually arrived
 OUTCOME_LAG_VERSION_COUNT = 3
+# Each step indexes the whole job again, so a step adds at least this fraction of its versions.
+MIN_STEP_FRACTION = 1 / 64
 
 
 class _JudgedWindow(NamedTuple):
@@ -84,7 +86,8 @@ class Follower:
         if generation != self._progress.generation:
             self._progress = _Progress()
             self._progress.generation = generation
-        version_count = len(self._progress.headers) + self._step_version_count
+        version_count = len(self._progress.headers)
+        version_count += max(self._step_version_count, int(MIN_STEP_FRACTION * version_count))
         if not self._is_training(version_count - 1):
             return False
         try:
