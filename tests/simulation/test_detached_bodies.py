@@ -109,12 +109,12 @@ def test_only_the_bodies_of_packets_in_transit_are_retained(scenario_path):
     receiver, keys = hosts.bodies[2], [frame.key for frame in frames]
     for frame in frames:  # The first two are spilled.
         receiver.receive_body(frame)
+    spill_file = receiver._spill_file
     receiver.retain_bodies({keys[1], keys[2]})
     assert list(map(receiver.find_body, keys)) == [None, BODY, BODY, None]
-    spill_file = receiver._spill_file
+    assert spill_file.closed  # One body in transit must not keep the lost ones on the disk.
     receiver.retain_bodies(set())
     assert list(map(receiver.find_body, keys)) == [None] * 4
-    assert spill_file.closed
 
 
 @pytest.mark.parametrize(

@@ -112,11 +112,11 @@ class DetachedBodies:
 
     def retain_bodies(self, keys: Collection[DetachedBody]) -> None:
         """Drop every other body. `keys` must have those of all packets in transit."""
-        self._bodies = {key: body for key, body in self._bodies.items() if key in keys}
-        self._spilled = {key: extent for key, extent in self._spilled.items() if key in keys}
-        if self._spill_file and not self._spilled:
+        retained = [key for key in (*self._spilled, *self._bodies) if key in keys]
+        self._bodies = {key: body for key in retained if (body := self.find_body(key))}
+        if self._spill_file:
             self._spill_file.close()
-            self._spill_file = None
+        self._spilled, self._spill_file = {}, None
 
     def void_bodies(self, until_us: int) -> None:
         """Stop waiting for bodies sent up to `until_us`, when a process died. Their packets are lost."""
