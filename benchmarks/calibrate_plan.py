@@ -27,7 +27,7 @@ from common import SCENARIO_DIRECTORY, add_setting_options, measure_pss
 from growth_benchmark import measure_directory_bytes
 
 from orbitsplit import load_scenario
-from orbitsplit.experiment import capacity
+from orbitsplit.experiment import capacity, memory_estimate
 from orbitsplit.experiment.preview import costs, disk_space
 from orbitsplit.experiment.preview.forecast import forecast_job
 from orbitsplit.simulation.world import build_world
@@ -51,7 +51,7 @@ CASES: dict[str, tuple[str, int | None, list[str]]] = {
 # By kind: the module of its constants, their names, and the fields of `plan` that they determine.
 KINDS: dict[str, tuple[ModuleType, str, tuple[str, ...]]] = {
     "time": (costs, r"\w+_CPU_S\w*|SERIAL_FRACTION|\w+_FACTOR|START_S", ("wall_time_s", "cpu_time_s")),
-    "memory": (capacity, r"(TASK|PROCESS)_BYTE_COUNT|M.._MODEL_COPIES_PER_NODE|ACTIVATION_COPIES_PER_STEP", ("memory_byte_count",)),
+    "memory": (memory_estimate, r"(TASK|PROCESS)_BYTE_COUNT|MODEL_COPIES_PER_NODE|ACTIVATION_COPIES_PER_STEP", ("memory_byte_count",)),
     "disk": (disk_space, r"LOG_BYTES_\w+|SUM_COPIES_PER_VERSION|RECORD_COPIES|REPLICAS_PER_VERSION|CHECKPOINT_\w+_PER_\w+", ("disk_byte_count",)),
 }  # fmt: skip
 PRIOR_WEIGHT = 0.15  # of a constant's change, against an estimate's error, both as logarithms
@@ -114,7 +114,9 @@ def fit_constants(
     compute_residuals(offsets)
     for name in names:
         value = float(f"{getattr(module, name):.2g}")
-        setattr(module, name, math.ceil(value) if module is capacity or value >= 10 else value)
+        setattr(
+            module, name, math.ceil(value) if module is memory_estimate or value >= 10 else value
+        )
 
 
 def write_constants(module: ModuleType, names: list[str]) -> None:

@@ -99,8 +99,8 @@ def test_lab_fleet_with_resnet_18_keeps_its_workers_in_32_gib():
 def test_lab_fleet_with_a_huge_model_is_packed_or_refused_with_the_figures():
     size = JobSize(80, 200, 84_500_000, 312, 16_384, 80)
     assert 1 < fit_process_count(size, None, Resources(998, 32, 70 * 10**9)) < 32
-    with pytest.raises(InputError, match=r"needs about 49\.\d GB .* allows 20\.0 GB"):
-        check_memory(size, Resources(998, 32, 17 * 10**9))
+    with pytest.raises(InputError, match=r"needs about 21\.\d GB .* allows 10\.0 GB"):
+        check_memory(size, Resources(998, 32, 85 * 10**8))
 
 
 def test_too_few_processes_for_any_job_names_the_limit(monkeypatch):
@@ -113,7 +113,7 @@ def test_too_few_processes_for_any_job_names_the_limit(monkeypatch):
     ("function_name", "allowance"),
     [
         ("read_process_allowance", Allowance(28, "ulimit -u 30")),
-        ("read_memory_allowance", Allowance(480 << 20, "the cgroup's memory.high")),
+        ("read_memory_allowance", Allowance(400 << 20, "the cgroup's memory.high")),
     ],
 )
 def test_job_and_plan_fit_a_limit(monkeypatch, tiny_path, tmp_path, function_name, allowance):
@@ -129,7 +129,7 @@ def test_job_beyond_the_memory_is_refused(monkeypatch, tiny_path, tmp_path, laun
     allowance = Allowance(400 * 10**6, "the cgroup's memory.max")
     monkeypatch.setattr(capacity, "read_memory_allowance", lambda: allowance)
     with pytest.raises(InputError, match=r"needs about .*B of memory .* allows 400\.0 MB"):
-        launch(tiny_path, tmp_path / "out", overrides={"model.hidden_units": [1024, 1024]})
+        launch(tiny_path, tmp_path / "out", overrides={"model.hidden_units": [2048, 2048]})
     assert not (tmp_path / "out").exists()
 
 

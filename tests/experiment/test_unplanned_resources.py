@@ -19,6 +19,7 @@ from tests.experiment.studies import TINY_SCENARIO
 from tests.experiment.test_estimate_limits import count_file_bytes
 
 from orbitsplit import load_scenario, plan_job, run_job
+from orbitsplit.experiment import capacity
 from orbitsplit.experiment.capacity import (
     USABLE_MEMORY_FRACTION,
     Resources,
@@ -133,7 +134,6 @@ def find_admission_threshold(worlds):
     )
 
 
-@mark_open_bug("fit_process_count omits the pages that forked processes copy")
 def test_default_process_count_fits_the_memory_limit(tmp_path):
     limit_byte_count = 2048 * MIB
     overrides = create_fleet_overrides(200) | {"stop.max_versions": 200}
@@ -145,7 +145,6 @@ def test_default_process_count_fits_the_memory_limit(tmp_path):
     )
 
 
-@mark_open_bug("capacity.py has no term for a job's data set")
 @pytest.mark.parametrize("job_count", [1, 3], ids=["job", "sweep_of_datasets"])
 def test_admission_reserves_memory_for_each_dataset(tmp_path, job_count):
     small, large = (
@@ -159,7 +158,6 @@ def test_admission_reserves_memory_for_each_dataset(tmp_path, job_count):
     assert reserved_byte_count >= 0.8 * (large_byte_count - small_byte_count)
 
 
-@mark_open_bug("fit_job checks the memory after the model has been allocated")
 def test_oversized_model_is_refused_within_the_memory_limit(tmp_path):
     limit_byte_count = 350 * MIB
     small_byte_count, large_byte_count = (
@@ -169,7 +167,7 @@ def test_oversized_model_is_refused_within_the_memory_limit(tmp_path):
             "of memory",
             limit_byte_count,
         )
-        for unit_count in (1000, 4200)
+        for unit_count in (1600, 4200)
     )
     assert large_byte_count - small_byte_count <= limit_byte_count
 
@@ -188,7 +186,6 @@ def test_oversized_model_is_refused_within_the_memory_limit(tmp_path):
             {"fleet.sensors_per_relay": 8},
             {"fleet.sensors_per_relay": 40_000},
             id="sensors",
-            marks=mark_open_bug("the memory estimate has no term for sensors"),
         ),
         pytest.param(
             {
@@ -199,18 +196,17 @@ def test_oversized_model_is_refused_within_the_memory_limit(tmp_path):
             {"data.clips_per_sensor": 32},
             {"data.clips_per_sensor": 2000},
             id="held_clips",
-            marks=mark_open_bug("the memory estimate has no term for the sensors' clips"),
         ),
         pytest.param(
             create_fleet_overrides(60) | FAST_LINKS | {"model.hidden_units": [550, 550]},
             {"strategy.aggregation": "mean"},
             {"strategy.aggregation": "median"},
             id="robust_aggregation",
-            marks=mark_open_bug("the memory estimate has no term for the replicas' kept payloads"),
         ),
     ],
 )
-def test_memory_estimate_grows_with_the_peak_rss(tmp_path, common, small, large):
+def test_memory_estimate_grows_with_the_peak_rss(monkeypatch, tmp_path, common, small, large):
+    monkeypatch.setattr(capacity, "count_cores", lambda: 1)  # A report's processes set no floor.
     small, large = (ONE_STEP | {"stop.max_versions": 1} | common | own for own in (small, large))
     used_byte_count = measure_peak_rss(tmp_path / "large", large)
     used_byte_count -= measure_peak_rss(tmp_path / "small", small)

@@ -71,6 +71,7 @@ class Block:
         self.crosslinks: Rows = arrays[1]  # Those of `select_packet_links`, sorted by start.
         self.region_pass_rows: Rows = arrays[2]  # Sorted by start.
         self._buffer = view = memoryview(buffer)
+        self.byte_count = view.nbytes
         # Unlike NumPy, a memoryview needs little code for one lookup, which often finds cold caches.
         self._source_offsets = view[: header.nbytes].cast("q")[len(_ROW_DTYPES) :]
         self._rows = view[header.nbytes :][: self.contacts.nbytes]

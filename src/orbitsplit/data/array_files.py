@@ -1,10 +1,11 @@
 """Reads a data set's arrays from an `.npz` file, or maps them from a directory of `.npy` files."""
 
+import contextlib
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -65,6 +66,25 @@ def read_arrays(
                 ".npy files has none"
             )
         return {name: _read_array(name, read_member, file) for name, file in selected.items()}
+
+
+def read_headers(path: Path) -> dict[str, tuple[tuple[int, ...], np.dtype[Any]]]:
+    """Return the shape and type of each array, without its values. Invalid input has none."""
+
+    def read_header(stream: IO[bytes]) -> tuple[tuple[int, ...], np.dtype[Any]]:
+        with stream:
+            np.lib.format.read_magic(stream)
+            shape, _, dtype = np.lib.format.read_array_header_1_0(stream)
+        return shape, dtype
+
+    with contextlib.suppress(InputError, *_READ_ERRORS):
+        if path.is_dir():
+            members = _find_members(file.name for file in path.glob("[!.]*.npy"))
+            return {name: read_header((path / file).open("rb")) for name, file in members.items()}
+        with zipfile.ZipFile(path) as archive:
+            members = _find_members(archive.namelist())
+            return {name: read_header(archive.open(file)) for name, file in members.items()}
+    return {}
 
 
 def _select_files(

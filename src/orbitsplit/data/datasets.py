@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+import weakref
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
@@ -20,6 +21,7 @@ from orbitsplit.data.array_files import (
     VALIDATION_ARRAYS,
     Arrays,
     read_arrays,
+    read_headers,
 )
 from orbitsplit.data.clip_array import ClipArray, Images, Statistics
 from orbitsplit.data.clip_settings import ClipOrigin
@@ -28,7 +30,8 @@ from orbitsplit.data.synthetic import generate_calls
 from orbitsplit.errors import InputError
 from orbitsplit.records.file_digests import hash_input, read_file_stamp
 from orbitsplit.scenario import Scenario
-from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, SyntheticCalls
+from orbitsplit.scenario.sections.data import MAX_CLASS_COUNT, Data, SyntheticCalls
+from orbitsplit.system_limits import read_memory_allowance
 from orbitsplit.tables.names import normalize_name
 from orbitsplit.tables.reader_rules import ReaderRules, use_reader_rules
 
@@ -38,6 +41,8 @@ MAX_MEAN_SHIFT = 1.5
 
 # A larger data set stays in its stored type, and each batch is converted (journal/large-data.md).
 MAX_CONVERTED_BYTE_COUNT = 256 << 20
+# Of the available memory. No estimate covers the data sets that only the cache holds.
+MAX_CACHED_MEMORY_FRACTION = 0.05
 
 Labels = NDArray[Any]  # N int64 class indices, or N x classes Boolean flags
 
@@ -109,6 +114,28 @@ class Dataset:
         return channel_count, height, width
 
 
+_loaded_datasets: weakref.WeakSet[Dataset] = weakref.WeakSet()
+
+
+def predict_images(settings: Data) -> tuple[tuple[int, ...], int]:
+    """Return `input_shape` and `count_private_bytes` without loading, or () and 0 if unknown."""
+    if settings.factory:
+        return (), 0
+    if settings.path is None:
+        calls = settings.synthetic
+        clip_count = calls.class_count * (calls.train_clips_per_class + calls.test_clips_per_class)
+        return (1, *calls.image_shape), 4 * clip_count * math.prod(calls.image_shape)
+    headers = read_headers(Path(settings.path))
+    splits = [headers[name] for split in SPLITS if (name := f"{split}_images") in headers]
+    if not splits or len(shape := splits[0][0]) not in (3, 4):
+        return (), 0
+    byte_count = 4 * sum(math.prod(shape) for shape, _ in splits)
+    if byte_count > MAX_CONVERTED_BYTE_COUNT:
+        byte_count = sum(math.prod(shape) * dtype.itemsize for shape, dtype in splits)
+        byte_count *= not Path(settings.path).is_dir()
+    return (1, *shape[1:])[-3:], byte_count
+
+
 def load_dataset(scenario: Scenario, converted_path: Path | None = None) -> Dataset:
     """Return the data set of `data.path`, or the synthetic calls. Repeated calls are cached.
 
@@ -158,6 +185,7 @@ def count_class_clips(labels: Labels, class_count: int) -> NDArray[np.int64]:
 
 @lru_cache(maxsize=2)
 def _load_synthetic(settings: SyntheticCalls, scaling: Scaling) -> Dataset:
+    _release_large_datasets()
     return _build_dataset(generate_calls(settings), scaling, is_strict=True)
 
 
@@ -166,6 +194,7 @@ def _load_arrays(
     path: Path, file_identity: object, scaling: Scaling, rules: ReaderRules, subject: str
 ) -> Dataset:
     """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
+    _release_large_datasets()
     try:
         with use_reader_rules(rules):
             optional = (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS)
@@ -173,6 +202,13 @@ def _load_arrays(
         return _build_dataset(arrays, scaling, rules.is_strict)
     except InputError as error:
         raise InputError(f"{subject}: {error}") from error
+
+
+def _release_large_datasets() -> None:
+    byte_count = sum(dataset.count_private_bytes() for dataset in _loaded_datasets)
+    if byte_count > MAX_CACHED_MEMORY_FRACTION * read_memory_allowance().amount:
+        _load_synthetic.cache_clear()
+        _load_arrays.cache_clear()
 
 
 def _build_dataset(arrays: Arrays, scaling: Scaling, is_strict: bool) -> Dataset:
@@ -217,7 +253,7 @@ def _build_dataset(arrays: Arrays, scaling: Scaling, is_strict: bool) -> Dataset
         images = dataclasses.replace(split.images, mean=mean, deviation=deviation)
         is_small = 4 * value_count <= MAX_CONVERTED_BYTE_COUNT
         inputs[name] = Split(images.convert_all() if is_small else images, split.labels)
-    return Dataset(
+    dataset = Dataset(
         *inputs["train"],
         *inputs["test"],
         class_names,
@@ -227,6 +263,8 @@ def _build_dataset(arrays: Arrays, scaling: Scaling, is_strict: bool) -> Dataset
         origin,
         moments,
     )
+    _loaded_datasets.add(dataset)
+    return dataset
 
 
 def _check_split(arrays: Arrays, name: str) -> StoredSplit:

@@ -5,9 +5,11 @@ import contextlib
 import functools
 import math
 import shutil
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from orbitsplit.backends.forking import count_forkers
 from orbitsplit.backends.workers.sizing import (
@@ -18,7 +20,16 @@ from orbitsplit.backends.workers.sizing import (
 )
 from orbitsplit.errors import DiskSpaceError, InputError
 from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSION_BYTE_COUNT
+from orbitsplit.experiment.memory_estimate import (
+    LAUNCHER_BYTE_COUNT,
+    estimate_command_bytes,
+    estimate_loading_bytes,
+    estimate_process_bytes,
+    estimate_round_bytes,
+    estimate_state_bytes,
+    estimate_verification_bytes,
+    estimate_world_bytes,
+)
 from orbitsplit.records.layout import CACHE_DIRECTORY
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.scenario import Scenario
@@ -52,19 +63,10 @@ SHARED_JOB_CORE_COUNT = 1.6
 SERIAL_JOB_CORE_COUNT = 0.5  # A job of one process also waits for syncs, and for any workers.
 ADDED_WORKER_FRACTION = 0.25  # of the processes and the memory, for a pool beyond one job's
 
-MIB = 1 << 20
-TASK_BYTE_COUNT = 300 * MIB
-# journal/plan-estimates.md has the runs to which these were fitted.
-PROCESS_BYTE_COUNT = 7 * MIB
-ACTIVATION_COPIES_PER_STEP = 3
-PYTORCH_ACTIVATION_COPIES_PER_STEP = 24  # with those of the sensors, and of inner layers
-# Nodes of one process share the bytes of the models that they send each other.
-MIN_MODEL_COPIES_PER_NODE = 2
-MAX_MODEL_COPIES_PER_NODE = 12
-MAX_LARGE_MODEL_COPIES_PER_NODE = 3  # Its freed copies are returned to the system.
-SHARED_MODEL_COPIES_PER_JOB = 60  # the satellites' blobs, and a commit's float64 tensors
-MODEL_COPIES_PER_ROUND = 8
 USABLE_MEMORY_FRACTION = 0.85
+# A job whose estimate exceeds the available memory by less may still fit, so it is started.
+MAX_OVERESTIMATE_FACTOR = 1.2
+UNKNOWN_SIZE = JobSize(0, 0, 0, 1)
 
 
 class Resources(NamedTuple):
@@ -83,20 +85,31 @@ def count_step_clips(scenario: Scenario) -> int:
 
 
 def estimate_resources(task: Task, machine: Resources, is_finishing: bool = False) -> Resources:
-    """Return what `task` occupies. A finishing job's node processes have already exited."""
+    """Return what `task` occupies with processes of its own, without `estimate_inherited_resources`.
+
+    A finishing job's node processes have already exited.
+    """
+    size = task.size or UNKNOWN_SIZE
     if task.kind == "pool" and task.size:  # It ends when a job starts, so it reserves no core.
-        pool_size = choose_remote_pool(task.size, task, machine)
-        byte_count = pool_size.worker_count * _estimate_round_bytes(task.size)
-        byte_count += pool_size.process_count * PROCESS_BYTE_COUNT + task.size.cache_byte_count
-        return Resources(1 + pool_size.process_count, 0.0, TASK_BYTE_COUNT + byte_count)
+        pool_size = choose_remote_pool(size, task, machine)
+        byte_count = pool_size.worker_count * estimate_round_bytes(size)
+        byte_count += pool_size.process_count * estimate_process_bytes(size)
+        return Resources(1 + pool_size.process_count, 0.0, estimate_world_bytes(size) + byte_count)
+    if task.kind in ("contacts", "inputs", "check", "plan"):
+        return Resources(1, 1.0, estimate_world_bytes(size))
     if task.kind != "job":  # An `unpack` task waits for the disk for half of its time.
-        return Resources(1, 0.5 if task.kind == "unpack" else 1.0, TASK_BYTE_COUNT)
+        core_count = 0.5 if task.kind == "unpack" else 1.0
+        return Resources(1, core_count, estimate_verification_bytes(size, 1))
     if task.size is None:
         return machine
     if is_finishing:
-        return Resources(JOB_SERVICE_PROCESS_COUNT, 0.0, TASK_BYTE_COUNT)
-    process_count = fit_process_count(task.size, task.process_limit, machine)
-    return estimate_job_resources(task.size, process_count, machine)
+        return Resources(JOB_SERVICE_PROCESS_COUNT, 0.0, estimate_state_bytes(size, 1))
+    process_count = fit_process_count(size, task.process_limit, machine)
+    return _estimate_running_resources(size, process_count, machine)
+
+
+def estimate_inherited_resources(tasks: Iterable[Task]) -> Resources:
+    return Resources(0, 0.0, estimate_command_bytes(task.size for task in tasks))
 
 
 def can_share_processes(size: JobSize, process_limit: int | None, has_room_for_pool: bool) -> bool:
@@ -108,12 +121,6 @@ def can_share_processes(size: JobSize, process_limit: int | None, has_room_for_p
 
 def count_standing_hosts(task: Task, machine: Resources) -> int:
     return fit_process_count(task.size, task.process_limit, machine) if task.size else 1
-
-
-def count_pool_processes(size: JobSize, host_count: int, machine: Resources) -> int:
-    """A job of one process trains in that process."""
-    pool_size = choose_pool_size(machine.core_count, host_count, size.relay_count)
-    return pool_size.process_count if host_count > 1 else 0
 
 
 def choose_remote_pool(size: JobSize, task: Task, machine: Resources) -> PoolSize:
@@ -137,7 +144,7 @@ def choose_standing_pool(task: Task, machine: Resources) -> PoolSize:
     )
     affordable_count = ADDED_WORKER_FRACTION * min(
         (machine.process_count - host_count) / (1 + own.is_split),
-        machine.memory_byte_count / (_estimate_round_bytes(size) + PROCESS_BYTE_COUNT),
+        machine.memory_byte_count / (estimate_round_bytes(size) + estimate_process_bytes(size)),
     )
     return own._replace(
         worker_count=max(own.worker_count, min(useful_count, int(affordable_count)))
@@ -153,8 +160,9 @@ def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     own_pool_count = OWN_WORKERS_PER_CORE if task.size and task.size.runs_user_code else 0
     process_count = host_count + (1 + own_pool_count) * pool_size.process_count
     round_count = max(own_pool_count, 1) * pool_size.worker_count
-    round_byte_count = _estimate_round_bytes(task.size) if task.size else 0
-    byte_count = process_count * PROCESS_BYTE_COUNT + round_count * round_byte_count
+    size = task.size or UNKNOWN_SIZE
+    byte_count = process_count * estimate_process_bytes(size)
+    byte_count += round_count * estimate_round_bytes(size)
     return Resources(process_count + 1, 0.0, byte_count)
 
 
@@ -163,20 +171,6 @@ def add_hosts_resources(hosts: dict[str, Resources], task: Task, machine: Resour
     if task.hosts_key:
         demand = estimate_hosts_resources(task, machine)
         hosts[task.hosts_key] = Resources._make(map(max, hosts.get(task.hosts_key, demand), demand))
-
-
-def estimate_training_bytes(size: JobSize, host_count: int, machine: Resources) -> int:
-    """Return the memory of the rounds that train at once, one in each worker."""
-    worker_count = choose_pool_size(machine.core_count, host_count, size.relay_count).worker_count
-    return worker_count * _estimate_round_bytes(size)
-
-
-def _estimate_round_bytes(size: JobSize) -> int:
-    copy_count = (
-        PYTORCH_ACTIVATION_COPIES_PER_STEP if size.uses_pytorch else ACTIVATION_COPIES_PER_STEP
-    )
-    step_byte_count = copy_count * size.step_clip_count * size.activation_byte_count
-    return step_byte_count + MODEL_COPIES_PER_ROUND * size.version_byte_count
 
 
 def estimate_shared_resources(
@@ -190,23 +184,37 @@ def estimate_shared_resources(
     return Resources(
         JOB_SERVICE_PROCESS_COUNT + (0 if task.has_standing_pool else MIN_OWN_POOL_PROCESS_COUNT),
         min(demand.core_count, SHARED_JOB_CORE_COUNT),
-        _estimate_state_bytes(task.size, host_count),
+        estimate_state_bytes(task.size, host_count),
     )
 
 
 def estimate_job_resources(size: JobSize, process_count: int, machine: Resources) -> Resources:
-    """Return what a job occupies with its nodes in `process_count` processes."""
+    """Return the peak of a command with one job, whose nodes are in `process_count` processes."""
+    demand = _estimate_running_resources(size, process_count, machine)
+    # The readers of a verification take only the memory that is left.
+    verified_byte_count = min(
+        estimate_verification_bytes(size, machine.core_count),
+        max(estimate_verification_bytes(size, 1), machine.memory_byte_count // 2),
+    )
+    byte_count = max(estimate_loading_bytes(size), demand.memory_byte_count, verified_byte_count)
+    return demand._replace(memory_byte_count=estimate_command_bytes([size]) + byte_count)
+
+
+def _estimate_running_resources(size: JobSize, process_count: int, machine: Resources) -> Resources:
     if size.is_central:
-        return Resources(JOB_SERVICE_PROCESS_COUNT, 1.0, TASK_BYTE_COUNT)
-    all_count = process_count + count_pool_processes(size, process_count, machine)
+        byte_count = estimate_state_bytes(size, 1) + estimate_round_bytes(size)
+        return Resources(JOB_SERVICE_PROCESS_COUNT, 1.0, byte_count)
+    pool_size = choose_pool_size(machine.core_count, process_count, size.relay_count)
+    # A job of one process trains in that process.
+    all_count = process_count + (pool_size.process_count if process_count > 1 else 0)
     return Resources(
         all_count
         + JOB_SERVICE_PROCESS_COUNT
         + count_forkers(process_count, int(machine.core_count)),
         _count_job_cores(size, process_count, machine),
-        all_count * PROCESS_BYTE_COUNT
-        + estimate_training_bytes(size, process_count, machine)
-        + _estimate_state_bytes(size, process_count),
+        all_count * estimate_process_bytes(size)
+        + pool_size.worker_count * estimate_round_bytes(size)
+        + estimate_state_bytes(size, process_count),
     )
 
 
@@ -214,26 +222,6 @@ def _count_job_cores(size: JobSize, process_count: int, machine: Resources) -> f
     if process_count == 1:
         return SERIAL_JOB_CORE_COUNT
     return max(1.0, min(process_count, size.relay_count, machine.core_count) / JOBS_PER_CORE)
-
-
-def _estimate_state_bytes(size: JobSize, process_count: int) -> int:
-    """Return the memory that a job needs even if it shares its hosts and workers."""
-    shared_byte_count = size.mobility_byte_count + size.cache_byte_count
-    return TASK_BYTE_COUNT + _estimate_node_bytes(size, process_count) + shared_byte_count
-
-
-def _estimate_node_bytes(size: JobSize, process_count: int) -> int:
-    """Return the memory of the nodes' versions, payloads and sums."""
-    is_large = size.version_byte_count >= MIN_LARGE_VERSION_BYTE_COUNT
-    if is_large and size.shares_blobs:  # Each payload then exists once.
-        copy_count = size.relay_count + SHARED_MODEL_COPIES_PER_JOB
-        retained_byte_count = min(size.version_byte_count, MAX_RETAINED_BYTE_COUNT)
-        return copy_count * size.version_byte_count + process_count * retained_byte_count
-    max_copy_count = MAX_LARGE_MODEL_COPIES_PER_NODE if is_large else MAX_MODEL_COPIES_PER_NODE
-    copies_per_node = MIN_MODEL_COPIES_PER_NODE + (
-        max_copy_count - MIN_MODEL_COPIES_PER_NODE
-    ) * math.sqrt(process_count / size.default_process_count)
-    return round(copies_per_node * size.disk_node_count) * size.version_byte_count
 
 
 @functools.lru_cache(maxsize=256)
@@ -250,64 +238,107 @@ def fit_process_count(size: JobSize, process_limit: int | None, machine: Resourc
     )
 
 
+def sum_resources(demands: Iterable[Resources]) -> Resources:
+    return Resources._make(map(sum, zip(*demands, strict=True)))
+
+
 def can_fit(demands: Iterable[Resources], machine: Resources) -> bool:
-    totals = [sum(column) for column in zip(*demands, strict=True)]
+    totals = sum_resources(demands)
     return all(total <= limit + 1e-6 for total, limit in zip(totals, machine, strict=True))
 
 
 @functools.lru_cache(maxsize=4096)  # A cluster's launcher asks for every worker at every poll.
-def can_fit_jobs(jobs: tuple[Task, ...], machine: Resources) -> bool:
-    """Return whether `jobs` fit at once, with one set of standing hosts for each `hosts_key`."""
+def estimate_jobs_resources(jobs: tuple[Task, ...], machine: Resources) -> Resources:
+    """Return what `jobs` occupy at once, with one set of standing hosts for each `hosts_key`."""
     hosts: dict[str, Resources] = {}
     for job in jobs:
         add_hosts_resources(hosts, job, machine)
     demands = [estimate_shared_resources(job, machine) for job in jobs]
-    return can_fit([*hosts.values(), *demands], machine)
+    return sum_resources([estimate_inherited_resources(jobs), *hosts.values(), *demands])
 
 
-def estimate_concurrency(
-    size: JobSize, process_limit: int | None, machine: Resources
-) -> tuple[int, int]:
-    """Return how many such jobs of a sweep run at once, and the memory that each further one uses.
+def can_fit_jobs(jobs: tuple[Task, ...], machine: Resources) -> bool:
+    return can_fit([estimate_jobs_resources(jobs, machine)], machine)
 
-    On standing hosts, that is less than a job reserves: most of a host's heap serves all jobs.
-    """
+
+def _create_sweep_task(
+    size: JobSize, process_limit: int | None, machine: Resources, job_count: int
+) -> Task:
+    """Return the task that the scheduler would create for one of `job_count` jobs."""
     has_room = machine.process_count >= MIN_STANDING_HOST_COUNT
     is_shared = has_room and not size.is_central and can_share_processes(size, process_limit, True)
-    task = Task(
+    key = repr((size.satellite_count, size.relay_count, size.uses_pytorch, size.dataset_key))
+    return Task(
         kind="job",
         directory="",
         cache_directory="",
         hang_timeout_s=0,
         process_limit=process_limit,
-        pending_count=MAX_SHARED_JOB_COUNT,
+        pending_count=job_count,
         size=size,
-        hosts_key="sweep" if is_shared else "",
+        hosts_key=key if is_shared and job_count > 1 else "",
     )
-    has_hosts = is_shared and count_standing_hosts(task, machine) > 1
-    counts = range(2, (MAX_SHARED_JOB_COUNT if has_hosts else machine.process_count) + 1)
-    job_count = 1 + bisect.bisect_left(
-        counts, True, key=lambda count: not can_fit_jobs((task,) * count, machine)
-    )
-    if is_shared:
-        return job_count, _estimate_state_bytes(size, 1)
-    return job_count, estimate_resources(task, machine).memory_byte_count
 
 
-def check_memory(size: JobSize, machine: Resources) -> None:
-    """Raise InputError if a job exceeds all of the available memory even in one process."""
-    byte_count = estimate_job_resources(size, 1, machine).memory_byte_count
+def _count_admitted_jobs(jobs: Sequence[Task], machine: Resources) -> int:
+    """Return how many of the first `jobs` run at once."""
+    has_hosts = jobs[0].hosts_key and count_standing_hosts(jobs[0], machine) > 1
+    counts = range(2, min(MAX_SHARED_JOB_COUNT if has_hosts else len(jobs), len(jobs)) + 1)
+    unfit_counts = (count for count in counts if not can_fit_jobs(tuple(jobs[:count]), machine))
+    return next(unfit_counts, counts.stop) - 1
+
+
+def estimate_concurrency(
+    size: JobSize, process_limit: int | None, machine: Resources
+) -> tuple[int, int]:
+    """Return how many such jobs of a sweep run at once, and the memory that each further one uses."""
+    task = _create_sweep_task(size, process_limit, machine, MAX_SHARED_JOB_COUNT)
+    job_count = _count_admitted_jobs([task] * machine.process_count, machine)
+    return job_count, estimate_shared_resources(task, machine).memory_byte_count
+
+
+def estimate_sweep_bytes(
+    sizes: Sequence[JobSize], process_limit: int | None, machine: Resources
+) -> int:
+    """Return the peak memory of a sweep with one job for each of `sizes`."""
+    jobs = [_create_sweep_task(size, process_limit, machine, len(sizes)) for size in sizes]
+    jobs.sort(key=lambda job: job.hosts_key)
+    byte_counts = [
+        estimate_job_resources(size, 1, machine).memory_byte_count for size in set(sizes)
+    ]
+    while jobs:
+        job_count = _count_admitted_jobs(jobs, machine)
+        demand = estimate_jobs_resources(tuple(jobs[:job_count]), machine)
+        byte_counts.append(demand.memory_byte_count)
+        del jobs[:job_count]
+    return max(byte_counts, default=0)
+
+
+def check_memory(size: JobSize, machine: Resources, is_built_only: bool = False) -> None:
+    """Raise InputError if a job, or with `is_built_only` its world, cannot fit even in one process."""
+    least = estimate_job_resources(
+        replace(size, is_followed=False), 1, machine._replace(core_count=1)
+    )
+    byte_count = least.memory_byte_count
+    checked_byte_count = (
+        estimate_command_bytes([size]) + estimate_world_bytes(size) if is_built_only else byte_count
+    )
     available_byte_count = machine.memory_byte_count / USABLE_MEMORY_FRACTION
-    if byte_count > available_byte_count:
+    if checked_byte_count > MAX_OVERESTIMATE_FACTOR * (available_byte_count + LAUNCHER_BYTE_COUNT):
         remedy = "use a smaller model, batch or fleet"
         if 2 * size.mobility_byte_count > byte_count:
             remedy = (
                 f"the sensors' moves need {format_bytes(size.mobility_byte_count)}, so use fewer "
                 "mobile sensors or a longer mobility.mean_dwell_s"
             )
+        elif 2 * size.dataset_byte_count > byte_count:
+            remedy = (
+                f"the data set needs {format_bytes(size.dataset_byte_count)}, so set data.path to "
+                "a directory of .npy files, which are memory-mapped"
+            )
         raise InputError(
             f"the job needs about {format_bytes(byte_count)} of memory even in one process, for "
-            f"{size.disk_node_count:,} satellites and relays with a model of "
+            f"{size.relay_count:,} relays and {size.sensor_count:,} sensors with a model of "
             f"{format_bytes(size.version_byte_count)}, but {read_memory_allowance().limit_name} "
             f"allows {format_bytes(available_byte_count)}; {remedy}"
         )

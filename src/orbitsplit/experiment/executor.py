@@ -36,6 +36,16 @@ class JobSize(msgspec.Struct, frozen=True):
     shares_blobs: bool = False  # Its versions and payloads are large, and in shared memory.
     mobility_byte_count: int = 0  # of memory, for the sensors' moves
     cache_byte_count: int = 0  # of memory, for a frozen front's activations
+    dataset_key: str = ""  # Tasks with one key share `dataset_byte_count` bytes of images.
+    dataset_byte_count: int = 0
+    sensor_count: int = 0
+    partition_byte_count: int = 0  # of all sensors' clip indices and arrival times
+    logit_count: int = 0  # of one evaluation
+    contact_byte_count: int = 0  # of one block of the contact plan
+    kept_byte_count: int = 0  # of one round's payloads, which a robust aggregation keeps
+    has_carriers: bool = False
+    version_count: int = 0  # at most
+    is_followed: bool = False  # It is verified as it runs.
 
     @property
     def disk_node_count(self) -> int:
@@ -121,6 +131,8 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     inspection: Inspection | None = None  # For a check with a `stored_directory`.
     report_path: str | None = None
     is_preempted: bool = False
+    is_out_of_memory: bool = False  # The fork server stopped it before the kernel would have.
+    process_limit: int | None = None  # For such a job that ran alone: that of its next attempt.
     is_job_changed: bool = False  # For invalid input: it raised `ChangedJobError`.
     is_infeasible: bool = False  # For invalid input: it raised `InfeasibleError`.
     is_system_error: bool = False  # For a failed task: a system call failed, such as a write.

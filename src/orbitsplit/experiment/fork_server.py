@@ -33,11 +33,12 @@ from orbitsplit.backends.transport import Connection, Poller, RequestStream
 from orbitsplit.errors import format_user_error
 from orbitsplit.experiment.capacity import Resources, count_standing_hosts
 from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.memory_watch import MemoryWatch
 from orbitsplit.records.layout import WORKSPACE_PLAN_FILE
-from orbitsplit.system_limits import open_standard_streams, set_task_count
+from orbitsplit.system_limits import MAX_PROCESS_COUNT, open_standard_streams, set_task_count
 from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
 
-POLL_INTERVAL_S = 0.1
+PROCESS_REDUCTION_FACTOR = 4  # for a job that has run out of memory by itself
 
 
 class StartTask(msgspec.Struct, tag=True):
@@ -89,6 +90,7 @@ class ForkServer:
 
         self._tasks = tasks
         self._machine = machine
+        self._memory_watch = MemoryWatch(machine)
         self._poller = Poller()
         self._launcher = Connection(stream, self._poller, self._handle_request)
         self._children: dict[int, _Child] = {}  # By pid.
@@ -102,7 +104,9 @@ class ForkServer:
     def serve_tasks(self) -> None:
         try:
             while not self._launcher.is_closed:
-                self._poller.dispatch_events(POLL_INTERVAL_S if self._children else None)
+                timeout_s = self._memory_watch.get_timeout_s() if self._children else None
+                self._poller.dispatch_events(timeout_s)
+                self._prevent_memory_exhaustion()
                 self._end_displaced_jobs()
                 set_task_count(len(self._children))
             # A killed launcher's signal follows the close, and must not interrupt the clean-up.
@@ -121,7 +125,8 @@ class ForkServer:
             header, type=StartTask | CancelTask | StopHosts | PrepareReport
         )
         if isinstance(request, PrepareReport):
-            self._tasks.preload_report()
+            with self._memory_watch.interrupt_when_due(self._prevent_memory_exhaustion):
+                self._tasks.preload_report()
             return
         if isinstance(request, StopHosts):
             self._stop_hosts(request.hosts_key)
@@ -134,7 +139,11 @@ class ForkServer:
                 self._children[pid].is_cancelled = True
                 self._end_task(pid, "")
             return
-        self._tasks.preload_inputs(task)
+        with self._memory_watch.interrupt_when_due(self._prevent_memory_exhaustion):
+            refusal = self._tasks.preload_inputs(task, self._machine)
+        if refusal:
+            self._launcher.send_frame(TaskEnded(refusal))
+            return
         if task.kind == "job":
             self._reap_groups()  # The launcher no longer counts their processes.
         try:
@@ -147,6 +156,38 @@ class ForkServer:
         connection = Connection(stream, self._poller, partial(self._receive_result, pid))
         self._children[pid] = _Child(task, connection, _read_inode(task))
         self._launcher.send_frame(TaskStarted(task, pid))
+
+    def _prevent_memory_exhaustion(self) -> None:
+        """Stop idle standing hosts, or else the newest task. A job continues from its checkpoint."""
+        tasks = {pid: child.task for pid, child in self._children.items()}
+        idle_keys = self._hosts.keys() - {task.hosts_key for task in tasks.values()}
+        is_reducible = len(tasks) > 1 or bool(idle_keys) or any(map(_can_shrink, tasks.values()))
+        shortage = self._memory_watch.find_shortage(is_reducible)
+        if shortage is None:
+            return
+        for key in idle_keys:
+            self._stop_hosts(key)
+        self._reap_groups()
+        # A spread job's nodes are on other machines.
+        pids = [pid for pid, task in tasks.items() if not task.encoded_agents]
+        if idle_keys or not pids:
+            return
+        task, process_limit = tasks[pids[-1]], None
+        if len(tasks) == 1:
+            process_count = min(shortage.process_count, task.process_limit or MAX_PROCESS_COUNT)
+            process_limit = max(process_count // PROCESS_REDUCTION_FACTOR, 1)
+        self._children[pids[-1]].result = TaskResult(
+            task=task,
+            outcome="lost" if len(tasks) > 1 or task.kind == "job" else "invalid_input",
+            reason=shortage.reason,
+            is_out_of_memory=True,
+            process_limit=process_limit,
+        )
+        self._children[pids[-1]].is_cancelled = True
+        self._end_task(pids[-1], "")
+        if not self._children:  # They may keep the job's freed memory.
+            self._stop_hosts(task.hosts_key)
+        self._reap_groups()
 
     def _end_displaced_jobs(self) -> None:
         """A job writes by path, and its launcher, which checks that too, may be suspended."""
@@ -253,6 +294,11 @@ class ForkServer:
     def _reap_groups(self) -> None:
         while self._dying_groups:
             _reap_group(self._dying_groups.pop())
+
+
+def _can_shrink(task: Task) -> bool:
+    """Return whether it is a job that could run in fewer processes, or be verified afterwards."""
+    return task.kind == "job" and (task.process_limit != 1 or task.is_verified)
 
 
 def _read_inode(task: Task) -> int | None:

@@ -19,7 +19,7 @@ from orbitsplit.experiment.continuation.repetition import (
     has_run_factories,
     require_repeated_inputs,
 )
-from orbitsplit.experiment.executor import Executor, Task
+from orbitsplit.experiment.executor import Executor, JobSize, Task
 from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.joining.replacement import finish_replacements
 from orbitsplit.experiment.local_executor import LocalExecutor
@@ -40,6 +40,7 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.experiment.platform_choice import PlatformChoice
 from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.size_prediction import predict_job_size
 from orbitsplit.experiment.task_runner import require_completion, run_tasks
 from orbitsplit.records.layout import LEASE_DIRECTORY, PLAN_FILE, RUN_FILE
 from orbitsplit.records.run import Run, convert_version
@@ -189,7 +190,7 @@ def plan_job(
     With `simulate_s`, the protocol also runs for that many simulated seconds, without training.
     """
     scenario = _resolve_scenario(scenario, overrides)
-    preview = plan_scenarios({"": scenario}, process_limit, simulate_s)[""]
+    preview = plan_scenarios({"": scenario}, process_limit, simulate_s)[0][""]
     for reason in preview.get("ground", {}).get("reasons", ()):
         refuse_exclusion(scenario, reason)
     return preview
@@ -197,8 +198,8 @@ def plan_job(
 
 def plan_scenarios(
     scenarios: Mapping[str, Scenario], process_limit: int | None, simulate_s: float | None = None
-) -> dict[str, dict[str, Any]]:
-    """Return the dry runs by job name, computed in parallel. An error gives a non-empty name.
+) -> tuple[dict[str, dict[str, Any]], dict[str, JobSize | None]]:
+    """Return the dry runs and sizes by job name, computed in parallel. An error gives a non-empty name.
 
     An infeasible job with a name has only the key `infeasible`, with the reason.
     """
@@ -226,6 +227,7 @@ def plan_scenarios(
                 hang_timeout_s=scenario.runtime.hang_timeout_s,
                 process_limit=process_limit,
                 simulated_s=simulate_s,
+                size=predict_job_size(scenario),
             )
         results = run_tasks(executor, tasks.values())
         plans: dict[str, dict[str, Any]] = {}
@@ -235,7 +237,7 @@ def plan_scenarios(
                 continue
             require_completion(results[task], f"job {name}: " if name else "")
             plans[name] = read_json(Path(task.directory, PLAN_FILE), dict[str, Any])
-        return plans
+        return plans, {name: results[task].size for name, task in tasks.items()}
 
 
 def create_executor(cluster: str | None, verify: bool) -> Executor:

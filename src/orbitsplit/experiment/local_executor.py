@@ -25,6 +25,7 @@ from orbitsplit.experiment.capacity import (
     add_hosts_resources,
     can_fit,
     count_standing_hosts,
+    estimate_inherited_resources,
     estimate_shared_resources,
     measure_machine,
 )
@@ -38,11 +39,12 @@ from orbitsplit.experiment.fork_server import (
     TaskStarted,
 )
 from orbitsplit.experiment.job.checkpoint_request import request_checkpoints
+from orbitsplit.experiment.memory_watch import has_free_memory
 from orbitsplit.hash_seed import build_job_environment
 from orbitsplit.records.layout import STATUS_FILE
 from orbitsplit.records.machine import Platform
 from orbitsplit.records.run import Run
-from orbitsplit.system_limits import MAX_SHARED_JOB_COUNT, open_standard_streams
+from orbitsplit.system_limits import MAX_PROCESS_COUNT, MAX_SHARED_JOB_COUNT, open_standard_streams
 from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
 
 SERVER_ENVIRONMENT = {
@@ -87,6 +89,7 @@ class LocalExecutor:
         self._results: list[TaskResult] = []
         self._poller = Poller()
         self._machine = machine or measure_machine()
+        self._max_task_count = MAX_PROCESS_COUNT  # until memory runs out despite the estimates
         self._instruction_limit = ""  # of the fork server
         self._start_server()
 
@@ -99,7 +102,12 @@ class LocalExecutor:
     def has_capacity(self, task: Task) -> bool:
         if self._needs_other_server(task):
             return not self._running
-        return not self._running or self._can_fit(task, self._list_used_hosts(task))
+        machine = self._machine
+        return not self._running or (
+            len(self._running) < self._max_task_count
+            and self._can_fit(task, self._list_used_hosts(task))
+            and has_free_memory(estimate_shared_resources(task, machine).memory_byte_count, machine)
+        )
 
     def start_task(self, task: Task) -> None:
         if self._needs_other_server(task):
@@ -174,6 +182,7 @@ class LocalExecutor:
             if job_count >= MAX_SHARED_JOB_COUNT and count_standing_hosts(task, self._machine) > 1:
                 return False
         demands = [*hosts.values(), estimate_shared_resources(task, self._machine)]
+        demands.append(estimate_inherited_resources([task, *self._running]))
         for other, running in self._running.items():
             demand = estimate_shared_resources(other, self._machine, running.is_finishing)
             # Jobs and short tasks compete for cores only with their own kind, so that a
@@ -198,6 +207,10 @@ class LocalExecutor:
         else:
             result = message.result
             running = self._running.pop(result.task)
+            if result.is_out_of_memory:
+                self._max_task_count = max(2 * len(self._running) // 3, 1)
+            elif result.task.kind == "job" and result.outcome == "completed":
+                self._max_task_count += 1
             reason = running.kill_reason or result.reason
             self._results.append(
                 msgspec.structs.replace(result, reason=reason, is_preempted=running.is_preempted)

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import Any
 
+from msgspec.structs import replace
+
 from orbitsplit.experiment.continuation.decision import is_rerun_required
 from orbitsplit.experiment.continuation.installation import finish_installation
 from orbitsplit.experiment.continuation.rewind import read_rewind
@@ -56,13 +58,26 @@ def count_attempt(
     )
 
 
-def has_started(job: ScheduledJob) -> bool:
-    """Return whether the job has run, here or on a worker. A fork's copied versions do not count."""
+def limit_memory(job: ScheduledJob, result: TaskResult) -> TaskResult:
+    """Prepare the next attempt of a job that ran out of memory. Return a refusal if none can fit."""
+    job.attempt_count -= 1  # The next one has fewer processes, or fewer tasks beside it.
+    was_minimal = job.process_limit == result.process_limit == 1
+    job.process_limit = result.process_limit or job.process_limit
+    if not was_minimal or measure_progress(job) > max(job.start_progress, (1, "")):
+        return result
+    reason = f"{result.reason}, even with the job alone in one process; allow it more memory"
+    return replace(result, outcome="invalid_input", reason=reason)
+
+
+def is_refusable(job: ScheduledJob, result: TaskResult) -> bool:
+    """Return whether the job has nothing to keep. A fork's copied versions do not count."""
     run = Run(job.directory)
-    if run.status or (run.path / CHECKPOINT_COPY_DIRECTORY).exists():
+    if result.is_out_of_memory and len(run.list_manifest_paths()) <= 1:
         return True
+    if run.status or (run.path / CHECKPOINT_COPY_DIRECTORY).exists():
+        return False
     rewind = read_rewind(run.path)
-    return bool(run.list_manifest_paths()) and not (rewind and rewind.fork_source)
+    return not run.list_manifest_paths() or bool(rewind and rewind.fork_source)
 
 
 def measure_progress(job: ScheduledJob) -> tuple[int, str]:

@@ -43,6 +43,7 @@ class ScheduledJob:
     restart_reasons: list[str] = field(default_factory=list)
     attempt_count: int = 0  # Since the last attempt that made progress.
     was_preempted: bool = False  # It then runs after the other jobs.
+    process_limit: int | None = None  # It replaces `--processes` once memory has run out.
     is_refused: bool = False  # Its process found the input invalid before anything was trained.
     instruction_set: str = ""
     expected_platform: Platform | None = None

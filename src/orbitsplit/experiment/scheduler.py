@@ -38,7 +38,8 @@ from orbitsplit.experiment.output_directory import (
 from orbitsplit.experiment.retries import (
     count_attempt,
     create_failure_summary,
-    has_started,
+    is_refusable,
+    limit_memory,
     measure_progress,
     read_attempt_outcome,
 )
@@ -48,6 +49,7 @@ from orbitsplit.experiment.scheduled_job import (
     ScheduledJob,
     create_task_directory,
 )
+from orbitsplit.experiment.size_prediction import predict_job_size
 from orbitsplit.experiment.sweep_checks import SweepChecks
 from orbitsplit.experiment.task_runner import (
     MAX_ATTEMPT_COUNT,
@@ -239,7 +241,8 @@ class Scheduler:
         is_job = kind == "job"
         pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
         hosts_key = self._get_hosts_key(job) if is_job and self.is_sweep else ""
-        size = job.size if is_job else None
+        size = job.size if kind in ("job", "verify") else None
+        size = predict_job_size(job.scenario) if kind == "check" else size
         if size and hosts_key:
             size = msgspec.structs.replace(size, shares_blobs=self._shares_blobs(job))
         return Task(
@@ -252,8 +255,8 @@ class Scheduler:
             expected_platform=job.expected_platform,
             resume=is_job and job.continuation.is_replayed,
             is_in_sweep=self.is_sweep,
-            is_verified=is_job and self.verify,
-            process_limit=self.process_limit if is_job else None,
+            is_verified=is_job and self.verify and job.process_limit != 1,
+            process_limit=(job.process_limit or self.process_limit) if is_job else None,
             pending_count=pending_count,
             has_current_figures=kind == "report" and self._has_current_figures,
             has_current_verdicts=kind == "report"
@@ -338,14 +341,15 @@ class Scheduler:
     def _get_hosts_key(self, job: ScheduledJob) -> str:
         """Return what the jobs on one set of standing hosts have in common, or nothing.
 
-        A fork needs processes of its own. A job also gets them after a preemption or repeated losses,
-        of which it may be the cause, and if it asks for so few that forking costs nothing.
+        A fork needs processes of its own. A job also gets them after a preemption, repeated losses or
+        a lack of memory, of which it may be the cause, and if it asks for so few that forking costs nothing.
         """
         scenario, size, data = job.scenario, job.size, job.scenario.data
         if (
             size is None
             or size.is_central
             or job.was_preempted
+            or job.process_limit
             or scenario.before_fork
             or len(self.jobs) == 1
             or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
@@ -465,7 +469,9 @@ class Scheduler:
 
     def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
         job.was_preempted |= result.is_preempted
-        if result.outcome == "invalid_input" and not self.is_sweep and not has_started(job):
+        if result.is_out_of_memory:
+            result = limit_memory(job, result)
+        if result.outcome == "invalid_input" and not self.is_sweep and is_refusable(job, result):
             job.is_refused = True
             raise InputError(result.reason)
         job.lost_machine_record = (
@@ -515,7 +521,7 @@ class Scheduler:
             return
         if result.outcome == "completed":
             job.verdict = _read_verdict(job.directory)
-        elif result.is_system_error:
+        elif result.is_system_error or result.is_out_of_memory:
             self._verification_error = (
                 f"cannot write {job.directory / VERDICT_FILE}: {result.reason}. "
                 "The job's results are stored; repeat the command to verify them."

@@ -34,6 +34,7 @@ from orbitsplit.errors import (
 )
 from orbitsplit.experiment.capacity import (
     Resources,
+    check_memory,
     choose_remote_pool,
     choose_standing_pool,
     count_standing_hosts,
@@ -41,7 +42,7 @@ from orbitsplit.experiment.capacity import (
 from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.continuation.inspection import inspect_job
 from orbitsplit.experiment.continuation.stored_job import list_record_paths
-from orbitsplit.experiment.executor import DiskSize, Task, TaskOutcome, TaskResult
+from orbitsplit.experiment.executor import DiskSize, JobSize, Task, TaskOutcome, TaskResult
 from orbitsplit.experiment.job.coordinator import execute_job
 from orbitsplit.experiment.job_limits import (
     check_job_disk,
@@ -55,6 +56,7 @@ from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.remote_result import install_result
 from orbitsplit.experiment.saved_verdict import save_verdict
+from orbitsplit.experiment.size_prediction import predict_job_size
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.records.file_digests import hash_input, list_link_targets
@@ -79,20 +81,29 @@ PRELOADED_MODULES = {
 }
 
 
-def preload_inputs(task: Task) -> None:
-    """Load the data set, and PyTorch if the model needs it, so that forked tasks share them."""
+def preload_inputs(task: Task, machine: Resources) -> TaskResult | None:
+    """Load the data set, and PyTorch if the model needs it, so that forked tasks share them.
+
+    Return a refusal instead if the scenario alone shows that the task cannot fit the memory.
+    """
     for name in PRELOADED_MODULES.get(task.kind, ()):
         importlib.import_module(name)
-    if task.kind not in ("inputs", "check", "job", "pool"):
-        return
+    if task.kind not in ("inputs", "check", "plan", "job", "pool"):
+        return None
     with contextlib.suppress(Exception):  # The task itself raises the error again.
         scenario = _load_task_scenario(task)
+        try:  # A spread job's nodes are on the cluster's machines.
+            is_built_only = task.kind != "job" or bool(task.encoded_agents)
+            check_memory(task.size or predict_job_size(scenario), machine, is_built_only)
+        except InputError as error:
+            return _convert_error(task, error, "invalid_input")
         if scenario.data.root_path:
             hash_input(Path(scenario.data.root_path))
         if not scenario.data.factory:  # No process that jobs share runs the user's code.
             load_dataset(scenario)
         if _may_import_torch(scenario):
             importlib.import_module("orbitsplit.learning.models.torch_checks")
+    return None
 
 
 def _may_import_torch(scenario: Scenario) -> bool:
@@ -205,6 +216,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             preview = preview_scenario(
                 scenario, task.process_limit, machine, task.simulated_s, cache_directory
             )
+            size = msgspec.convert(preview["costs"].pop("job_size"), JobSize)
             write_json(directory / PLAN_FILE, preview)
         case "job":
             summary = _execute_job_task(task, machine, hosts_directory)

@@ -15,6 +15,7 @@ MAX_READER_COUNT = 12
 # With fewer readers for a larger index, a check of 200 relays stays below 1 GiB for about 20 weeks.
 _READER_BUDGET_BYTE_COUNT = 900 * 2**20  # for the index and the readers
 _TYPICAL_READER_BYTE_COUNT = 60 * 2**20
+_WINDOW_BYTES_PER_ROUND = 5000
 _INDEX_BYTES_PER_ROUND = 140  # with the pages that the readers copy
 MIN_PARALLEL_ROUND_COUNT = 4000  # of all relays; one process takes about a second for them
 _RELAYS_PER_MERGE = 50  # The check of a version's bytes costs as much as that of their rounds.
@@ -28,18 +29,38 @@ Result = TypeVar("Result")
 
 
 def count_readers(run: Run, process_limit: int | None = None) -> int:
-    """Return how many processes should read the logs of `run`. Forks do not pay for a small one."""
-    relay_count = max(run.node_table.relay_count, _RELAYS_PER_MERGE)
-    round_count = len(run.list_manifest_paths()) * relay_count
-    if round_count < MIN_PARALLEL_ROUND_COUNT:
+    """Return how many processes should read the logs of `run`."""
+    relay_count = run.node_table.relay_count
+    max_count = _count_useful_readers(_count_rounds(len(run.list_manifest_paths()), relay_count))
+    if max_count == 1:
+        return 1
+    byte_count = _READER_BYTE_COUNT + relay_count * _BYTES_PER_RELAY
+    memory_limit = max(read_memory_allowance().amount // 2 // byte_count, 1)
+    return min(process_limit or count_workers(), max_count, memory_limit)
+
+
+def estimate_reader_bytes(version_count: int, relay_count: int, core_count: int) -> int:
+    """Return the memory of a run's index and readers, if `count_readers` finds enough of it."""
+    round_count = _count_rounds(version_count, relay_count)
+    reader_count = min(_count_useful_readers(round_count), core_count)
+    window_byte_count = min(
+        version_count * relay_count * _WINDOW_BYTES_PER_ROUND,
+        reader_count * _TYPICAL_READER_BYTE_COUNT,
+    )
+    return round_count * _INDEX_BYTES_PER_ROUND + window_byte_count
+
+
+def _count_rounds(version_count: int, relay_count: int) -> int:
+    return version_count * max(relay_count, _RELAYS_PER_MERGE)
+
+
+def _count_useful_readers(round_count: int) -> int:
+    if round_count < MIN_PARALLEL_ROUND_COUNT:  # Forks do not pay for a small run.
         return 1
     index_byte_count = round_count * _INDEX_BYTES_PER_ROUND
     # If the index alone nearly fills the budget, one reader would be slow for no gain.
     spare_byte_count = max(_READER_BUDGET_BYTE_COUNT - index_byte_count, index_byte_count // 4)
-    max_count = min(spare_byte_count // _TYPICAL_READER_BYTE_COUNT, MAX_READER_COUNT)
-    byte_count = _READER_BYTE_COUNT + relay_count * _BYTES_PER_RELAY
-    memory_limit = max(read_memory_allowance().amount // 2 // byte_count, 1)
-    return min(process_limit or count_workers(), max_count, memory_limit)
+    return min(spare_byte_count // _TYPICAL_READER_BYTE_COUNT, MAX_READER_COUNT)
 
 
 @contextlib.contextmanager

@@ -237,10 +237,7 @@ class RemoteJob:
             attempt.is_mismatched = result.is_declined
             attempt.is_declined = True  # It lasts until the executor has replaced it.
         elif result.outcome == "lost":
-            loss = self._create_failure("lost", result.reason)
-            self.end_attempt(
-                attempt, msgspec.structs.replace(loss, is_preempted=result.is_preempted)
-            )
+            self.end_attempt(attempt, result)
         elif has_copy and result.outcome == "invalid_input":
             # A worker that refuses a job has at most unpacked the copy, which must stay.
             self._calls.start_call(worker, tasks.release_attempt, attempt_id, "")

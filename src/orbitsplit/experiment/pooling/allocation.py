@@ -5,7 +5,12 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from orbitsplit.experiment.capacity import Resources, can_fit, estimate_resources
+from orbitsplit.experiment.capacity import (
+    Resources,
+    can_fit,
+    estimate_inherited_resources,
+    estimate_resources,
+)
 from orbitsplit.experiment.executor import Task
 
 # On one machine. A job requests no rounds while it uploads and commits, so one would leave gaps.
@@ -47,11 +52,12 @@ def choose_job(
     def is_useful(demand: PoolDemand) -> bool:
         relay_count = demand.task.size.relay_count if demand.task.size else 0
         tasks = (*running_pools, demand.task)
+        pools = [estimate_resources(task, machine) for task in tasks]
         return (
             demand.remaining_time_s >= MIN_REMAINING_TIME_S
             and demand.pool_count < MAX_MACHINE_COUNT
             and demand.pool_count * machine.core_count < WORKERS_PER_RELAY * relay_count
-            and can_fit([estimate_resources(task, machine) for task in tasks], machine)
+            and can_fit([estimate_inherited_resources(tasks), *pools], machine)
         )
 
     def get_rank(job: Job) -> tuple[float, int]:

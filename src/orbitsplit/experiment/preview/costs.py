@@ -1,12 +1,14 @@
 """A job's traffic, memory, disk and wall time, estimated from its sizes.
 
-The memory model is the scheduler's, in `capacity.py`. benchmarks/calibrate_plan.py fits the
+The memory estimate is in `memory_estimate.py`. benchmarks/calibrate_plan.py fits the
 constants, and journal/plan-estimates.md has the runs.
 """
 
 import math
 import time
 from typing import Any
+
+import msgspec
 
 from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.isolation import runs_user_code
@@ -22,10 +24,12 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import JobSize
+from orbitsplit.experiment.live_verification import can_be_long
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
 from orbitsplit.experiment.preview.forecast import Forecast, Workload
+from orbitsplit.experiment.size_prediction import count_max_versions, get_dataset_key
 from orbitsplit.learning import kernels
-from orbitsplit.protocol.timing import STEP_HEADER_BYTES
+from orbitsplit.protocol.timing import STEP_HEADER_BYTES, count_kept_payload_bytes
 from orbitsplit.simulation.placement import count_default_processes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import format_bytes, to_seconds
@@ -42,9 +46,6 @@ MULTIPROCESS_FACTOR = 4.4  # of the costs above, if the nodes have processes of 
 SERIAL_FRACTION = 0.2  # of those costs
 START_S = 2.0
 PYTORCH_START_S = 10.0
-# A forked process writes to ever more of its inherited pages, until it has held every role.
-COPIED_BYTES_PER_PROCESS = 3_400_000
-COPYING_VERSION_COUNT = 200
 
 
 def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
@@ -69,6 +70,7 @@ def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
 
 def measure_job_size(world: World) -> JobSize:
     node_table, model = world.node_table, world.learner.describe_model()
+    scenario, dataset, partition = world.scenario, world.dataset, world.partition
     return JobSize(
         satellite_count=len(node_table.routers),
         relay_count=node_table.relay_count,
@@ -82,6 +84,17 @@ def measure_job_size(world: World) -> JobSize:
         shares_blobs=can_share_blobs(world),
         mobility_byte_count=world.mobility.estimate_memory_bytes(),
         cache_byte_count=cache.byte_count if (cache := world.learner.activation_cache) else 0,
+        dataset_key=get_dataset_key(scenario),
+        dataset_byte_count=dataset.count_private_bytes(),
+        sensor_count=world.sensors.count,
+        partition_byte_count=partition.clip_indices.nbytes
+        + (0 if partition.times_us is None else partition.times_us.nbytes),
+        logit_count=dataset.evaluated_clip_count * dataset.class_count,
+        contact_byte_count=world.plan.blocks.get_block(0).byte_count,
+        kept_byte_count=count_kept_payload_bytes(world.learner, node_table.relay_count),
+        has_carriers=node_table.has_carriers,
+        version_count=count_max_versions(scenario),
+        is_followed=can_be_long(scenario),
     )
 
 
@@ -100,9 +113,6 @@ def estimate_costs(
     )
     if size.is_central:
         core_count, protocol_s = 1, 0.0
-    memory_bytes += world.dataset.count_private_bytes()
-    copied_fraction = min(version_count / COPYING_VERSION_COUNT, 1)
-    memory_bytes += round(copied_fraction * process_count * COPIED_BYTES_PER_PROCESS)
     concurrent_job_count, added_bytes = estimate_concurrency(size, process_limit, machine)
     cpu_s, serial_s = arithmetic_s + protocol_s, min(SERIAL_FRACTION, 1) * protocol_s
     version_s = serial_s + (cpu_s - serial_s) / core_count
@@ -116,6 +126,7 @@ def estimate_costs(
         "process_count": process_count,
         "core_count": core_count,
         "memory_byte_count": memory_bytes,
+        "job_size": msgspec.to_builtins(size),  # A task moves it to `TaskResult.size`.
         "concurrent_job_count": concurrent_job_count,
         "added_job_memory_byte_count": added_bytes,
         "disk_byte_count": disk_bytes,

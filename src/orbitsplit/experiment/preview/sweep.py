@@ -5,13 +5,17 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.capacity import estimate_sweep_bytes, measure_machine
 from orbitsplit.experiment.launcher import PathLike, plan_scenarios
 from orbitsplit.experiment.preview.text import (
     SIMULATION_TITLES,
     format_duration,
     list_simulation_cells,
 )
+from orbitsplit.experiment.size_prediction import get_dataset_key
 from orbitsplit.scenario import SEED_KEYS, Overrides, Scenario, SweepJob, load_sweep
 from orbitsplit.scenario.keys import format_suggestion
 from orbitsplit.system_limits import count_cores
@@ -32,7 +36,8 @@ def plan_sweep(
         groups[repr([item for item in job.settings.items() if item[0] not in SEED_KEYS])].append(
             job
         )
-    plans = plan_scenarios(
+    machine = measure_machine()
+    plans, sizes = plan_scenarios(
         {group[0].name: group[0].scenario for group in groups.values()}, process_limit, simulate_s
     )
     settings: list[dict[str, Any]] = [
@@ -47,30 +52,27 @@ def plan_sweep(
     ]
     totals = {key: sum(cost[key] for cost in costs) for key in ("disk_byte_count", "wall_time_s")}
     concurrent = estimate_concurrent_costs(costs, count_cores())
+    job_sizes = [
+        replace(size, dataset_key=get_dataset_key(job.scenario))
+        for group in groups.values()
+        if (size := sizes[group[0].name])
+        for job in group
+    ]
+    concurrent["memory_byte_count"] = estimate_sweep_bytes(job_sizes, process_limit, machine)
     return {"job_count": len(jobs), **totals, "concurrent": concurrent, "settings": settings}
 
 
 def estimate_concurrent_costs(costs: Sequence[dict[str, Any]], core_count: int) -> dict[str, Any]:
-    """Return those of the whole sweep, given the `costs` of each job that runs alone."""
+    """Return the concurrency and wall time of the sweep, given the `costs` of each job that runs alone."""
 
     def compute_occupancy_s(cost: dict[str, Any]) -> float:
         """The time for which the job fills the machine: its cores, or the scheduler's capacity."""
         wall_s: float = cost["wall_time_s"] / cost["concurrent_job_count"]
         return max(wall_s, float(cost["cpu_time_s"]) / core_count)
 
-    def count_jobs(cost: dict[str, Any]) -> int:
-        return min(int(cost["concurrent_job_count"]), len(costs))
-
-    memory_byte_counts = (
-        cost["memory_byte_count"] + (count_jobs(cost) - 1) * cost["added_job_memory_byte_count"]
-        for cost in costs
-    )
+    job_count = max((cost["concurrent_job_count"] for cost in costs), default=0)
     wall_times_s = [sum(map(compute_occupancy_s, costs)), *(cost["wall_time_s"] for cost in costs)]
-    return {
-        "job_count": max(map(count_jobs, costs), default=0),
-        "memory_byte_count": max(memory_byte_counts, default=0),
-        "wall_time_s": round(max(wall_times_s), 1),
-    }
+    return {"job_count": min(job_count, len(costs)), "wall_time_s": round(max(wall_times_s), 1)}
 
 
 def load_job_scenario(path: Path, job_name: str, overrides: Overrides) -> Scenario:
