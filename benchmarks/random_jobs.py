@@ -37,6 +37,9 @@ def draw_settings(seed: int) -> list[str]:
     settings |= _draw_sensors(generator)
     settings["stop.max_versions"] = generator.randint(10, 60) * (2 if rule == "buffer" else 1)
     settings["stop.max_time_s"] = generator.randint(8_000, 40_000)
+    settings["runtime.checkpoint_interval_s"] = generator.choice([2, 2, 45])
+    if generator.random() < 0.25:
+        settings["model.hidden_units"] = [generator.choice([256, 1024])]
     return [f"{key}={_format_value(value)}" for key, value in settings.items()]
 
 

@@ -58,6 +58,17 @@ def test_limit_before_a_first_merge_is_refused(start_job, tmp_path, limit):
     assert not (tmp_path / "run").exists()
 
 
+def test_run_warns_of_a_trial_that_stops_before_a_first_merge(start_job):
+    message = start_job("stop.max_versions=2").expect_exit(0).stderr
+    assert "by the forecast, stop.max_versions = 2 ends training" in message
+
+
+def test_job_that_ends_near_a_forecast_first_merge_is_not_refused(scenario_path):
+    version = plan_job(scenario_path)["ground"]["regions"][1]["first_merge_version"]
+    ground = plan_job(scenario_path, overrides={"stop.max_versions": version - 1})["ground"]
+    assert not ground["reasons"] and "'smokies'" in ground["early_stop"]
+
+
 def test_stop_that_no_forecast_shows_violates_f2(start_job, tmp_path):
     output = start_job("stop.max_versions=1000", *PLATEAU).expect_exit(1).stdout
     assert "F2 VIOLATED" in output

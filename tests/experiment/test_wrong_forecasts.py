@@ -4,10 +4,15 @@ from pathlib import Path
 
 import pytest
 
-from orbitsplit import load_run, plan_job, run_job
+from orbitsplit import load_run, load_scenario, plan_job, run_job
 from orbitsplit.errors import InputError
+from orbitsplit.experiment import job_limits
+from orbitsplit.experiment.preview import forecast
+from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.experiment.preview.job import preview_scenario
 from orbitsplit.records import events
 from orbitsplit.scenario import Scenario
+from orbitsplit.simulation.world import build_world
 from orbitsplit.units import DAY_S
 
 TINY_SCENARIO_PATH = Path(__file__).parents[1] / "scenarios/tiny.toml"
@@ -130,4 +135,84 @@ def test_forecast_epsilon_respects_the_time_limit(tmp_path):
     spent_epsilon = run.summary["epsilon"]
     if not spent_epsilon:
         pytest.fail("no relay has sent a contribution before stop.max_time_s")
-    assert spent_epsilon / 3 <= forecast_epsilon <= 3 * spent_epsilon
+    assert spent_epsilon <= forecast_epsilon <= 3 * spent_epsilon
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"round.commit_rule": "all"},
+        {"round.commit_rule": "buffer", "round.buffer_size": 1},
+        {"round.handoff": False},
+        {"constellation.altitude_km": 700, "constellation.min_elevation_deg": 25},
+    ],
+    ids=["all", "buffer", "rotations", "coverage_gaps"],
+)
+def test_forecast_epsilon_is_never_too_low(tmp_path, settings):
+    settings |= {"privacy.clip_norm": 0.01, "privacy.noise_multiplier": 2}
+    is_counted = "round.commit_rule" in settings
+    settings |= {"stop.max_time_s": 300 if is_counted else 3000, "stop.max_versions": 10_000}
+    count = plan_job(TINY_SCENARIO_PATH, overrides=settings)["privacy"]["max_release_count"]
+    run = run_finished_job(TINY_SCENARIO_PATH, tmp_path / "run", settings)
+    assert 0 < run.summary["max_release_count"] <= count < 1000
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"round.commit_rule": "all", "stop.max_time_s": 1000},
+        {"round.commit_rule": "buffer", "round.buffer_size": 2, "stop.max_time_s": 600},
+        {"round.commit_rule": "all", "training.local_epochs": 8, "stop.max_time_s": 3000},
+        {"energy.deplete_batteries": True, "energy.battery_wh": 0.0001},
+        {"round.commit_rule": "all", "sensors.awake_fraction": 0.02},
+    ],
+    ids=["all", "buffer", "local_epochs", "batteries", "duty_cycles"],
+)
+def test_forecast_has_the_versions_and_the_duration_of_the_protocol(settings):
+    scenario = load_scenario(
+        TINY_SCENARIO_PATH, {"stop.max_versions": 10_000, "stop.max_time_s": 14_400} | settings
+    )
+    preview = preview_scenario(scenario, simulated_s=scenario.stop.max_time_s)
+    costs, simulation = preview["costs"], preview["simulation"]
+    assert 1 / 1.5 < costs["version_count"] / simulation["version_count"] < 1.5
+    assert 1 / 1.5 < costs["simulated_time_s"] / simulation["simulated_s"] < 1.5
+    assert costs["unknown_reason"] is None
+
+
+def test_plan_says_that_it_has_not_followed_a_season_to_its_end(monkeypatch):
+    monkeypatch.setattr(forecast, "MAX_UNSTEADY_EVENT_COUNT", 500)
+    settings = {"data.seasons": [{"end_utc": "2027-01-02T00:00:00Z"}], "stop.max_versions": 1000}
+    preview = preview_scenario(load_scenario(TINY_SCENARIO_PATH, settings))
+    assert preview["costs"]["version_count"] == 1000
+    assert any("the costs are unknown" in text for text in preview["warnings"])
+
+
+def test_plan_has_a_wait_bound_but_no_known_costs_under_the_users_rule(repository_directory):
+    factory = f"{repository_directory}/examples/satellites/fedspace.py:ScheduleSearch"
+    preview = plan_job(TINY_SCENARIO_PATH, overrides={"round.commit_factory": factory})
+    assert preview["wait_bound"]["attempt_count"] == 4
+    assert "round.commit_factory" in preview["costs"]["unknown_reason"]
+
+
+def test_run_checks_the_peak_that_plan_states(tmp_path, monkeypatch):
+    settings = create_carrier_settings(2) | {"strategy.aggregation": "median"}
+    scenario, byte_counts = load_scenario(None, settings | NON_STRICT_SETTINGS), []
+    monkeypatch.setattr(
+        job_limits, "check_disk_space", lambda _, count, __: byte_counts.append(count)
+    )
+    world = build_world(scenario, tmp_path)
+    job_limits.check_job_disk(world, measure_job_size(world), tmp_path, is_resumed=False)
+    assert byte_counts == [preview_scenario(scenario)["costs"]["peak_disk_byte_count"]]
+
+
+def test_exclusion_that_depends_on_the_sensors_is_a_warning(tmp_path):
+    """The links would merge the distant region in time, but its clips arrive after the stop."""
+    late = {"start_utc": "2027-01-01T16:00:00Z", "end_utc": "2027-01-01T17:00:00Z"}
+    early = {"start_utc": "2026-12-01T00:00:00Z", "end_utc": "2026-12-02T00:00:00Z"}
+    settings = create_carrier_settings(2) | {
+        "data.seasons": [late | {"regions": ["smokies"]}, early | {"regions": ["engadin"]}],
+        "round.max_staleness_versions": "auto",
+        "stop.max_time_s": 30_000,
+    }
+    warning = job_limits.check_new_job(build_world(load_scenario(None, settings), tmp_path))
+    assert "before the first contribution of region 'smokies'" in warning

@@ -1,5 +1,6 @@
 """Fits a job to this machine's processes, memory and disk, or refuses it before a node starts."""
 
+import logging
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,10 +16,18 @@ from orbitsplit.experiment.capacity import (
     limit_process_count,
 )
 from orbitsplit.experiment.executor import DiskSize, JobSize, Task
-from orbitsplit.experiment.preview.carriers import explain_certain_exclusion
+from orbitsplit.experiment.preview.carriers import (
+    explain_certain_exclusion,
+    explain_likely_exclusion,
+)
 from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes, estimate_node_disk_bytes
-from orbitsplit.experiment.preview.forecast import Workload, forecast_certain_workload, forecast_job
+from orbitsplit.experiment.preview.forecast import (
+    Workload,
+    forecast_certain_workload,
+    forecast_job,
+    forecast_workload,
+)
 from orbitsplit.experiment.privacy_budget import check_accountant
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.protocol.timing import (
@@ -44,6 +53,8 @@ from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US
 
 MAX_TRAINING_DAY_COUNT = 100  # Sensors' moves are computed this far ahead.
+
+_logger = logging.getLogger(__name__)
 
 
 def check_training_duration(world: World) -> None:
@@ -82,13 +93,19 @@ def explain_short_step_timeout(world: World) -> str | None:
     )
 
 
-def check_new_job(world: World) -> None:
-    """Raise InfeasibleError if the job could never commit a version. A run that has begun may finish."""
+def check_new_job(world: World) -> str | None:
+    """Raise InfeasibleError if the job could never commit a version. A run that has begun may finish.
+
+    Return a warning if some region may be in no version.
+    """
     if reason := explain_short_step_timeout(world):
         raise InfeasibleError(reason)
     check_crosslinks(world)
-    if world.node_table.has_carriers:
-        refuse_exclusion(world.scenario, explain_certain_exclusion(world, forecast_job(world)))
+    if not world.node_table.has_carriers or world.scenario.training.scheme == "central":
+        return None
+    forecast = forecast_job(world)
+    refuse_exclusion(world.scenario, reason := explain_certain_exclusion(world, forecast))
+    return reason or explain_likely_exclusion(world, forecast)
 
 
 def check_replica_set(world: World) -> None:
@@ -136,7 +153,7 @@ def estimate_disk_size(world: World, size: JobSize, workload: Workload | None = 
     workload = workload or forecast_certain_workload(world)
     final_count, peak_count = estimate_disk_bytes(world, size, workload)
     # At its end, a job on a worker writes its archives again beside the former ones.
-    worker_count = peak_count + estimate_node_disk_bytes(size, round(workload.version_count))
+    worker_count = peak_count + estimate_node_disk_bytes(world, size, workload)
     return DiskSize(final_count, peak_count, worker_count)
 
 
@@ -150,8 +167,8 @@ def check_job_disk(
         byte_count = max(byte_count - count_job_bytes(directory), _count_replay_bytes(directory))
     if (directory / CLUSTER_AGENTS_FILE).exists():
         # The collected disks are kept in `before-replay/` and in `interrupted-disks/`.
-        stored_count = len(Run(directory).list_manifest_paths())
-        byte_count += 2 * estimate_node_disk_bytes(size, stored_count)
+        stored = forecast_workload(world, len(Run(directory).list_manifest_paths()))
+        byte_count += 2 * estimate_node_disk_bytes(world, size, stored)
     check_disk_space(
         directory, byte_count, f"the job's first {workload.version_count:,.0f} versions"
     )
@@ -172,8 +189,8 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
     check_accountant(world.scenario.privacy)
-    if not Path(task.directory, RUN_FILE).exists():
-        check_new_job(world)
+    if not Path(task.directory, RUN_FILE).exists() and (warning := check_new_job(world)):
+        _logger.warning("%s: by the forecast, %s", Path(task.directory).name, warning)
     directory, size = Path(task.directory), measure_job_size(world)
     if not task.encoded_agents:  # Otherwise the nodes are on the cluster's machines.
         check_memory(size, machine)

@@ -2,6 +2,7 @@
 
 import math
 
+from orbitsplit.backends.node_disk import MIN_RECLAIMED_BYTES, MIN_SHRINK_BYTES
 from orbitsplit.contacts.blocks import BLOCK_US, PERMANENT_BLOCK_COUNT
 from orbitsplit.contacts.carrier_routes import PERMANENT_TABLE_COUNT, SPAN_STEP_COUNT
 from orbitsplit.contacts.plan import MIN_WINDOW_BLOCK_COUNT, PAST_BLOCK_COUNT
@@ -17,28 +18,34 @@ from orbitsplit.protocol.custody.cycles import FORECAST_US
 from orbitsplit.protocol.timing import count_kept_payload_bytes
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.world import World
+from orbitsplit.units import round_up
 
-SUM_COPIES_PER_VERSION = 0.6  # in audit/
-PACKED_COPIES_PER_PAYLOAD = 0.5  # in audit/, with a robust aggregation
+SUM_COPIES_PER_VERSION = 0.7  # in audit/
+PACKED_COPIES_PER_PAYLOAD = 0.55  # in audit/, with a robust aggregation
 LOG_BYTES_PER_STEP = 8
-LOG_BYTES_PER_CONTRIBUTION = 500
-LOG_BYTES_PER_SATELLITE_TICK = 12  # of the control messages
-LOG_BYTES_PER_RELAY_TICK = 12
-CONTACT_ROW_BYTES = 45  # in contacts.csv
+LOG_BYTES_PER_CONTRIBUTION = 560
+LOG_BYTES_PER_SATELLITE_TICK = 5  # of the control messages
+LOG_BYTES_PER_RELAY_TICK = 13
+CONTACT_ROW_BYTES = 80  # in contacts.csv, for each row of the plan's first hour
 METRIC_BYTES_PER_CLASS = 55
 MANIFEST_BYTES_PER_CONTRIBUTION = 175  # in versions/; a disk's copy has a quarter
 
 EMPTY_DISK_BYTES = 6 * BLOCK_BYTES  # the directory, two roots and small values
-REPLICAS_PER_VERSION = 1.0  # that a handoff adds, among all satellites
-RECORD_COPIES = 3.2  # a version, the strategy's state and a sum, until a long job releases two
-# Until the end of the job compacts it, a node's file also has the blocks of deleted values.
-# A relay's are two packed payloads, which have about the size of one version together.
-WORKING_COPIES_PER_REPLICA = 6
-WORKING_BYTES_PER_NODE = 8 * BLOCK_BYTES
-CHECKPOINT_BYTES_PER_NODE = 8_000
-# Of the packed payloads that await their outcome: after a commit, and at any time.
-CHECKPOINT_COPIES_PER_CONTRIBUTION = 0.02
-PENDING_COPIES_PER_CONTRIBUTION = 0.5
+REPLICAS_PER_PASS_WINDOW = 0.55  # that the handoffs add, among all satellites
+RECORD_COPIES = 2.2  # a version, the strategy's state and a sum, until a replica releases two
+# Until it is compacted, a node's file also has the blocks of deleted values.
+WORKING_COPIES_PER_REPLICA = 5.2
+WORKING_COPIES_PER_KEPT_PAYLOAD = 1.5  # on a replica, with a robust aggregation
+WORKING_COPIES_PER_RELAY = 0.8
+WORKING_BYTES_PER_NODE = 2_700
+# On all carriers and stations: at one time, and in the deleted blocks of the files that it crossed.
+CARRIED_COPIES_PER_RELAY = 0.6
+CARRIED_COPIES_PER_PAYLOAD = 0.34
+CARRIED_FRACTION_OF_FLEET = 0.38  # of the relays' payloads, the most that one carrier has held
+CHECKPOINT_BYTES_PER_NODE = 3_100
+CHECKPOINT_COPIES_PER_RELAY = 0.34  # of the packed payloads that await their outcome
+CHECKPOINT_COPIES_PER_KEPT_PAYLOAD = 0.66
+MARGIN_FACTOR = 1.08  # An estimate that is too low lets a job fill the disk.
 
 
 def estimate_disk_bytes(
@@ -56,37 +63,46 @@ def estimate_disk_bytes(
     )
     if size.is_central:
         return result_bytes, result_bytes
+    former_count, former_copies = _count_former_replicas(world, workload)
+    relay_bytes = WORKING_COPIES_PER_RELAY * round_up(model_bytes, BLOCK_BYTES)
     final_bytes = (
         result_bytes
         + REPLICA_COUNT * frozen_bytes
-        + round(workload.merged_count + world.relays.count) * world.learner.local_byte_count
+        + (workload.merged_count + size.relay_count) * world.learner.local_byte_count
         + _estimate_record_bytes(world, size, workload)
         + _estimate_archive_bytes(size, version_count, contribution_count)
         + size.disk_node_count * EMPTY_DISK_BYTES
-        + _estimate_replica_copies(size, version_count) * model_bytes
+        + (REPLICA_COUNT * RECORD_COPIES + former_count * former_copies) * model_bytes
+        + size.relay_count * relay_bytes * (relay_bytes < MIN_RECLAIMED_BYTES)
     )
-    kept_bytes = REPLICA_COUNT * count_kept_payload_bytes(world.learner, world.relays.count)
-    checkpoint_bytes = _estimate_checkpoint_bytes(size, workload) + kept_bytes
+    pending_copies = CHECKPOINT_COPIES_PER_RELAY
+    pending_copies += CARRIED_COPIES_PER_RELAY * world.node_table.has_carriers
+    checkpoint_bytes = (  # It refers to `versions/` for each replica's version.
+        size.disk_node_count * CHECKPOINT_BYTES_PER_NODE
+        + (REPLICA_COUNT * (RECORD_COPIES - 1) + former_count * (former_copies - 1)) * model_bytes
+        + size.relay_count * pending_copies * model_bytes
+        + CHECKPOINT_COPIES_PER_KEPT_PAYLOAD * _count_kept_bytes(world)
+    )
     span_count = version_count // compute_span_length(version_count)
     final_bytes += span_count * checkpoint_bytes
-    checkpoint_bytes += PENDING_COPIES_PER_CONTRIBUTION * contribution_count * model_bytes
+    running_bytes = (
+        _estimate_working_bytes(world, size, workload)
+        + (RECENT_CHECKPOINT_COUNT + 1) * checkpoint_bytes
+        + _estimate_cache_bytes(world, workload)
+        + bool(frozen_bytes) * version_count * model_bytes
+    )
+    peak_bytes = final_bytes + running_bytes
     has_last_checkpoint = wall_time_s > world.scenario.runtime.checkpoint_interval_s
     final_bytes += checkpoint_bytes * has_last_checkpoint
     if frozen_bytes and (span_count or has_last_checkpoint):
         final_bytes += version_count * model_bytes
-    running_bytes = (
-        _estimate_working_bytes(size, version_count)
-        + 2 * kept_bytes
-        + (RECENT_CHECKPOINT_COUNT + 1) * checkpoint_bytes
-        + _estimate_cache_bytes(world, workload)
-    )
-    return round(final_bytes), round(final_bytes + running_bytes)
+    return round(MARGIN_FACTOR * final_bytes), round(MARGIN_FACTOR * peak_bytes)
 
 
-def estimate_node_disk_bytes(size: JobSize, version_count: int) -> int:
+def estimate_node_disk_bytes(world: World, size: JobSize, workload: Workload) -> int:
     """Return the size of a running job's `nodes/`."""
-    archive_bytes = _estimate_archive_bytes(size, version_count, size.relay_count)
-    return round(archive_bytes + _estimate_working_bytes(size, version_count))
+    archive_bytes = _estimate_archive_bytes(size, round(workload.version_count), size.relay_count)
+    return round(archive_bytes + _estimate_working_bytes(world, size, workload))
 
 
 def _estimate_record_bytes(world: World, size: JobSize, workload: Workload) -> float:
@@ -117,36 +133,46 @@ def _estimate_archive_bytes(size: JobSize, version_count: int, contribution_coun
     return (version_count + 1) * ARCHIVE_COPY_COUNT * block_count * BLOCK_BYTES
 
 
-def _count_replicas(size: JobSize, version_count: int) -> float:
-    """Return how many satellites have been a replica."""
-    other_count = max(size.satellite_count - REPLICA_COUNT, 1)
-    unused_fraction = math.exp(-version_count * REPLICAS_PER_VERSION / other_count)
-    return REPLICA_COUNT + other_count * (1 - unused_fraction)
+def _count_kept_bytes(world: World) -> int:
+    count = world.scenario.round.get_contribution_count(world.relays.count) or world.relays.count
+    return count_kept_payload_bytes(world.learner, count)
 
 
-def _estimate_replica_copies(size: JobSize, version_count: int) -> float:
-    """Return the size of the present and the former replicas' records, in copies of the model."""
-    count = _count_replicas(size, version_count)
-    whole_count = count if version_count <= MIN_ANNOUNCED_VERSION else _count_replicas(size, 1)
-    return count + whole_count * (RECORD_COPIES - 1)
+def _saturate(amount: float, limit: float) -> float:
+    """Return how much of `limit` is covered by `amount`, if that is spread at random."""
+    return -limit * math.expm1(-amount / limit)
 
 
-def _estimate_working_bytes(size: JobSize, version_count: int) -> float:
-    copy_count = (
-        _count_replicas(size, version_count) * WORKING_COPIES_PER_REPLICA + size.relay_count
+def _count_former_replicas(world: World, workload: Workload) -> tuple[float, float]:
+    """Return their number, and the copies of the model that each keeps."""
+    is_released = workload.version_count > MIN_ANNOUNCED_VERSION or _count_kept_bytes(world)
+    window_count = workload.duration_us / world.timing.pass_window_us
+    other_count = max(world.node_table.satellite_count - REPLICA_COUNT, 1)
+    count = _saturate(window_count * REPLICAS_PER_PASS_WINDOW, other_count)
+    return 0 if world.node_table.has_ground_core else count, 1 if is_released else RECORD_COPIES
+
+
+def _estimate_working_bytes(world: World, size: JobSize, workload: Workload) -> float:
+    """A satellite's file that is mostly free shrinks once that gains MIN_SHRINK_BYTES."""
+    model_bytes = round_up(size.version_byte_count, BLOCK_BYTES)
+    former_count, former_copies = _count_former_replicas(world, workload)
+    replica_bytes = WORKING_COPIES_PER_REPLICA * model_bytes
+    replica_bytes += WORKING_COPIES_PER_KEPT_PAYLOAD * _count_kept_bytes(world)
+    former_bytes = min(replica_bytes, max(MIN_SHRINK_BYTES, 3 * former_copies * model_bytes))
+    byte_count = (
+        REPLICA_COUNT * replica_bytes
+        + former_count * max(former_bytes - (former_copies - 1) * model_bytes, 0)
+        + size.relay_count * WORKING_COPIES_PER_RELAY * model_bytes
+        + size.disk_node_count * WORKING_BYTES_PER_NODE
     )
-    return copy_count * size.version_byte_count + size.disk_node_count * WORKING_BYTES_PER_NODE
-
-
-def _estimate_checkpoint_bytes(size: JobSize, workload: Workload) -> float:
-    """It refers to `versions/` for each replica's version."""
-    version_count = round(workload.version_count)
-    copy_count = (
-        _estimate_replica_copies(size, version_count)
-        - _count_replicas(size, version_count)
-        + workload.get_version_mean(workload.merged_count) * CHECKPOINT_COPIES_PER_CONTRIBUTION
-    )
-    return size.disk_node_count * CHECKPOINT_BYTES_PER_NODE + copy_count * size.version_byte_count
+    if world.node_table.has_carriers:
+        payload_bytes = round_up(world.learner.max_update_byte_count, BLOCK_BYTES)
+        held_bytes = max(CARRIED_FRACTION_OF_FLEET * size.relay_count, 1) * payload_bytes
+        byte_count += CARRIED_COPIES_PER_RELAY * size.relay_count * payload_bytes + _saturate(
+            CARRIED_COPIES_PER_PAYLOAD * workload.training_count * payload_bytes,
+            size.satellite_count * _saturate(held_bytes, MIN_SHRINK_BYTES),
+        )
+    return byte_count
 
 
 def _estimate_cache_bytes(world: World, workload: Workload) -> float:
@@ -156,7 +182,7 @@ def _estimate_cache_bytes(world: World, workload: Workload) -> float:
     read_us = choose_sample_us(world, round(workload.version_count)) + BLOCK_US
     if routes := world.carrier_routes:
         ahead_us += routes.horizon_us
-        read_us = FORECAST_US * 3 // 2 + routes.horizon_us
+        read_us = FORECAST_US * 5 // 4 + routes.horizon_us
         past_us = min(duration_us, PERMANENT_TABLE_COUNT * routes.span_us)
         # Each span has a table in each direction, and one for loaded links once the job nears it.
         table_count = max(FORECAST_US * 7 / 2, 3 * (past_us + ahead_us)) / routes.span_us

@@ -17,6 +17,7 @@ import numpy as np
 
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.experiment.preview.sensor_forecast import SensorForecast
+from orbitsplit.protocol.access.turns import MIN_STALE_COUNT
 from orbitsplit.protocol.custody.cycles import (
     FORECAST_US,
     RelayLinks,
@@ -69,7 +70,7 @@ class Forecast(NamedTuple):
     is_extrapolated: bool  # The workload is, after that time.
 
 
-@dataclass
+@dataclass(eq=False)
 class _Relay:
     index: int
     region: RegionForecast
@@ -77,6 +78,7 @@ class _Relay:
     share: float  # of its region's relays
     weight: float  # the number of relays that it stands for
     base: int = 0
+    stale_count: int = 0  # of its attempts since its last merge
     is_idle: bool = False  # It has no usable sensor.
 
 
@@ -118,6 +120,7 @@ class _Forecaster:
         self._end_us = to_microseconds(scenario.stop.max_time_s or 0) or NEVER_US
         self._sensors = SensorForecast(world)
         self._required_count = scenario.round.get_contribution_count(world.relays.count)
+        self._has_reservations = scenario.round.commit_rule == "buffer" and not world.carrier_routes
         self._transfers_us = (
             compute_transmission_us(
                 learner.version_byte_count, scenario.links.satellite_downlink_kbit_s
@@ -139,6 +142,10 @@ class _Forecaster:
         self._open_count = 0.0  # of the contributions in the open round
         self._due_us = math.inf  # when that round closes, unless its count does so earlier
         self._waiting: list[_Relay] = []  # for that close
+        self._reserving: list[
+            _Relay
+        ] = []  # Under `buffer`, their last fresh round has a slot for them.
+        self._deferred: list[_Relay] = []  # Their uploads wait for a round with a free slot.
         self._totals = np.zeros(4)  # the last fields of Workload
         self._workload: Workload | None = None
         self._relays = self._sample_relays()
@@ -213,6 +220,8 @@ class _Forecaster:
     def _fetch_version(self, relay: _Relay) -> None:
         start_us = self._queue_transfer(relay, is_upload=False)
         self._update_base(relay)
+        if relay.stale_count >= MIN_STALE_COUNT and self._has_reservations:
+            self._reserving.append(relay)
         self._schedule(relay.links.find_fetched_us(start_us), self._start_training, relay)
 
     def _update_base(self, relay: _Relay) -> None:
@@ -246,8 +255,19 @@ class _Forecaster:
     def _receive_upload(self, relay: _Relay) -> None:
         settings, timing, region = self._world.scenario.round, self._world.timing, relay.region
         latest = len(self._closes_us) - 1
+        oldest_base = latest - settings.get_max_staleness()
+        due = [item for item in self._reserving if item.base == oldest_base]
+        if due and relay not in due and relay.base >= oldest_base:
+            taken_count = self._open_count + sum(item.weight for item in due)
+            if taken_count + 0.5 > (self._required_count or 0):
+                self._deferred.append(relay)
+                self._due_us = min(self._due_us, self._closes_us[-1] + timing.round_us)
+                return
+        if relay in self._reserving:
+            self._reserving.remove(relay)
         region.stalenesses.append(latest - relay.base)
-        if latest - relay.base > settings.get_max_staleness():
+        relay.stale_count = relay.stale_count + 1 if relay.base < oldest_base else 0
+        if relay.stale_count:
             region.refused_count += 1
             self._request_version(relay)
             return
@@ -275,6 +295,8 @@ class _Forecaster:
             self._workload = self._workload or self._get_workload(self._now_us)
         while self._waiting:
             self._request_version(self._waiting.pop(0))
+        while self._deferred:
+            self._schedule(self._now_us, self._receive_upload, self._deferred.pop(0))
 
 
 def is_workload_steady(world: World) -> bool:
