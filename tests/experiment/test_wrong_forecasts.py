@@ -216,3 +216,11 @@ def test_exclusion_that_depends_on_the_sensors_is_a_warning(tmp_path):
     }
     warning = job_limits.check_new_job(build_world(load_scenario(None, settings), tmp_path))
     assert "before the first contribution of region 'smokies'" in warning
+
+
+def test_forecast_of_central_training_ignores_the_contacts(tmp_path):
+    settings = {"training.scheme": "central", "constellation.min_elevation_deg": 30}
+    settings |= {"stop.max_versions": 100, "stop.max_time_s": 5000}
+    costs = plan_job(TINY_SCENARIO_PATH, overrides=settings)["costs"]
+    run = run_finished_job(TINY_SCENARIO_PATH, tmp_path / "run", settings)
+    assert costs["version_count"] == run.summary["version_count"]

@@ -62,7 +62,6 @@ class Adjacency:
     def __init__(self, data: memoryview, router_count: int) -> None:
         *bounds, self.window_us, link_count, offset_count = _HEADER.unpack_from(data)
         self.bounds = LinkBounds(*bounds)
-        self.byte_count = len(data)
         self._router_count = router_count
         offsets_start = _HEADER.size + link_count * _ENDING.size
         receivers_start = offsets_start + 4 * offset_count

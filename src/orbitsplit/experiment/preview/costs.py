@@ -36,15 +36,17 @@ from orbitsplit.units import format_bytes, to_seconds
 
 NATIVE_FLOPS_PER_S = 400e9  # of the built-in model, per core. A user's model is timed instead.
 MAX_TIMED_CLIP_COUNT = 128
-STEP_CPU_S = 2.2e-05  # one sensor's step, apart from the arithmetic
-CONTRIBUTION_CPU_S = 0.0011  # download, upload, replication and merge
-CONTRIBUTION_CPU_S_PER_BYTE = 7.8e-09
+STEP_CPU_S = 1.2e-05  # one sensor's step, apart from the arithmetic
+CONTRIBUTION_CPU_S = 0.0032  # download, upload, replication and merge
+CONTRIBUTION_CPU_S_PER_BYTE = 2.3e-08
+VERSION_CPU_S = 0.051  # its files, and its announcement to every satellite
+SPLIT_VERSION_CPU_S = 0.13  # in addition, with the handoffs of a split core
 VERSION_CPU_S_PER_BYTE = 2.4e-07  # the server's step, the replicas' writes and the archive
-SATELLITE_TICK_CPU_S = 0.0001
-RELAY_TICK_CPU_S = 0.00095  # of a relay whose sensors sleep
-MULTIPROCESS_FACTOR = 4.4  # of the costs above, if the nodes have processes of their own
+SATELLITE_TICK_CPU_S = 7.5e-05
+RELAY_TICK_CPU_S = 0.00031
+MULTIPROCESS_FACTOR = 1.5  # of the costs above, if the nodes have processes of their own
 SERIAL_FRACTION = 0.2  # of those costs
-START_S = 2.0
+START_S = 1.2
 PYTORCH_START_S = 10.0
 
 
@@ -55,6 +57,9 @@ def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
     activation_bytes = gradient_bytes + learner.link_label_byte_count
     front_bytes = learner.invitation_byte_count + learner.front_byte_count + 2 * STEP_HEADER_BYTES
     step_bytes = workload.step_count * (activation_bytes + gradient_bytes)
+    # A gateway refuses a stale payload before its upload, unless it is a carrier.
+    merged_count = workload.get_version_mean(workload.merged_count)
+    upload_count = training_count if world.node_table.has_carriers else merged_count
     return {
         "step_uplink": activation_bytes,
         "step_downlink": gradient_bytes,
@@ -63,7 +68,7 @@ def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
         "sensor_tier_per_version": round(
             workload.get_version_mean(step_bytes + workload.sensor_count * front_bytes)
         ),
-        "relay_uplink_per_version": round(training_count * learner.max_update_byte_count),
+        "relay_uplink_per_version": round(upload_count * learner.max_update_byte_count),
         "relay_downlink_per_version": round(training_count * learner.version_byte_count),
     }
 
@@ -173,9 +178,11 @@ def _estimate_version_cpu_s(world: World, size: JobSize, workload: Workload) -> 
         + workload.training_count * (CONTRIBUTION_CPU_S + byte_count * CONTRIBUTION_CPU_S_PER_BYTE)
         + workload.count_ticks(world) * tick_s
     )
+    version_s = VERSION_CPU_S + byte_count * VERSION_CPU_S_PER_BYTE
+    version_s += SPLIT_VERSION_CPU_S if world.plan.core_schedule else 0
     return (
         clip_count * (_measure_clip_cpu_s(world) if size.uses_pytorch else clip_s),
-        workload.get_version_mean(protocol_s) + byte_count * VERSION_CPU_S_PER_BYTE,
+        workload.get_version_mean(protocol_s) + version_s,
     )
 
 

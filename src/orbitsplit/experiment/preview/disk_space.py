@@ -189,6 +189,4 @@ def _estimate_cache_bytes(world: World, workload: Workload) -> float:
         byte_count += table_count * 4 * SPAN_STEP_COUNT * len(world.node_table.carriers)
     past_us = min(duration_us, (PERMANENT_BLOCK_COUNT + PAST_BLOCK_COUNT) * BLOCK_US)
     block_count = max(max(past_us + ahead_us, read_us) // BLOCK_US + 1, MIN_WINDOW_BLOCK_COUNT)
-    block = world.plan.blocks.get_block(0)
-    row_bytes = block.contacts.nbytes + block.crosslinks.nbytes + block.region_pass_rows.nbytes
-    return byte_count + block_count * (row_bytes + block.adjacency.byte_count)
+    return byte_count + block_count * world.plan.blocks.get_block(0).byte_count

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbitsplit.contacts.blocks import BLOCK_US
-from orbitsplit.experiment.preview.sensor_forecast import SensorForecast
+from orbitsplit.experiment.preview.sensor_forecast import SensorForecast, count_fleet_work
 from orbitsplit.protocol.access.turns import MIN_STALE_COUNT
 from orbitsplit.protocol.custody.cycles import (
     FORECAST_US,
@@ -147,8 +147,17 @@ class _Forecaster:
         ] = []  # Under `buffer`, their last fresh round has a slot for them.
         self._deferred: list[_Relay] = []  # Their uploads wait for a round with a free slot.
         self._totals = np.zeros(4)  # the last fields of Workload
-        self._workload: Workload | None = None
+        is_central = scenario.training.scheme == "central"
+        self._workload = self._compute_central_workload() if is_central else None
         self._relays = self._sample_relays()
+
+    def _compute_central_workload(self) -> Workload:
+        """Central training has the whole fleet's work in each round, whatever the contacts."""
+        world, round_us = self._world, self._world.timing.round_us
+        start_us, work = int(world.partition.first_times_us.min()), count_fleet_work(world)
+        count = min(self._max_versions, max((self._end_us - start_us) // round_us, 1))
+        totals = np.array([*[world.relays.count] * 2, *(column.sum() for column in work)])
+        return Workload(start_us + count * round_us, count, *(count * totals).tolist())
 
     def _sample_relays(self) -> list[_Relay]:
         count, relays = self._world.relays.count, []

@@ -5,17 +5,21 @@ from typing import NamedTuple
 import numpy as np
 
 from orbitsplit.fleet.power import CHARGE_PERIOD_US
-from orbitsplit.learning.training.work import count_relay_work
+from orbitsplit.learning.training.work import RelayWork, count_relay_work
 from orbitsplit.protocol.timing import StepDurations, compute_step_durations
 from orbitsplit.protocol.training.round_costs import compute_round_costs, is_short
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
 
+def count_fleet_work(world: World) -> RelayWork:
+    training, clip_counts = world.scenario.training, world.partition.clip_counts
+    return count_relay_work(training, clip_counts, world.sensors.home_relay, world.relays.count)
+
+
 def estimate_sensor_steps(world: World) -> float:
     """Return the mean over the sensors of a round in which all hold their clips and can train."""
-    training, clip_counts = world.scenario.training, world.partition.clip_counts
-    work = count_relay_work(training, clip_counts, world.sensors.home_relay, world.relays.count)
+    work = count_fleet_work(world)
     return float(work.batch_counts.sum() / work.sensor_counts.sum())
 
 
