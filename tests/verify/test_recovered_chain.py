@@ -10,6 +10,7 @@ from typer.testing import CliRunner
 from orbitsplit.backends.discarded_versions import delete_discarded_versions
 from orbitsplit.backends.recovery import (
     list_satellite_disks,
+    read_discarded_digests,
     recover_versions,
     write_discarded_digests,
 )
@@ -163,6 +164,21 @@ def test_drain_that_an_interrupted_extension_has_not_replaced(tmp_path, has_drai
     else:
         write_discarded_digests(tmp_path, {DISCARDED[3].info.digest})
         (tmp_path / "nodes/satellite-0/discarded-digests").unlink()
+    assert recover_names(tmp_path) == ("abc", "W")
+
+
+@pytest.mark.parametrize("damage", [lambda text: text[:0], lambda text: text[1:], None])
+@pytest.mark.parametrize("count", [4, 5])
+def test_damaged_lists_of_discarded_digests_confirm_nothing(tmp_path, damage, count):
+    """Without a `damage`, a digit changes."""
+    write_disk(tmp_path, 0, DISCARDED[:4])
+    for satellite in range(1, 5):
+        write_disk(tmp_path, satellite, CURRENT[:3], CURRENT[2:3])
+    write_discarded_digests(tmp_path, {DISCARDED[3].info.digest})
+    for path in sorted(tmp_path.glob("nodes/*/discarded-digests"))[:count]:
+        text = path.read_text()
+        path.write_text(damage(text) if damage else "01"[text[0] == "0"] + text[1:])
+    write_discarded_digests(tmp_path, read_discarded_digests(tmp_path))  # as a replay does
     assert recover_names(tmp_path) == ("abc", "W")
 
 

@@ -2,12 +2,13 @@
 
 import contextlib
 import functools
+import os
 import tempfile
 from collections.abc import Container, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.protocol.archive.chain import Candidate, Chain, find_chain
+from orbitsplit.protocol.archive.chain import ANY_DIGEST, Candidate, Chain, find_chain
 from orbitsplit.protocol.consensus.record import RECORD_KEY, REPLICA_COUNT
 from orbitsplit.protocol.stored import Reader, StoredVersion, parse_version_keys, read_version
 from orbitsplit.records.disk_format import encode_disk
@@ -90,18 +91,25 @@ def read_chain(
 
 
 def read_discarded_digests(run_directory: Path) -> set[bytes]:
-    """Return those of the versions that a rewind has discarded, from every satellite that lists some."""
-    digests: set[bytes] = set()
-    for directory in list_core_directories(run_directory):
+    """Return those of the versions that a rewind has discarded, from every intact list.
+
+    If there are lists but none is intact, any version may have been discarded.
+    """
+    paths = [path / DISCARDED_DIGESTS_FILE for path in list_core_directories(run_directory)]
+    lists = []
+    for path in paths:
         with contextlib.suppress(OSError, ValueError):
-            digests.update(
-                map(bytes.fromhex, (directory / DISCARDED_DIGESTS_FILE).read_text().split())
-            )
-    return digests
+            *digests, checksum = map(bytes.fromhex, path.read_text().split())
+            lists += [digests] if checksum == hash_blob(b"".join(digests)) else []
+    if not lists and any(map(os.path.lexists, paths)):
+        return {ANY_DIGEST}
+    return set().union(*lists)
 
 
 def write_discarded_digests(run_directory: Path, digests: set[bytes]) -> None:
-    content = "".join(f"{digest.hex()}\n" for digest in sorted(digests)).encode()
+    """The last line is the checksum of the others."""
+    lines = [*sorted(digests), hash_blob(b"".join(sorted(digests)))]
+    content = "".join(f"{digest.hex()}\n" for digest in lines).encode()
     for directory in list_core_directories(run_directory)[:REPLICA_COUNT]:
         with contextlib.suppress(FileNotFoundError):  # Also if a crash is erasing that directory.
             if digests:

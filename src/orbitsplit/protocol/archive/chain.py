@@ -22,6 +22,8 @@ from orbitsplit.protocol.consensus.record import (
 )
 from orbitsplit.protocol.stored import Reader, read_archived_info, read_record
 
+ANY_DIGEST = b"\xff" * 32  # among the discarded digests, after the loss of their list
+
 
 @dataclass
 class Candidate:
@@ -190,7 +192,7 @@ def _select_versions(
         )
         if best:
             has_rival = any(item.proof_mask for item in children if item.digest != best.digest)
-            has_rival |= best.digest in discarded
+            has_rival |= best.digest in discarded or ANY_DIGEST in discarded
             # Two disks can be outdated, so only a third decides between two committed versions.
             is_disputed |= has_rival and best.proof_mask.bit_count() < ARCHIVE_COPY_COUNT
             is_disputed = is_disputed if seen is None else best.digest != seen
