@@ -3,6 +3,9 @@
 import signal
 import subprocess
 import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from textwrap import dedent
 
@@ -23,6 +26,7 @@ from tests.experiment.studies import (
 
 from orbitsplit import InputError, load_run
 from orbitsplit.errors import JobError
+from orbitsplit.records.private_directory import remove_orphans
 from orbitsplit.user_code import artifacts
 
 LOGGING_STRATEGY = format_strategy(
@@ -211,15 +215,20 @@ def test_run_that_is_moved_during_its_job_gets_its_files_at_the_resume(
     with pytest.raises((JobError, OSError)):
         run_study(study, "../run")
     if is_locked:
-        skipped_calls, remove_orphans = [], artifacts.remove_orphans
+        is_holding, is_waiting, sleep = threading.Event(), threading.Event(), time.sleep
 
-        def skip_first_call(kind, save_content=None):
-            if skipped_calls:
-                remove_orphans(kind, save_content)
-            skipped_calls.append(kind)
+        def hold_workspace(path):
+            if (state := artifacts.read_state(path)) and state.destination == f"{tmp_path}/run":
+                is_holding.set()
+                is_waiting.wait()
+            raise FileNotFoundError(path)
 
-        monkeypatch.setattr(artifacts, "remove_orphans", skip_first_call)
-        artifacts.remove_orphaned_workspaces(tmp_path / "moved")
+        with ThreadPoolExecutor() as threads:
+            threads.submit(remove_orphans, artifacts.WORKSPACE_KIND, hold_workspace)
+            is_holding.wait()
+            monkeypatch.setattr(time, "sleep", lambda delay_s: is_waiting.set() or sleep(delay_s))
+            artifacts.remove_orphaned_workspaces(tmp_path / "moved")
+            is_waiting.set()
         assert list_artifacts(tmp_path / "moved", "versions.log")
     run = run_study(study, "../moved", resume=True)
     assert [path.parents[1].name for path in list_artifacts(run, "versions.log")] == ["1", "2"]

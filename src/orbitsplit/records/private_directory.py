@@ -1,6 +1,7 @@
 """Private temporary directories that outlive a killed owner only until another process finds them.
 
-The owner and its forked children hold a lock on the directory, which tells it from an orphan.
+The owner and its forked children hold an exclusive lock on the directory, which tells it from an
+orphan. A process that cleans it up takes a shared one, so that no other mistakes it for the owner.
 """
 
 import contextlib
@@ -9,10 +10,12 @@ import os
 import shutil
 import socket
 import tempfile
-from collections.abc import Callable, Iterable
+import time
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 NAME_PREFIX = "orbitsplit-"
+CLEANER_TIMEOUT_S, CLEANER_POLL_INTERVAL_S = 2.0, 0.02
 
 
 class PrivateDirectory:
@@ -55,9 +58,24 @@ def remove_unlocked_directories(
             descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
             try:
                 if os.fstat(descriptor).st_uid == os.getuid():
-                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
                     if save_content:
-                        save_content(path)
-                    shutil.rmtree(path)
+                        with _exclude_other_cleaners(path):
+                            save_content(path)
+                    shutil.rmtree(path, ignore_errors=True)  # Another may delete its entries too.
             finally:
                 os.close(descriptor)
+
+
+@contextlib.contextmanager
+def _exclude_other_cleaners(directory: Path) -> Iterator[None]:
+    """Raise TimeoutError if one does not finish, as when its command is suspended."""
+    with (directory / "cleaner-lock").open("ab") as lock:
+        for _ in range(round(CLEANER_TIMEOUT_S / CLEANER_POLL_INTERVAL_S)):
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            time.sleep(CLEANER_POLL_INTERVAL_S)
+        else:
+            raise TimeoutError(f"another process is saving {directory}")
+        yield

@@ -41,11 +41,10 @@ ROOT_NAME = "root"  # in a workspace's directory: the copy of the launcher's `/`
 PLACEHOLDER_TIME_NS = 946_597_162 * 10**9
 OUTSIDE_NAME = "_outside"  # the artifacts from outside `files.directory`, by their absolute paths
 LINK_SUFFIX = ".symlink"  # of an artifact that holds the target of a symbolic link
-ORPHAN_ATTEMPT_COUNT, ORPHAN_RETRY_DELAY_S = 40, 0.05
 _STATE_NAME = "artifacts.json"
 _RECEIVED_NAME = "received"  # in a workspace's directory: the other machines' files, by machine
 
-Stamp = tuple[int, int, int]
+ChangeStamp = tuple[int, int, int]  # Unlike a record's stamp, it shows a write that keeps the time.
 
 
 class ArtifactState(msgspec.Struct):
@@ -55,7 +54,7 @@ class ArtifactState(msgspec.Struct):
     study_directory: str
     links: list[str]  # that the workspace has from its start
     # By path: the stamp, unless a later write could leave it equal, and the SHA-256.
-    known_files: dict[str, tuple[Stamp | None, str]] = {}
+    known_files: dict[str, tuple[ChangeStamp | None, str]] = {}
     placeholder_names: dict[str, list[str]] = {}  # by their directory
     run_id: str = ""  # of a destination that is a run directory
 
@@ -68,7 +67,7 @@ class Change:
     digest: str = ""  # of the bytes that the caller has read, which it sets
 
 
-def get_stamp(status: os.stat_result) -> Stamp:
+def get_change_stamp(status: os.stat_result) -> ChangeStamp:
     return status.st_ino, status.st_mtime_ns, status.st_ctime_ns
 
 
@@ -134,7 +133,9 @@ def iterate_changes(workspace_directory: Path, state: ArtifactState) -> Iterator
     )
     for path, status, mode in files:
         stamp, digest = state.known_files.get(path, (None, ""))
-        if stamp == get_stamp(status) or (stat.S_ISLNK(status.st_mode) and path in state.links):
+        if stamp == get_change_stamp(status) or (
+            stat.S_ISLNK(status.st_mode) and path in state.links
+        ):
             continue
         is_recent = time.time_ns() - status.st_ctime_ns < TIME_STAMP_RESOLUTION_NS
         try:
@@ -149,7 +150,7 @@ def iterate_changes(workspace_directory: Path, state: ArtifactState) -> Iterator
                 name = _get_artifact_name(path + suffix, state)
                 yield (change := Change(name, stream, Access(mode)))
                 digest = change.digest
-        state.known_files[path] = None if is_recent else get_stamp(status), digest
+        state.known_files[path] = None if is_recent else get_change_stamp(status), digest
 
 
 def save_running_artifacts(destination: Path) -> None:
@@ -176,16 +177,7 @@ def remove_orphaned_workspaces(run_directory: Path | None = None) -> None:
         if not (save_artifacts(workspace_directory) or is_temporary):
             raise FileNotFoundError(f"run {state.run_id} is not at {state.destination}")
 
-    # Another command's call briefly locks a moved run's workspace, and cannot save it.
-    for _ in range(ORPHAN_ATTEMPT_COUNT):
-        remove_orphans(WORKSPACE_KIND, save_orphan)
-        states = map(read_state, list_private_directories(WORKSPACE_KIND) if run_id else [])
-        if not any(
-            state.run_id == run_id and not state.is_outbox and not os.path.exists(state.destination)
-            for state in filter(None, states)
-        ):
-            break
-        time.sleep(ORPHAN_RETRY_DELAY_S)
+    remove_orphans(WORKSPACE_KIND, save_orphan)
     remove_orphans(STORE_KIND)
 
 

@@ -93,7 +93,7 @@ class Workspace:
             for path, reason in snapshot.omitted.items()
             if not f"{path}/".startswith(external_prefixes)
         }
-        self._stamps: dict[str, tuple[artifacts.Stamp | None, str]] = {}
+        self._stamps: dict[str, tuple[artifacts.ChangeStamp | None, str]] = {}
         self._denial = mmap.mmap(-1, _MAX_DENIAL_BYTE_COUNT)  # Forked children share it.
         self._unlisted_directories = set(snapshot.directories)
         self._absent_names: set[str] = set()
@@ -214,7 +214,7 @@ class Workspace:
             stream.seek(offset)
             return stream.read()
 
-    def get_initial_files(self) -> dict[str, tuple[artifacts.Stamp | None, str]]:
+    def get_initial_files(self) -> dict[str, tuple[artifacts.ChangeStamp | None, str]]:
         return dict(self._stamps)
 
     def add_inputs(self, names: Iterable[str]) -> None:
@@ -260,7 +260,7 @@ class Workspace:
                 mode = 0o755 if entry.is_executable else 0o644  # An artifact inherits it.
                 copy.chmod(mode & stat.S_IRWXU if entry.is_private else mode)
                 os.utime(copy, ns=(time.time_ns(), entry.modification_time_ns))
-                self._stamps[path] = artifacts.get_stamp(copy.stat()), entry.sha256
+                self._stamps[path] = artifacts.get_change_stamp(copy.stat()), entry.sha256
             else:
                 self._omitted[path] = _CHANGE_REASON
         for path in sorted(self._omitted, reverse=True):  # A directory follows its entries.
