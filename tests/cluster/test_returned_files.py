@@ -83,13 +83,8 @@ def publish_version(self, published, publish_version=coordinator.Results.publish
 
 coordinator.Results.publish_version, agent_pool.PROBE_INTERVAL_S = publish_version, 1e12
 """
-# It extends the time between an upload and the root's next collection to the whole job.
-BEFORE_COLLECTION = pytest.param(
-    "machines.ClusterSpawner.collect_changes = lambda self: None",
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="an upload precedes its files"
-    ),
-)
+# Without the collection that precedes each version, only those that follow the uploads are left.
+BEFORE_COLLECTION = "machines.ClusterSpawner.collect_changes = lambda self: None"
 
 
 @pytest.mark.parametrize("patch", ["", BEFORE_COLLECTION], ids=["published", "uploaded"])

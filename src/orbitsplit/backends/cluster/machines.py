@@ -23,10 +23,12 @@ from orbitsplit.backends.frames import StartJob
 from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.processes import read_cpu_name
 from orbitsplit.backends.transport import MAX_POLL_TIMEOUT_S, Connection, Poller
-from orbitsplit.errors import HostDiskFullError, JobError, MachineFullError
+from orbitsplit.errors import HostDiskFullError, JobError, MachineFullError, MachinesLostError
 from orbitsplit.records.machine import record_machine
 from orbitsplit.simulation.control import CommandLog
+from orbitsplit.simulation.progress import Progress
 from orbitsplit.simulation.world import World
+from orbitsplit.user_code.workspace import get_workspace
 
 OPEN_LOG_COUNT = 48
 _decode_request = msgspec.msgpack.Decoder(frames.RootRequest).decode
@@ -50,6 +52,8 @@ class ClusterSpawner:
         self._connections: dict[int, tuple[socket.socket, Connection]] = {}  # control and logs
         self._descriptions: dict[int, dict[str, Any]] = {}
         self._moved_hosts: set[int] = set()
+        self._fenced_hosts: set[int] = set()  # since the last slot
+        self._submissions: set[tuple[int, int]] = set()  # relays, with the times of their reports
         self.has_collected_disks = False  # from every machine, by `close`
         self._agents = agents = AgentPool(group, self._timeout_s, self._fence_machine)
         self._disks = ClusterDisks(run_directory, agents)
@@ -128,6 +132,23 @@ class ClusterSpawner:
     def collect_changes(self) -> None:
         self._agents.collect_changes()
 
+    def collect_round_files(self, progress: Progress) -> None:
+        """Store what the rounds of this slot's new uploads have read and written.
+
+        Raise MachinesLostError if such a relay's machine is lost first, since its upload can arrive.
+        """
+        if not get_workspace():
+            return
+        former, times_us = self._submissions, progress.relay_progress_us.items()
+        self._submissions = {
+            item for item in times_us if progress.relay_activities[item[0]] == "submitting"
+        }
+        if hosts := {self.placement.node_hosts[relay] for relay, _ in self._submissions - former}:
+            self._agents.collect_changes()
+        if hosts & self._fenced_hosts:
+            raise MachinesLostError(self._agents.lost_count)
+        self._fenced_hosts.clear()
+
     def prepare_world(self, time_us: int) -> None:
         self._agents.notify_all(frames.PrepareWorld(time_us))
 
@@ -198,6 +219,7 @@ class ClusterSpawner:
     def _fence_machine(self, machine: int) -> None:
         for host in self._connections:
             if self._machines[host] == machine:
+                self._fenced_hosts.add(host)
                 self._fence_host(host)
 
     def _fence_host(self, host: int) -> None:

@@ -60,7 +60,11 @@ from orbitsplit.experiment.job.checkpointer import Checkpointer
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.evaluator import count_evaluators
 from orbitsplit.experiment.job.final_check import repeat_first_computations
-from orbitsplit.experiment.job.final_records import check_final_records, restore_fixed_files
+from orbitsplit.experiment.job.final_records import (
+    check_final_records,
+    read_intact_run_file,
+    restore_fixed_files,
+)
 from orbitsplit.experiment.job.prefetcher import PlanPrefetcher
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
@@ -198,7 +202,7 @@ class JobCoordinator:
         """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
         self._directory = run_directory
-        self._run_file = (run_directory / RUN_FILE).read_bytes()
+        self._run_file = read_intact_run_file(run_directory)
         self._store = store
         self._start = start
         self._replay = start.replay  # until it has caught up
@@ -544,6 +548,8 @@ class JobCoordinator:
             self._hosts_cpu_s = backend.pool_cpu_time_s
 
     def _finish_slot(self, simulation: Simulation) -> None:
+        if self._cluster:
+            self._cluster.collect_round_files(simulation.progress)
         if self._has_lost_disks:
             self._has_lost_disks = False
             self._undo_loss_of_all_copies(simulation)

@@ -14,9 +14,7 @@ from orbitsplit.records.checksums import (
     write_record,
 )
 from orbitsplit.records.disk_reader import DISK_FILE
-from orbitsplit.records.files import hash_file
 from orbitsplit.records.log import measure_valid_frames
-from orbitsplit.records.run import Run
 from orbitsplit.simulation.world import World
 
 # Every attempt writes these from their beginning.
@@ -27,11 +25,17 @@ _REWRITTEN_PREFIXES = (
 _REPLAYED_PREFIXES = (*layout.REPLAYED_ENTRIES, layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY)
 
 
-def restore_fixed_files(world: World, run_directory: Path, run_file: bytes) -> None:
-    """Repair the files that no later attempt would write. `run_file` is run.json at this one's start."""
+def read_intact_run_file(run_directory: Path) -> bytes | None:
+    """Return run.json, or None unless its checksum shows that it is intact."""
+    content = (run_directory / layout.RUN_FILE).read_bytes()
+    is_intact = RecordChecker(run_directory).matches_checksum(layout.RUN_FILE, hash_bytes(content))
+    return content if is_intact else None
+
+
+def restore_fixed_files(world: World, run_directory: Path, run_file: bytes | None) -> None:
+    """Repair the files that no later attempt would write. `run_file` is that of this one's start."""
     checker = RecordChecker(run_directory)
-    is_intact = read_checksums(run_directory).get(layout.RUN_FILE) in (None, hash_bytes(run_file))
-    if is_intact and checker.hash_record(layout.RUN_FILE) != hash_bytes(run_file):
+    if run_file and checker.hash_record(layout.RUN_FILE) != hash_bytes(run_file):
         write_record(run_directory, layout.RUN_FILE, run_file)
     if checker.hash_record(layout.ARRIVALS_FILE) == DAMAGED:
         (run_directory / layout.ARRIVALS_FILE).unlink(missing_ok=True)
@@ -55,9 +59,11 @@ def check_final_records(
     damaged_names = (name for name, digest in checksums.items() if digest == DAMAGED)
     if not (names := [name for name in damaged_names if name.startswith(prefixes)]):
         recorded = read_checksums(run_directory)
+        # A file that has lost its line gets none: a hash from the disk would vouch for any damage.
         return {
-            name: recorded.get(name) or _hash_unlisted_file(Run(run_directory), name, digest)
+            name: recorded.get(name, digest)
             for name, digest in checksums.items()
+            if name in recorded or not (digest == DAMAGED and _is_whole_file(run_directory / name))
         }
     # A replay cannot read past a damaged frame, but it writes the rows that a short log lacks.
     for path in (run_directory / name for name in names if name.endswith(".log")):
@@ -66,14 +72,5 @@ def check_final_records(
     raise RestartError(f"{names[0]} was damaged or deleted while the job ran")
 
 
-def _hash_unlisted_file(run: Run, name: str, checked_digest: str) -> str:
-    """A file of a version that lacks its line is hashed as it is, unless that version is damaged."""
-    path = run.path / name
-    if checked_digest == DAMAGED and path.suffix in (".json", ".safetensors") and path.is_file():
-        is_version = name.startswith(layout.VERSION_DIRECTORY)
-        return (
-            DAMAGED
-            if is_version and not run.has_intact_version(int(path.stem))
-            else hash_file(path)
-        )
-    return checked_digest
+def _is_whole_file(path: Path) -> bool:
+    return path.suffix in (".json", ".safetensors") and path.is_file()
