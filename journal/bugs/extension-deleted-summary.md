@@ -17,4 +17,4 @@ A replay that fails only after it has begun still needs those files, and then fa
 
 ## Test
 
-`test_extension_with_a_damaged_event_log_changes_nothing` and `test_migration_that_would_fail_a_complete_job_changes_nothing` in `tests/experiment/test_mixed_records.py`
+`test_extension_with_a_damaged_log_of_events_or_clients_changes_nothing` and `test_migration_that_would_fail_a_complete_job_changes_nothing` in `tests/experiment/test_mixed_records.py`

@@ -25,8 +25,9 @@ from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.protocol.consensus.record import encode, prefix_digest
 from orbitsplit.protocol.stored import format_blob_key
-from orbitsplit.records.checksums import RecordChecker
+from orbitsplit.records.checksums import RecordChecker, read_checksums
 from orbitsplit.records.events import ReaderAdopted, SensorAvailability
+from orbitsplit.records.files import hash_file
 from orbitsplit.records.log import encode_frame, read_frames
 from orbitsplit.records.watermark import UNKNOWN_BOOT_ID, read_watermark
 from orbitsplit.simulation.cold_start import find_highest_record
@@ -245,11 +246,12 @@ def test_replay_needs_no_unreadable_log_of_sensors_or_links(stages, tmp_path, mo
     assert prepare_resume(directory, CheckpointStore(directory), is_in_sweep=False).replay
 
 
-def test_extension_with_a_damaged_event_log_changes_nothing(stages, tmp_path):
+@pytest.mark.parametrize("name", ["events.log", "history/reader.log", "history/relay-0.log"])
+def test_extension_with_a_damaged_log_of_events_or_clients_changes_nothing(stages, tmp_path, name):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    damage_file(directory / "events.log", "flip")
+    damage_file(directory / name, "flip")
     states = read_file_states(directory)
-    with pytest.raises(InputError, match=r"events\.log"):
+    with pytest.raises(InputError, match=name):
         resume_job(directory, {"stop.max_versions": 8})
     assert read_file_states(directory) == states
 
@@ -301,30 +303,55 @@ def test_extension_whose_replay_fails_needs_no_clock(stages, tmp_path, damage):
 
 def test_extension_that_fails_keeps_the_former_summary(stages, tmp_path):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    damage_file(max(directory.glob("links/satellite-*"), key=os.path.getsize), "flip")
+    damage_file(max(directory.glob("links/satellite-*"), key=os.path.getsize), "read_error")
     for max_versions in (8, 9):
         request_cold_start(directory)
-        with contextlib.suppress(InputError, JobError):
+        with contextlib.suppress(InputError, JobError, OSError):
             resume_job(directory, {"stop.max_versions": max_versions})
         expected = (stages / "complete/summary.json").read_bytes()
         assert (directory / "former-summary.json").read_bytes() == expected
 
 
-@pytest.mark.parametrize("is_cold_start", [False, True])
-def test_extension_lists_the_files_whose_checksums_were_lost(stages, tmp_path, is_cold_start):
-    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+def extend_without_checksums(directory, is_cold_start):
+    """Return the files that then have a line, after a check of each like that of `sha256sum -c`."""
     (directory / "checksums.sha256").unlink()
     if is_cold_start:
         request_cold_start(directory)
-    resume_job(directory, {"stop.max_versions": 8})
-    assert RecordChecker(directory).list_defects() == set()
+    assert resume_job(directory, {"stop.max_versions": 8}).summary["status"] == "finished"
+    checksums = read_checksums(directory)
+    assert checksums == {name: hash_file(directory / name) for name in checksums}
+    return checksums.keys()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the replay shows that it fails")
-def test_extension_whose_replay_fails_leaves_a_run_with_a_damaged_log_complete(stages, tmp_path):
+def test_replay_lists_the_files_whose_checksums_were_lost(stages, tmp_path):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    damage_file(max(directory.glob("links/satellite-*"), key=os.path.getsize), "flip")
+    extend_without_checksums(directory, is_cold_start=False)
+    assert RecordChecker(directory).list_defects() == {"run.json"}  # No attempt writes it again.
+
+
+@pytest.mark.parametrize(
+    ("name", "is_cold_start"),
+    [("audit/000002.safetensors", True), ("run.json", True), ("run.json", False)],
+)
+def test_damaged_file_whose_line_was_lost_gets_no_checksum(stages, tmp_path, name, is_cold_start):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    content = (directory / name).read_bytes()
+    flip_bit(
+        directory / name, content.index(b'"cpu": "') + 8 if name == "run.json" else len(content) - 9
+    )
+    names = extend_without_checksums(directory, is_cold_start)
+    assert name not in names and "audit/000008.safetensors" in names
+    assert name in RecordChecker(directory).list_defects()
+
+
+@pytest.mark.parametrize("pattern", ["links/satellite-*", "history/sensors-*"])
+def test_extension_whose_replay_fails_completes_a_run_with_a_damaged_log(stages, tmp_path, pattern):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    damage_file(path := max(directory.glob(pattern), key=os.path.getsize), "flip")
+    content = path.read_bytes()
     request_cold_start(directory)
-    with contextlib.suppress(InputError, JobError):
-        resume_job(directory, {"stop.max_versions": 8})
-    assert (load_run(directory).summary or {}).get("status") == "finished"
+    run = resume_job(directory, {"stop.max_versions": 8})
+    assert (run.summary["status"], run.final_version) == ("finished", 8)
+    assert run.verdict.passed and any(check.omissions for check in run.verdict.checks)
+    [kept_path] = directory.glob(f"damaged-logs/*/{path.relative_to(directory)}")
+    assert kept_path.read_bytes() == content

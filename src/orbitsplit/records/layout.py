@@ -70,6 +70,7 @@ CHECKPOINT_COPY_DIRECTORY = f"{CHECKPOINT_DIRECTORY}/copy"  # from a cluster's w
 CHECKPOINT_COPY_SUFFIX = ".state"
 CHECKPOINT_REQUEST_FILE = ".checkpoint-request.tmp"
 REWIND_FILE = "rewind.json"
+DAMAGED_LOG_DIRECTORY = "damaged-logs"  # has those that a cold start has cut, as they were
 FORMER_SUMMARY_FILE = "former-summary.json"  # until an extension is complete
 REPLAY_FAILURE_FILE = "replay-failure.txt"  # the reason of a resume's cold start
 # Until a replay has caught up, this holds the interrupted job's `REPLAYED_ENTRIES`.

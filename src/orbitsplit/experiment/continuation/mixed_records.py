@@ -12,10 +12,17 @@ from pathlib import Path
 
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.job.durability import replace_log
+from orbitsplit.experiment.job.durability import lower_watermark, replace_log
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import hash_bytes
 from orbitsplit.records.clock import find_clock, read_clock
-from orbitsplit.records.log import chain_rows, read_frame_range
+from orbitsplit.records.files import read_file, sync_paths, write_atomically
+from orbitsplit.records.log import (
+    chain_rows,
+    has_intact_frames,
+    measure_valid_frames,
+    read_frame_range,
+)
 from orbitsplit.records.run import Run
 from orbitsplit.records.watermark import read_boot_id, read_final_watermark, read_watermark
 from orbitsplit.simulation.cold_start import find_highest_record
@@ -37,6 +44,25 @@ def discard_foreign_availability(run_directory: Path, requires_length: bool) -> 
         is_foreign = requires_length and not (watermark and watermark.boot_id != read_boot_id())
     if is_foreign and content:
         replace_log(run_directory, layout.AVAILABILITY_LOG, b"")
+
+
+def cut_damaged_logs(run_directory: Path) -> None:
+    """End each log before its first damaged synced frame, and keep a copy of the whole.
+
+    A cold start cannot write those rows again, so they count as lost, like those of a short log.
+    It needs all of the events.
+    """
+    watermark = read_watermark(run_directory)
+    byte_counts = watermark.byte_counts if watermark else {}
+    for name in byte_counts.keys() - {layout.EVENT_LOG}:
+        content = read_file(path := run_directory / name)
+        if not has_intact_frames(content[: byte_counts[name]], 0):
+            copy = run_directory / layout.DAMAGED_LOG_DIRECTORY / hash_bytes(content)[:8] / name
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            write_atomically(copy, content, sync=True)
+            sync_paths(copy.parents[1:4])
+            write_atomically(path, content[: measure_valid_frames(content)], sync=True)
+    lower_watermark(run_directory)
 
 
 def check_cold_start(run_directory: Path) -> None:

@@ -26,6 +26,7 @@ from orbitsplit.experiment.continuation.backup import (
 from orbitsplit.experiment.continuation.damaged_manifests import repair_manifests
 from orbitsplit.experiment.continuation.mixed_records import (
     check_cold_start,
+    cut_damaged_logs,
     discard_foreign_availability,
 )
 from orbitsplit.experiment.continuation.rewind import (
@@ -203,6 +204,7 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
     if divergence:
         check_cold_start(run_directory)
         discard_foreign_availability(run_directory, requires_length=True)
+        cut_damaged_logs(run_directory)
         unshare_files(  # A replay writes new files, but a cold start continues these.
             run_directory / name
             for name in list_entries(run_directory).own
