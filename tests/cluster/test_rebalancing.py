@@ -9,7 +9,7 @@ import msgspec
 import pytest
 from benchmarks import move_simulation
 
-from orbitsplit.experiment.capacity import Resources
+from orbitsplit.experiment.capacity import Resources, can_fit_jobs
 from orbitsplit.experiment.cluster.rebalancing import MovePlanner
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.pooling.allocation import (
@@ -233,6 +233,47 @@ def plan_move(create_job):
 )
 def test_job_moves_only_if_that_gains_more_than_it_costs(plan_move, versions, options, expected):
     assert plan_move(versions, **options) == expected
+
+
+def create_planner(running, memory_byte_count=MACHINE.memory_byte_count, version=500):
+    """Each job of the workers "0" and "1" has committed half a version a second, if it is in "0"."""
+    planner, machines = MovePlanner(), dict.fromkeys("01", MACHINE)
+    machines["1"] = MACHINE._replace(core_count=64, memory_byte_count=memory_byte_count)
+    for time_s in (-102, -100, -1, 0):
+        for job in running["0"]:
+            write_status(job, 1000 + time_s, version + time_s / 2)
+        planner.record_progress(running, machines, time_s)
+    return planner
+
+
+@pytest.mark.parametrize("job_count", [0, 1, 2])
+def test_only_as_many_moves_are_chosen_as_the_destinations_memory_holds(create_job, job_count):
+    """No chosen job has arrived yet."""
+    limits = (MACHINE._replace(core_count=64, memory_byte_count=size << 24) for size in range(999))
+    limit = next(item for item in limits if not job_count or can_fit_jobs((JOB,) * job_count, item))
+    running = {"0": [create_job() for _ in range(6)], "1": []}
+    planner = create_planner(running, limit.memory_byte_count)
+    moves = [planner.choose_move(lambda _: "01") for _ in range(4)]
+    assert sum(map(bool, moves)) == job_count
+
+
+def test_job_that_has_not_advanced_since_its_start_stays(create_job):
+    planner = create_planner({"0": (jobs := [create_job(), create_job()]), "1": []})
+    jobs[0].end_attempt()
+    assert planner.choose_move(lambda _: "01").job is jobs[1]
+    planner = create_planner({"0": (jobs := [create_job(), create_job()]), "1": []})
+    for job in jobs:
+        job.end_attempt()
+    assert planner.choose_move(lambda _: "01") is None
+
+
+def test_worker_with_an_unknown_remaining_time_is_in_no_plan(create_job):
+    """Its forecast would be infinite, and would delay the next plan by the longest interval."""
+    running = {"0": [create_job(), create_job()], "1": [create_job()]}
+    planner = create_planner(running, version=900)
+    assert planner.choose_move(lambda _: "01") is None
+    planner.record_progress(running | {"1": []}, dict.fromkeys("01", MACHINE), 10)
+    assert planner.choose_move(lambda _: "01")
 
 
 def test_one_slow_move_prevents_no_later_one(create_job):

@@ -15,7 +15,12 @@ from tests.experiment.test_deletion import (
     read_files,
     write_files,
 )
-from tests.experiment.transfers import SETTINGS_NAMES, send_checkpoint, send_result
+from tests.experiment.transfers import (
+    SETTINGS_NAMES,
+    create_launcher_directory,
+    send_checkpoint,
+    send_result,
+)
 
 from orbitsplit import InputError, load_run, run_job, verify_run
 from orbitsplit.backends.recovery import recover_versions
@@ -64,11 +69,7 @@ def extended_directory(sources, tmp_path):
 
 @pytest.fixture
 def new_directory(sources, tmp_path):
-    """Return the launcher's directory of a job that has begun on a worker."""
-    (directory := tmp_path / "launcher").mkdir()
-    for name in SETTINGS_NAMES:
-        shutil.copy(sources / "long" / name, directory)
-    return directory
+    return create_launcher_directory(sources / "long", tmp_path)
 
 
 def damage_files(directory, pattern, content):

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
 from tests.experiment.test_deletion import read_files
-from tests.experiment.transfers import SETTINGS_NAMES, LocalSource
+from tests.experiment.transfers import LocalSource, create_launcher_directory
 
 from orbitsplit import load_run, run_job
 from orbitsplit.errors import RestartError
@@ -73,10 +73,7 @@ def sources(tmp_path_factory):
 
 @pytest.fixture
 def directory(sources, tmp_path):
-    (directory := tmp_path / "launcher").mkdir()
-    for name in SETTINGS_NAMES:
-        shutil.copy(sources / "expected" / name, directory)
-    return directory
+    return create_launcher_directory(sources / "expected", tmp_path)
 
 
 def receive_checkpoint(copy, source_directory, attempt_id="attempt"):

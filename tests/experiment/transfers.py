@@ -1,6 +1,7 @@
 """Sends checkpoints and results between two local directories, as a worker does to its launcher."""
 
 import contextlib
+import shutil
 from collections import Counter
 
 import msgspec
@@ -40,6 +41,14 @@ class LocalSource:
 
     def lock_directory(self):
         return contextlib.nullcontext()
+
+
+def create_launcher_directory(source, parent):
+    """Return the launcher's directory of the job in `source`, when that has begun on a worker."""
+    (directory := parent / "launcher").mkdir()
+    for name in SETTINGS_NAMES:
+        shutil.copy(source / name, directory)
+    return directory
 
 
 def send_result(source, directory):
