@@ -9,7 +9,8 @@ import msgspec
 import pytest
 from benchmarks import move_simulation
 
-from orbitsplit.experiment.capacity import Resources, can_fit_jobs
+from orbitsplit.experiment.capacity import Resources
+from orbitsplit.experiment.cluster import rebalancing
 from orbitsplit.experiment.cluster.rebalancing import MovePlanner
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.pooling.allocation import (
@@ -235,24 +236,28 @@ def test_job_moves_only_if_that_gains_more_than_it_costs(plan_move, versions, op
     assert plan_move(versions, **options) == expected
 
 
-def create_planner(running, memory_byte_count=MACHINE.memory_byte_count, version=500):
-    """Each job of the workers "0" and "1" has committed half a version a second, if it is in "0"."""
-    planner, machines = MovePlanner(), dict.fromkeys("01", MACHINE)
-    machines["1"] = MACHINE._replace(core_count=64, memory_byte_count=memory_byte_count)
+def create_planner(running, has_disk_space=lambda *_: True):
+    """Each job of worker "0" has committed half a version a second."""
+    planner = MovePlanner(has_disk_space)
     for time_s in (-102, -100, -1, 0):
         for job in running["0"]:
-            write_status(job, 1000 + time_s, version + time_s / 2)
-        planner.record_progress(running, machines, time_s)
+            write_status(job, 1000 + time_s, 700 + time_s / 2)
+        planner.record_progress(running, dict.fromkeys("01", MACHINE), time_s)
     return planner
 
 
+@pytest.mark.parametrize("resource", ["memory", "disk"])
 @pytest.mark.parametrize("job_count", [0, 1, 2])
-def test_only_as_many_moves_are_chosen_as_the_destinations_memory_holds(create_job, job_count):
+def test_only_as_many_moves_are_chosen_as_the_destination_holds(
+    create_job, monkeypatch, resource, job_count
+):
     """No chosen job has arrived yet."""
-    limits = (MACHINE._replace(core_count=64, memory_byte_count=size << 24) for size in range(999))
-    limit = next(item for item in limits if not job_count or can_fit_jobs((JOB,) * job_count, item))
+    limits = {"memory": math.inf, "disk": math.inf, resource: job_count}
+    monkeypatch.setattr(
+        rebalancing, "can_fit_jobs", lambda tasks, _: len(tasks) <= limits["memory"]
+    )
     running = {"0": [create_job() for _ in range(6)], "1": []}
-    planner = create_planner(running, limit.memory_byte_count)
+    planner = create_planner(running, lambda _, tasks: len(tasks) <= limits["disk"])
     moves = [planner.choose_move(lambda _: "01") for _ in range(4)]
     assert sum(map(bool, moves)) == job_count
 
@@ -270,9 +275,9 @@ def test_job_that_has_not_advanced_since_its_start_stays(create_job):
 def test_worker_with_an_unknown_remaining_time_is_in_no_plan(create_job):
     """Its forecast would be infinite, and would delay the next plan by the longest interval."""
     running = {"0": [create_job(), create_job()], "1": [create_job()]}
-    planner = create_planner(running, version=900)
+    planner = create_planner(running)
     assert planner.choose_move(lambda _: "01") is None
-    planner.record_progress(running | {"1": []}, dict.fromkeys("01", MACHINE), 10)
+    planner.record_progress(running | {"1": []}, dict.fromkeys("01", MACHINE), 14)
     assert planner.choose_move(lambda _: "01")
 
 
