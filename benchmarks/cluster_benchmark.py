@@ -27,6 +27,7 @@ import tomli_w
 from common import add_setting_options
 
 import orbitsplit
+from orbitsplit.learning.memory import disable_thread_arenas
 
 CHECKER_PATH = Path(__file__).parents[1] / "checker/check_promises.py"
 
@@ -124,6 +125,7 @@ def verify_job(run):
 
 
 def main():
+    disable_thread_arenas()  # as the command does
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )

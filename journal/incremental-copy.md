@@ -34,8 +34,26 @@ The staged result links to the tree, so a refused one leaves the checkpoint usab
 
 Each running attempt has an equal share of 256 MiB in flight. A semaphore would let a few silent workers hold all of it. A job has one download at a time, and a new one interrupts it, for the same reason.
 
-A bit that the launcher's device flips changes no time, so the result is installed with it, and the worker's intact files are deleted. Only `verify` or the checksums show that afterwards.
-Reading the 72 GB again would take about 270 s, and would not protect them a minute later.
+### Reading the copy back
+
+A bit that the launcher's device flips changes no time. So the result was installed with it, and the worker's intact files were deleted. A byte can wait an hour for that.
+
+| Option | Cost if all 40 results of `week.toml` arrive at once, at 250 MB/s | Verdict |
+|---|---|---|
+| Read all of it at the result | 72 GB, 290 s | The tail may take 70 s. |
+| Read it ahead of the job's forecast end | None, but it competes with the last moves | Not built. A flip in the last five minutes is still installed. |
+| Install first, and delete the worker's files after a later read | The same 290 s before the exit | Not built. It also needs a repair of an installed job. |
+| **Read the versions, sums and logs always, and the archives and checkpoints while no other result waits** | 30 GB, 120 s | Chosen. No record that exists once can be lost. |
+
+Those figures are computed. The chosen one keeps within 70 s if the results arrive over about 90 s or more, with the report and the results' own writes. In the second full-size run, half of the machines ended 220 s before the last.
+One result reads at a time, so that the first ones are installed meanwhile. It drops each file from the page cache first, and a read error counts as an absent file.
+
+A synthetic copy of one such job, on three cores of a loaded machine, three times each. `/proc/self/io` showed that every byte came from the device.
+
+| | Files | MB | Wall, s | CPU, s |
+|---|---|---|---|---|
+| Versions, sums and logs | 4,092 | 755 | 2.2 to 2.8 | 1.6 to 2.0 |
+| With archives and checkpoints | 6,064 | 1,700 | 4.4 to 5.2 | 2.9 to 3.5 |
 
 ### The archives
 
@@ -142,4 +160,5 @@ The lock also limits a single job's transfer to one core for decoding and writin
 ## Left
 
 - A job that moves still gets its versions, sums and logs before it starts, 0.6 MB a version, because its archives are rebuilt from the versions and its worker verifies all of it. `send_records_ahead` sends those while the job runs.
+- A damaged copy whose worker is lost restarts from version 0. The tree has up to 64 earlier checkpoints of about 490 files each, but sending them would slow every move. Choosing one on the launcher would read the whole copy at each loss of a worker. Neither was built, since only time is lost.
 - A moved job's result lacks the checkpoints from before its move, as it always did.

@@ -16,8 +16,9 @@ The extension deletes the summary first, and only a replay can write those files
 
 The final watermark also has the clock's time, so a cold start restores `clock.json` and gives the same result as with an intact one. The summary is renamed to `former-summary.json` until the extension is complete.
 
-With a damaged log the job still ends as failed. Refusing it beforehand would also refuse the replay that repairs the log. Undoing the attempt would need copies of the settings, the metrics and the contacts, and was not built.
+A cold start cuts a damaged log at its damage and keeps a copy, so its later rows count as lost, like those of a short log. The verdict is then partial.
+Refusing it beforehand would also refuse the replay that repairs the log. Undoing the attempt would need copies of the settings, the metrics and the contacts.
 
 ## Test
 
-`test_extension_whose_replay_fails_needs_no_clock` and `test_extension_that_fails_keeps_the_former_summary` in `tests/experiment/test_mixed_records.py`
+`test_extension_whose_replay_fails_needs_no_clock`, `test_extension_whose_replay_fails_completes_a_run_with_a_damaged_log` and `test_extension_that_fails_keeps_the_former_summary` in `tests/experiment/test_mixed_records.py`

@@ -18,4 +18,4 @@ At its end the job lists such a file as it finds it. A version's files must stil
 
 ## Test
 
-`test_extension_lists_the_files_whose_checksums_were_lost` in `tests/experiment/test_mixed_records.py`
+[A later fix](unlisted-file-hashed-from-disk.md) leaves them unlisted instead. `test_replay_lists_the_files_whose_checksums_were_lost` in `tests/experiment/test_mixed_records.py`

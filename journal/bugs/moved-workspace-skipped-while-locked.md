@@ -13,7 +13,7 @@ The remaining files fit that cause, but the race itself was not reproduced in 64
 
 ## Fix
 
-The resume tries again for up to 2 s while a workspace of its run names a destination that no longer exists. Waiting for the lock would hang behind a paused command.
+A cleaner takes a shared lock, which only an owner's exclusive one prevents. Cleaners wait for each other on a second lock, for up to 2 s, since one may be paused.
 
 ## Test
 

@@ -14,8 +14,8 @@ Dask's scheduler unpickles each task, and so imports its function. It still had 
 
 ## Fix
 
-The manual now says to restart the scheduler too. The launcher does not compare the scheduler's version.
+The manual now says to restart the scheduler too. The launcher compares its source's digest, like a worker's, and names it.
 
 ## Test
 
-None in the suite. With the scheduler restarted too, the same sweep finished and verified.
+`test_scheduler_with_other_source_is_refused` in `tests/cluster/test_cluster.py`. With the scheduler restarted too, the same sweep finished and verified.

@@ -24,6 +24,7 @@ from orbitsplit.experiment.continuation.checkpoint_copy import (
     read_saved_state,
     restore_checkpoint_copy,
 )
+from orbitsplit.experiment.job import checkpoint_retention
 from orbitsplit.experiment.remote_result import install_result
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.records import files
@@ -240,6 +241,27 @@ def test_results_that_wait_delay_only_for_the_unique_records(sources, directory,
     assert copy._disks.digests.miss_count == 0
     assert install_result(directory)
     assert_same_files(directory, sources / "finished")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backlog omits the archives")
+def test_results_that_wait_replace_a_flipped_bit_of_an_archive(sources, directory, monkeypatch):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    flip_bits_on_device(copy, directory, "disks/*")
+    monkeypatch.setattr(record_copy, "_waiting_copies", {object()})
+    receive_result(copy, sources / "finished")
+    install_result(directory)
+    assert_same_files(directory, sources / "finished")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last one is restored")
+def test_damaged_copy_restores_an_earlier_checkpoint(sources, directory, monkeypatch):
+    monkeypatch.setattr(checkpoint_retention, "MIN_SPAN_LENGTH", 8)
+    receive_checkpoint(RecordCopy(directory), sources / "late")
+    if len(list(directory.glob("checkpoints/copy/*/checkpoints/*/manifest"))) != 1:
+        pytest.fail("the copy lacks the earlier checkpoint")
+    flip_bit(next(directory.glob("checkpoints/copy/*/versions/000015.safetensors")))
+    restore_checkpoint_copy(directory)
+    assert len(list(directory.glob("versions/*.json"))) == 9
 
 
 def test_result_replaces_a_file_that_the_device_cannot_read(sources, directory, monkeypatch):

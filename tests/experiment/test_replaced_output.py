@@ -79,6 +79,27 @@ def test_job_ends_without_its_suspended_launcher(tmp_path):
             launcher.kill()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job writes by path between checks")
+def test_job_writes_nothing_before_it_is_ended(tmp_path):
+    """The fork server, which is the job's parent, makes its next check a second late."""
+    study = tmp_path / "study"
+    swap = f"cd {study}; kill -STOP $PARENT; mv out moved; mv other out; (sleep 1; kill -CONT $PARENT) &"
+    header = f"""
+        import os
+
+        def swap_at_version(version):
+            if version == 2 and os.path.exists("{study}/out"):
+                os.system(f"PARENT={{os.getppid()}}; " + {swap!r})
+            return 1
+        """
+    files = {"strategy.py": format_strategy(header, "swap_at_version(summary.version)")}
+    run_study(write_study(study, STRATEGY_SETTINGS, files), "other")
+    expected = read_files(study / "other")
+    command = [sys.executable, "-m", "orbitsplit", "run", "scenario.toml", "--output=out"]
+    subprocess.run([*command, "--processes=1"], cwd=study)
+    assert list(read_files(study / "out").values()) == list(expected.values())
+
+
 @pytest.mark.parametrize(("start_study", "name"), [(run_study, ""), (sweep_study, "jobs/seed-1")])
 def test_new_target_of_a_symbolic_link_does_not_affect_the_command(tmp_path, start_study, name):
     def replace_link():
