@@ -13,7 +13,7 @@ The root collected a machine's files once a second and before each version.
 ## Fix
 
 With the user's code, it also collects them in each slot in which a relay begins an upload. If that relay's machine is lost first, the job returns to its last checkpoint. The messages of a slot that a host has not reported are never delivered.
-That costs two calls to each machine for such a slot, which was not timed.
+That costs two calls to each machine for such a slot: 2.0 of 11.5 s for 31 of them, in one run of a tiny job on an overloaded machine.
 
 ## Test
 
