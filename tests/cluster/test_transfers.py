@@ -2,10 +2,12 @@
 
 import os
 import pickle
+import signal
 import subprocess
 import sys
 import threading
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -58,13 +60,38 @@ def test_calls_leave_no_task_group_in_the_scheduler(cluster):
     connection = SchedulerConnection(cluster.address)
     workers = connection.list_workers()[:1]
     session = connection.submit(tasks.serve_session, "", b"", workers=workers)
+    calls = WorkerCalls(connection, Mock())
     for _ in range(20):
-        future = connection.submit(tasks.stop_attempt, "absent", workers=workers)
-        assert connection.fetch_result(future) is False
-        future.release()
+        assert calls.call_function(workers[0], lambda: True, tasks.stop_attempt, "absent") is False
     with distributed.Client(cluster.address, set_as_default=False) as client:
         assert client.run_on_scheduler(count_groups) == 1
     session.release()
+    connection.close()
+
+
+def test_a_paused_worker_blocks_no_transfer_from_another(cluster):
+    def create_future(worker):
+        future = connection.submit(os.getpid, workers=[worker])
+        assert future.exception(20) is None
+        return future
+
+    def fetch_from_paused_worker(future):
+        return connection.fetch_result(future, paused, should_wait=lambda: not is_lost.is_set())
+
+    connection, is_lost = SchedulerConnection(cluster.address), threading.Event()
+    paused, healthy = connection.list_workers()[:2]
+    futures = [create_future(paused) for _ in range(8)]
+    os.kill(pid := connection.fetch_result(futures[0], paused), signal.SIGSTOP)
+    threads, requests = ThreadPoolExecutor(len(futures)), []
+    try:
+        for future in futures:
+            requests.append(threads.submit(fetch_from_paused_worker, future))
+            assert connection.fetch_result(create_future(healthy), healthy, 20) != pid
+        is_lost.set()
+        assert all(isinstance(request.exception(20), OSError) for request in requests)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert connection.fetch_result(futures[1], paused) == pid
     connection.close()
 
 

@@ -104,7 +104,7 @@ class WorkerCalls:
             while not is_done.wait(self.poll_interval_s):
                 if not (should_wait() and self._client.is_connected()):
                     raise OSError("it has left the cluster, or is silent")
-            return self._client.fetch_result(future)
+            return self._client.fetch_result(future, worker, should_wait=should_wait)
         finally:
             future.release()
 

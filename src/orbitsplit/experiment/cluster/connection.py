@@ -1,5 +1,6 @@
 """The connection to the Dask scheduler, which is replaced after a partition or a restart."""
 
+import asyncio
 import contextlib
 import logging
 import pkgutil
@@ -10,6 +11,8 @@ from concurrent.futures import CancelledError, Future, wait
 from typing import Any
 
 import distributed
+from distributed.core import ConnectionPool
+from distributed.worker import get_data_from_worker
 
 from orbitsplit.backends import build_identity
 from orbitsplit.errors import InputError, JobError
@@ -110,8 +113,29 @@ class SchedulerConnection:
             should_wait,
         )
 
-    def fetch_result(self, future: Any, timeout_s: float = TRANSFER_TIMEOUT_S) -> Any:
-        return self._await_client(lambda _: future.result(timeout_s), timeout_s)
+    def fetch_result(
+        self,
+        future: Any,
+        worker: str,
+        timeout_s: float = TRANSFER_TIMEOUT_S,
+        should_wait: Callable[[], bool] = lambda: True,
+    ) -> Any:
+        """Return the result of `future`, which is done, straight from `worker`.
+
+        `Future.result` merges the requests of all threads, and allows five at a time. So one silent
+        worker would block the transfers from every other.
+        """
+        if future.status != "finished":
+            return self._await_client(lambda _: future.result(REPLY_TIMEOUT_S))
+        request = self._call_client(
+            lambda client: asyncio.run_coroutine_threadsafe(
+                _request_value(future.client.rpc, future.key, worker), client.loop.asyncio_loop
+            )
+        )
+        try:
+            return self._await_reply(request, timeout_s, should_wait)
+        finally:
+            request.cancel()
 
     def get_metadata(self, keys: list[str], default: object) -> Any:
         return self._await_client(lambda client: client.get_metadata(keys, default))
@@ -151,7 +175,7 @@ class SchedulerConnection:
         should_wait: Callable[[], bool] = lambda: True,
     ) -> Any:
         """Like `_call_client`, for a `function` that blocks until the cluster has answered."""
-        current, reply = self._current, Future[Any]()
+        reply = Future[Any]()
 
         def call_function() -> None:
             try:
@@ -160,6 +184,12 @@ class SchedulerConnection:
                 reply.set_exception(error)
 
         threading.Thread(target=call_function, daemon=True).start()
+        return self._await_reply(reply, timeout_s, should_wait)
+
+    def _await_reply(
+        self, reply: Future[Any], timeout_s: float, should_wait: Callable[[], bool]
+    ) -> Any:
+        current = self._current
         for _ in range(round(timeout_s / POLL_INTERVAL_S)):  # The launcher's own pause is one poll.
             if wait([reply], POLL_INTERVAL_S).done:
                 return reply.result()
@@ -208,6 +238,13 @@ class SchedulerConnection:
     def _close_client(self) -> None:
         with contextlib.suppress(OSError, CancelledError):
             self._current[0].close(CLOSE_TIMEOUT_S)
+
+
+async def _request_value(connections: ConnectionPool, key: str, worker: str) -> object:
+    """Raise KeyError if `worker` no longer has `key`."""
+    while (response := await get_data_from_worker(connections, [key], worker))["status"] != "OK":
+        await asyncio.sleep(POLL_INTERVAL_S)  # The worker has too many transfers.
+    return response["data"][key]
 
 
 def _create_key(group: str) -> str:

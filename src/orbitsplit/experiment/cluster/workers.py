@@ -100,7 +100,7 @@ class WorkerTable:
                 probes[worker] = self._submit_probe(worker)
             elif not probe.done() or _get_scratch_error(probe):  # The next update excludes it.
                 probes[worker] = probe
-            elif profile := _read_probe(worker, probe):
+            elif profile := _read_probe(self._client, worker, probe):
                 if profile.former_entries and worker not in self.profiles:
                     _report_former_entries(worker, profile)
                 machines[worker], self.profiles[worker] = profile.size, profile
@@ -255,9 +255,9 @@ def _report_former_entries(worker: str, profile: tasks.MachineProfile) -> None:
 
 
 def _wait_for_futures(futures: list[Any]) -> None:
-    with contextlib.suppress(TimeoutError, ScratchError, *tasks.WORKER_LOSS_ERRORS):
+    with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):
         for future in futures:
-            future.result(timeout=LATE_TIMEOUT_S)
+            future.exception(timeout=LATE_TIMEOUT_S)
 
 
 def _get_scratch_error(future: Any) -> ScratchError | None:
@@ -265,10 +265,12 @@ def _get_scratch_error(future: Any) -> ScratchError | None:
     return error if isinstance(error, ScratchError) else None
 
 
-def _read_probe(worker: str, probe: Any) -> tasks.MachineProfile | None:
+def _read_probe(
+    client: SchedulerConnection, worker: str, probe: Any
+) -> tasks.MachineProfile | None:
     """Return None if `worker` was lost meanwhile."""
     try:
-        source_digest, encoded_profile = probe.result(timeout=STRAGGLER_TIMEOUT_S)
+        source_digest, encoded_profile = client.fetch_result(probe, worker, STRAGGLER_TIMEOUT_S)
     except tasks.WORKER_LOSS_ERRORS:
         return None
     except Exception as error:
