@@ -11,7 +11,7 @@ from orbitsplit.experiment.cluster.attempt_store import RECORD_FILE, AttemptReco
 from orbitsplit.experiment.cluster.file_pieces import decode_contents
 from orbitsplit.experiment.cluster.job_key import JobKey
 from orbitsplit.experiment.cluster.record_copy import RecordCopy
-from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy, pack_checkpoint
+from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy
 from orbitsplit.experiment.remote_result import install_result
 
 SETTINGS_NAMES = ("inputs.json", "scenario.toml", ".orbitsplit-lock")
@@ -62,4 +62,4 @@ def send_checkpoint(source, directory):
 
 def send_increment(source, directory):
     """Store the checkpoint as a joined command does, and as a launcher did up to format 5."""
-    CheckpointCopy(directory).save_update("attempt", {}, pack_checkpoint(source, {}))
+    CheckpointCopy(directory).copy_last_checkpoint("attempt", source, lambda: True)

@@ -283,24 +283,6 @@ class CheckpointCopy:
         self._byte_counts: dict[str, int] = {}
         self._increment_names: list[str] = []
 
-    def get_byte_counts(self, attempt_id: str) -> dict[str, int]:
-        return self._byte_counts if attempt_id == self._attempt_id else {}
-
-    def save_update(
-        self, attempt_id: str, base_byte_counts: Mapping[str, int], update: CheckpointUpdate[bytes]
-    ) -> None:
-        """Ignore `update` if it is not the latest, or if its base has been replaced meanwhile."""
-        if update.name <= self.name or base_byte_counts != self.get_byte_counts(attempt_id):
-            return
-        names = [*(self._increment_names if base_byte_counts else []), uuid.uuid4().hex]
-        self._directory.mkdir(parents=True, exist_ok=True)
-        lines = {layout.CHECKSUM_FILE: compress_content(format_checksums(update.checksums))}
-        increment = msgspec.msgpack.encode(update.additions | lines)
-        write_atomically(self._directory / names[-1], increment, sync=True)
-        base = self._base if base_byte_counts else None
-        self._write_state(update.name, SavedState(names, update.state, update.byte_counts, base))
-        self._attempt_id = attempt_id
-
     def import_copy(self, source_directory: Path) -> None:
         """Replace this copy by that of another run directory, whose writer may still be running.
 
@@ -338,9 +320,16 @@ class CheckpointCopy:
         is_continued = attempt_id == self._attempt_id or self._has_checkpoint(run_directory)
         byte_counts = self._byte_counts if is_continued else {}
         update = pack_checkpoint(run_directory, byte_counts, self.name)
-        if update and prepare_update():
-            self._attempt_id = attempt_id if is_continued else ""
-            self.save_update(attempt_id, byte_counts, update)
+        if not (update and prepare_update()):
+            return
+        names = [*(self._increment_names if byte_counts else []), uuid.uuid4().hex]
+        self._directory.mkdir(parents=True, exist_ok=True)
+        lines = {layout.CHECKSUM_FILE: compress_content(format_checksums(update.checksums))}
+        increment = msgspec.msgpack.encode(update.additions | lines)
+        write_atomically(self._directory / names[-1], increment, sync=True)
+        base = self._base if byte_counts else None
+        self._write_state(update.name, SavedState(names, update.state, update.byte_counts, base))
+        self._attempt_id = attempt_id
 
     def _has_checkpoint(self, run_directory: Path) -> bool:
         with contextlib.suppress(FileNotFoundError):
