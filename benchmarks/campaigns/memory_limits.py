@@ -5,6 +5,7 @@
 The need is the peak of a run without a limit. Under the limit, a command must finish with that run's
 digests, or be refused with exit status 2. A refused command runs again without a limit, in one
 process and on one core, and must then exceed the limit. The kernel may kill no process.
+`plan_ratio` is the memory that `plan` states over the need.
 Each command gets a new child of this process's memory cgroup, which must be writable.
 """
 
@@ -113,6 +114,8 @@ def create_command(seed: int, directory: Path, scenario_path: Path) -> tuple[lis
     arguments += [f"--set={key}={format_value(value)}" for key, value in settings.items()]
     if process_limit := generator.choice([None, None, 1, 4, 16]):
         arguments.append(f"--processes={process_limit}")
+    if arguments[0] == "sweep" and generator.random() < 0.3:
+        arguments.append("--join")
     return arguments, names
 
 
@@ -193,7 +196,8 @@ def measure_command(
 
 
 def read_planned_bytes(arguments: Sequence[str]) -> int:
-    plan = json.loads(subprocess.check_output([*PROGRAM, "plan", *arguments[1:], "--json"]))
+    options = [word for word in arguments[1:] if word != "--join"]
+    plan = json.loads(subprocess.check_output([*PROGRAM, "plan", *options, "--json"]))
     return int((plan.get("concurrent") or plan["costs"])["memory_byte_count"])
 
 
@@ -204,7 +208,7 @@ def run_case(campaign: Campaign, scenario_path: Path, seed: int) -> dict[str, An
         return print_result(seed=seed, outcome="invalid")
     details = {
         "command": " ".join(
-            word for word in arguments if word.startswith(("run", "sweep", "--pro"))
+            word for word in arguments if word.startswith(("run", "sweep", "--pro", "--join"))
         ),
         "plan_ratio": read_planned_bytes(arguments) / reference.peak_byte_count,
     }
@@ -219,7 +223,11 @@ def run_case(campaign: Campaign, scenario_path: Path, seed: int) -> dict[str, An
     elif limited.exit_status == 2 and "memory" in limited.log:
         one_core = ["taskset", "-c", str(random.choice(list(os.sched_getaffinity(0))))]
         if arguments[0] == "sweep":  # Its jobs can run in turn.
-            arguments = ["run", str(scenario_path), *arguments[2:]]
+            arguments = [
+                "run",
+                str(scenario_path),
+                *(word for word in arguments[2:] if word != "--join"),
+            ]
         least = measure_command(
             campaign, f"least-{seed}", [*arguments, "--processes=1"], 0, one_core
         )
@@ -236,7 +244,7 @@ def run_case(campaign: Campaign, scenario_path: Path, seed: int) -> dict[str, An
         limit_mib=limit_byte_count // MIB,
         peak_mib=limited.peak_byte_count // MIB,
         least_mib=least_byte_count // MIB,
-        is_stopped="out of memory" in limited.log,
+        is_restarted="out of memory" in limited.log,
         **details,
     )
 

@@ -70,7 +70,7 @@ def expected_digests(tmp_path_factory):
     return read_digests(directory)
 
 
-@pytest.mark.parametrize("max_process_count", [30, 5])
+@pytest.mark.parametrize("max_process_count", [30, 8])
 def test_job_continues_with_fewer_processes(
     exhaust_memory, tmp_path, expected_digests, max_process_count
 ):

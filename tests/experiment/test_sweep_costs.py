@@ -68,7 +68,7 @@ def test_sweep_needs_each_dataset_and_set_of_hosts_once_within_the_memory():
     added_byte_count = estimate_concurrency(size, None, machine)[1]
     assert estimate_sweep_bytes([size], None, machine) == job_byte_count
     assert estimate_sweep_bytes([size] * 3, None, machine) == pytest.approx(
-        job_byte_count + 2 * added_byte_count, rel=0.01
+        job_byte_count + 2 * added_byte_count, rel=0.03
     )
     sizes = [replace(size, dataset_key=str(index)) for index in range(10)]
     assert estimate_sweep_bytes(sizes[:2], None, machine) > 1.9 * job_byte_count

@@ -21,7 +21,9 @@ from orbitsplit.backends.workers.sizing import (
 from orbitsplit.errors import DiskSpaceError, InputError
 from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.memory_estimate import (
+    COMMAND_BYTE_COUNT,
     LAUNCHER_BYTE_COUNT,
+    TASK_BYTE_COUNT,
     estimate_command_bytes,
     estimate_loading_bytes,
     estimate_process_bytes,
@@ -65,7 +67,7 @@ ADDED_WORKER_FRACTION = 0.25  # of the processes and the memory, for a pool beyo
 
 USABLE_MEMORY_FRACTION = 0.85
 # A job whose estimate exceeds the available memory by less may still fit, so it is started.
-MAX_OVERESTIMATE_FACTOR = 1.2
+MAX_OVERESTIMATE_FACTOR = 1.25
 UNKNOWN_SIZE = JobSize(0, 0, 0, 1)
 
 
@@ -161,7 +163,7 @@ def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     process_count = host_count + (1 + own_pool_count) * pool_size.process_count
     round_count = max(own_pool_count, 1) * pool_size.worker_count
     size = task.size or UNKNOWN_SIZE
-    byte_count = process_count * estimate_process_bytes(size)
+    byte_count = TASK_BYTE_COUNT + process_count * estimate_process_bytes(size)
     byte_count += round_count * estimate_round_bytes(size)
     return Resources(process_count + 1, 0.0, byte_count)
 
@@ -310,6 +312,8 @@ def estimate_sweep_bytes(
         job_count = _count_admitted_jobs(jobs, machine)
         demand = estimate_jobs_resources(tuple(jobs[:job_count]), machine)
         byte_counts.append(demand.memory_byte_count)
+        if jobs[0].hosts_key and jobs[0].size:  # Hosts keep a job's heap while it is verified.
+            byte_counts[-1] += estimate_verification_bytes(jobs[0].size, 1)
         del jobs[:job_count]
     return max(byte_counts, default=0)
 
@@ -324,7 +328,9 @@ def check_memory(size: JobSize, machine: Resources, is_built_only: bool = False)
         estimate_command_bytes([size]) + estimate_world_bytes(size) if is_built_only else byte_count
     )
     available_byte_count = machine.memory_byte_count / USABLE_MEMORY_FRACTION
-    if checked_byte_count > MAX_OVERESTIMATE_FACTOR * (available_byte_count + LAUNCHER_BYTE_COUNT):
+    certain_byte_count = COMMAND_BYTE_COUNT + TASK_BYTE_COUNT
+    free_byte_count = available_byte_count + LAUNCHER_BYTE_COUNT - certain_byte_count
+    if checked_byte_count - certain_byte_count > MAX_OVERESTIMATE_FACTOR * free_byte_count:
         remedy = "use a smaller model, batch or fleet"
         if 2 * size.mobility_byte_count > byte_count:
             remedy = (

@@ -18,9 +18,12 @@ LAUNCHER_BYTE_COUNT = 30 * MIB  # when it measures the available memory
 COMMAND_BYTE_COUNT = LAUNCHER_BYTE_COUNT + 110 * MIB  # with the fork server
 PYTORCH_BYTE_COUNT = 150 * MIB
 TASK_BYTE_COUNT = 50 * MIB  # a check, or a job's coordinator and evaluator
-REPORT_PROCESS_BYTE_COUNT = 30 * MIB
+REPORT_PROCESS_BYTE_COUNT = 35 * MIB
+FIGURE_BYTE_COUNT = 8 * MIB
 MAX_REPORT_PROCESS_COUNT = 6  # that have work at once, for one job's figures
-PROCESS_BYTE_COUNT = 6 * MIB
+MIN_PROCESS_BYTE_COUNT = 5 * MIB
+MAX_PROCESS_BYTE_COUNT = 6 * MIB
+PROCESS_BYTES_PER_NODE = 3700  # of the whole job
 # A forked process writes to ever more of its inherited pages, until it has held every role.
 COPIED_BYTES_PER_PROCESS = 4.5 * MIB
 COPYING_VERSION_COUNT = 60
@@ -60,7 +63,10 @@ def estimate_loading_bytes(size: JobSize) -> int:
 def estimate_process_bytes(size: JobSize) -> int:
     """Return the memory of a host or worker, without its nodes and rounds."""
     copied_fraction = math.sqrt(min(size.version_count / COPYING_VERSION_COUNT, 1))
-    return round(PROCESS_BYTE_COUNT + copied_fraction * COPIED_BYTES_PER_PROCESS)
+    byte_count = MIN_PROCESS_BYTE_COUNT + PROCESS_BYTES_PER_NODE * size.disk_node_count
+    return round(
+        min(byte_count, MAX_PROCESS_BYTE_COUNT) + copied_fraction * COPIED_BYTES_PER_PROCESS
+    )
 
 
 def estimate_round_bytes(size: JobSize) -> int:
@@ -101,7 +107,7 @@ def estimate_verification_bytes(size: JobSize, core_count: float) -> int:
         + MODEL_COPIES_PER_VERIFICATION * size.version_byte_count
         + max(
             estimate_reader_bytes(size.version_count, size.relay_count, math.ceil(core_count)),
-            process_count * REPORT_PROCESS_BYTE_COUNT,
+            FIGURE_BYTE_COUNT + (process_count - 1) * REPORT_PROCESS_BYTE_COUNT,
         )
     )
 
