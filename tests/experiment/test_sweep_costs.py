@@ -63,7 +63,7 @@ def test_totals_of_jobs_that_share_the_machine(job_count, core_count, expected):
 
 def test_sweep_needs_each_dataset_and_set_of_hosts_once_within_the_memory():
     machine = Resources(1000, 32, 10**11)
-    size = replace(LAB, dataset_byte_count=10**9)
+    size = replace(LAB, dataset_key="calls", dataset_byte_count=10**9)
     job_byte_count = estimate_job_resources(size, 312, machine).memory_byte_count
     added_byte_count = estimate_concurrency(size, None, machine)[1]
     assert estimate_sweep_bytes([size], None, machine) == job_byte_count

@@ -1,35 +1,44 @@
-"""Open bugs: memory and disk space that a job uses, but that its estimates omit.
+"""Memory and disk space that a job uses, and that its estimates must cover.
 
-Most tests compare two jobs that differ in one size. They pass once the estimate grows with that
-size, or once the usage no longer does.
+Most tests compare two jobs that differ in one size. The estimate must grow with that size, unless
+the usage does not.
 """
 
 import bisect
+import gc
 import json
 import pickle
 import subprocess
 import sys
 import tracemalloc
+import weakref
 from datetime import UTC, datetime
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from tests.experiment.releases import OPTIONS
 from tests.experiment.studies import TINY_SCENARIO
 from tests.experiment.test_estimate_limits import count_file_bytes
 
 from orbitsplit import load_scenario, plan_job, run_job
+from orbitsplit.data import datasets
+from orbitsplit.data.datasets import load_dataset
 from orbitsplit.experiment import capacity
 from orbitsplit.experiment.capacity import (
     USABLE_MEMORY_FRACTION,
     Resources,
     can_fit_jobs,
     count_stored_bytes,
+    estimate_sweep_bytes,
 )
-from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.output_directory import write_scenario
 from orbitsplit.experiment.preview.costs import estimate_costs, measure_job_size
 from orbitsplit.experiment.preview.forecast import forecast_job
+from orbitsplit.experiment.tasks import preload_inputs
 from orbitsplit.simulation.world import build_world
+from orbitsplit.system_limits import Allowance
 
 MIB = 1 << 20
 RSS_TOLERANCE_BYTE_COUNT = 40 * MIB
@@ -158,6 +167,40 @@ def test_admission_reserves_memory_for_each_dataset(tmp_path, job_count):
     assert reserved_byte_count >= 0.8 * (large_byte_count - small_byte_count)
 
 
+def test_admission_reserves_the_data_of_a_factory_for_each_job():
+    size = JobSize(40, 6, 4000, 52, dataset_byte_count=200 * MIB)
+    shared, own = (
+        estimate_sweep_bytes([replace(size, dataset_key=key)] * 3, 4, Resources(998, 32, 1 << 36))
+        for key in ("calls.npz", "")
+    )
+    assert own - shared == 2 * size.dataset_byte_count
+
+
+def test_fork_server_holds_one_channels_last_copy_for_all_workers(tmp_path):
+    arrays = {}
+    for split in ("train", "test"):
+        arrays[f"{split}_images"] = np.random.default_rng(0).random((40, 3, 8, 8), np.float32)
+        arrays[f"{split}_labels"] = np.arange(40) % 4
+    np.savez(tmp_path / "calls.npz", **arrays)
+    scenario = load_scenario(TINY_SCENARIO, {"data.path": str(tmp_path / "calls.npz")})
+    write_scenario(tmp_path, scenario)
+    task = Task(kind="inputs", directory=str(tmp_path), cache_directory="", hang_timeout_s=60)
+    assert preload_inputs(task, Resources(998, 32, 1 << 36)) is None
+    dataset = load_dataset(scenario)
+    assert "channels_last_train_images" in vars(dataset)
+    assert dataset.count_private_bytes() == 3 * arrays["train_images"].nbytes
+
+
+def test_large_dataset_leaves_the_cache_before_the_next_is_read(monkeypatch, tmp_path):
+    monkeypatch.setattr(datasets, "read_memory_allowance", lambda: Allowance(MIB, "memory.max"))
+    first = weakref.ref(build_dataset_world(tmp_path, 0, 160).dataset)
+    gc.collect()
+    assert first() is not None
+    build_dataset_world(tmp_path, 1, 160)
+    gc.collect()
+    assert first() is None
+
+
 def test_oversized_model_is_refused_within_the_memory_limit(tmp_path):
     limit_byte_count = 350 * MIB
     small_byte_count, large_byte_count = (
@@ -196,6 +239,17 @@ def test_oversized_model_is_refused_within_the_memory_limit(tmp_path):
             {"data.clips_per_sensor": 32},
             {"data.clips_per_sensor": 2000},
             id="held_clips",
+        ),
+        pytest.param(
+            {
+                "mobility.mobile_fraction": 0,
+                "fleet.sensors_per_relay": 10_000,
+                "data.synthetic.class_count": 200,
+                "data.synthetic.train_clips_per_class": 10,
+            },
+            {"data.partition": "iid"},
+            {"data.partition": "dirichlet", "data.dirichlet_level": "sensor"},
+            id="class_proportions",
         ),
         pytest.param(
             create_fleet_overrides(60) | FAST_LINKS | {"model.hidden_units": [550, 550]},

@@ -103,8 +103,10 @@ class Dataset:
         return self.validation.images if self.validation else self.test_images
 
     def count_private_bytes(self) -> int:
-        """Return the memory of the images, without that of mapped files."""
+        """Return the memory of the images, with their channels-last copy but without mapped files."""
         splits = [self.train_images, self.test_images, *(self.validation or ())[:1]]
+        if self.input_shape[0] > 1 and not isinstance(self.train_images, ClipArray):
+            splits.append(self.train_images)
         arrays = [item.stored if isinstance(item, ClipArray) else item for item in splits]
         return sum(array.nbytes for array in arrays if array.flags.writeable)
 
@@ -118,7 +120,7 @@ _loaded_datasets: weakref.WeakSet[Dataset] = weakref.WeakSet()
 
 
 def predict_images(settings: Data) -> tuple[tuple[int, ...], int]:
-    """Return `input_shape` and `count_private_bytes` without loading, or () and 0 if unknown."""
+    """Return `input_shape`, or () if unknown, and a lower bound of `count_private_bytes`."""
     if settings.factory:
         return (), 0
     if settings.path is None:

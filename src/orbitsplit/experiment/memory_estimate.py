@@ -48,10 +48,11 @@ MIN_KEPT_PAYLOAD_COPIES, MAX_KEPT_PAYLOAD_COPIES = 5, 18  # on the present and f
 def estimate_command_bytes(sizes: Iterable[JobSize | None]) -> int:
     """Return what tasks of `sizes` inherit from the fork server, and so need only once."""
     known_sizes = list(filter(None, sizes))
+    byte_counts = {size.dataset_key: size.dataset_byte_count for size in known_sizes}
     return (
         COMMAND_BYTE_COUNT
         + PYTORCH_BYTE_COUNT * any(size.uses_pytorch for size in known_sizes)
-        + sum({size.dataset_key: size.dataset_byte_count for size in known_sizes}.values())
+        + sum(byte_count for key, byte_count in byte_counts.items() if key)
     )
 
 
@@ -85,6 +86,7 @@ def estimate_world_bytes(size: JobSize) -> int:
         + BYTES_PER_SENSOR * size.sensor_count
         + PARTITION_COPIES * size.partition_byte_count
         + CONTACT_BLOCK_COPIES * size.contact_byte_count
+        + size.dataset_byte_count * (not size.dataset_key)
         + size.mobility_byte_count
         + size.cache_byte_count
     )

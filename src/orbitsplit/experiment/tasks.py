@@ -100,7 +100,7 @@ def preload_inputs(task: Task, machine: Resources) -> TaskResult | None:
         if scenario.data.root_path:
             hash_input(Path(scenario.data.root_path))
         if not scenario.data.factory:  # No process that jobs share runs the user's code.
-            load_dataset(scenario)
+            _ = load_dataset(scenario).channels_last_train_images  # Each worker would copy them.
         if _may_import_torch(scenario):
             importlib.import_module("orbitsplit.learning.models.torch_checks")
     return None

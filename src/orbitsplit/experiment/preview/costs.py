@@ -75,7 +75,7 @@ def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
 
 def measure_job_size(world: World) -> JobSize:
     node_table, model = world.node_table, world.learner.describe_model()
-    scenario, dataset, partition = world.scenario, world.dataset, world.partition
+    scenario, dataset = world.scenario, world.dataset
     return JobSize(
         satellite_count=len(node_table.routers),
         relay_count=node_table.relay_count,
@@ -92,15 +92,27 @@ def measure_job_size(world: World) -> JobSize:
         dataset_key=get_dataset_key(scenario),
         dataset_byte_count=dataset.count_private_bytes(),
         sensor_count=world.sensors.count,
-        partition_byte_count=partition.clip_indices.nbytes
-        + (0 if partition.times_us is None else partition.times_us.nbytes),
-        logit_count=dataset.evaluated_clip_count * dataset.class_count,
+        partition_byte_count=_count_partition_bytes(world),
+        logit_count=dataset.evaluated_clip_count
+        * dataset.class_count
+        * (1 + dataset.is_multilabel),
         contact_byte_count=world.plan.blocks.get_block(0).byte_count,
         kept_byte_count=count_kept_payload_bytes(world.learner, node_table.relay_count),
         has_carriers=node_table.has_carriers,
         version_count=count_max_versions(scenario),
         is_followed=can_be_long(scenario),
     )
+
+
+def _count_partition_bytes(world: World) -> int:
+    """Return those of its arrays, and of the class proportions from which the sensors drew."""
+    data, partition = world.scenario.data, world.partition
+    share_byte_count = 0  # for each sensor and class
+    if data.partition == "dirichlet" or (data.partition == "iid" and data.zipf_exponent):
+        share_byte_count = 8 if data.dirichlet_level == "sensor" else 3
+    arrays = (partition.clip_indices, partition.times_us)
+    byte_count = sum(array.nbytes for array in arrays if array is not None)
+    return byte_count + share_byte_count * world.sensors.count * world.dataset.class_count
 
 
 def estimate_costs(
