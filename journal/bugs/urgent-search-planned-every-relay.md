@@ -16,7 +16,7 @@ relay's transfer twice, and each plan sorted the running bookings.
 end is on time, or precedes the best booking. The same relay is chosen as before.
 
 A relay now costs 1.3 times as much in a region of 1,200 as in one of 300, and 1.7 times as much in one of 2,500 (one run each).
-Each search still visits every waiting relay, so the time is quadratic, with a small factor.
+Each search still visited every waiting relay, which [a later fix](gateway-time-quadratic.md) ended.
 
 ## Test
 
