@@ -12,6 +12,7 @@ from tests.protocol.harness import (
     create_ring_scenario,
     create_trial,
 )
+from tests.seeded.contact_plans import format_contact, write_contact_plan
 from tests.seeded.promises import select_rows
 from tests.seeded.scenarios import COMMON_SETTINGS
 
@@ -181,6 +182,50 @@ def test_refusals_without_a_fault_fail_the_job_after_three_attempts(tmp_path, to
     with pytest.raises(JobError, match="training diverged: all 3 "):
         trial.simulate()
     assert trial._simulation.now_us < 15 * WINDOW_S * SECOND_US
+
+
+def write_plan_with_status_ahead_of_its_version(path):
+    """satellite-1 gives relay-1 only old statuses, and satellite-2 a new one without its version."""
+    rows = format_contact("satellite-2", "station-0", 900, 930, 2)
+    rows += format_contact("satellite-2", "relay-1", 1100, 1250, 1000)
+    for satellite in ("satellite-3", "satellite-4"):
+        rows += format_contact(satellite, "station-0", 19000, 19400, 1000)
+    for start_s in range(0, 20000, 405):
+        pairs = [(0, "station-0"), (0, "relay-0"), (1, "relay-1")]
+        pairs += [] if 0 < start_s <= 2400 else [(1, "station-0")]
+        for satellite, peer in pairs:
+            rows += format_contact(f"satellite-{satellite}", peer, start_s, start_s + 400, 1000)
+    write_contact_plan(path, rows)
+
+
+def test_status_of_a_later_version_does_not_confirm_the_base_of_an_attempt(tmp_path):
+    """sensor-0 adopts version 1, moves to relay-1, which still holds version 0, and restarts."""
+    write_plan_with_status_ahead_of_its_version(tmp_path / "plan.csv")
+    (tmp_path / "moves.csv").write_text("time_s,sensor,relay\n700,0,1\n")
+    outage = {"targets": ["sensor-2", "sensor-3"], "at_s": 600, "duration_s": 700}
+    settings = SMALL_JOB_SETTINGS | {
+        "fleet.regions": [{"name": "a", "relay_count": 2}],
+        "constellation": {"kind": "contact_plan", "format": "csv"},
+        "constellation.path": str(tmp_path / "plan.csv"),
+        "ground.stations": [{"name": "station"}],
+        "mobility.trace_path": str(tmp_path / "moves.csv"),
+        "model.hidden_units": [400],
+        "training.sensors_per_round": 3,
+        "training.sensor_step_s": 10,
+        "round": {"aggregator_site": "ground", "max_staleness_versions": 20},
+        "faults": [
+            create_corruption(1e12, targets=["relay-1"], at_s=0, duration_s=2000),
+            {"kind": "link_outage"} | outage,
+            {"kind": "crash", "targets": ["sensor-0"], "at_s": 750, "duration_s": 10},
+        ],
+    }
+    (trial := create_trial(load_scenario(None, settings), 4000)).simulate()
+    history = trial.read_history()
+    starts = [row for row in select_rows(history, events.TrainingStarted) if row.relay == 1]
+    assert any(row.base_version == 0 and row.time_us > 1250 * SECOND_US for row in starts)
+    adoptions = select_rows(history, events.SensorAdopted)
+    versions = [row.version for row in adoptions if row.sensor == 0]
+    assert 1 in versions and versions == sorted(versions)
 
 
 def test_job_awaits_sunrise_while_only_a_refused_relay_has_daylight():

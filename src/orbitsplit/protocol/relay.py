@@ -58,7 +58,7 @@ class Relay:
         self._relay = context.environment.node_table.get_relay_index(context.node)
         self.is_stopped = False  # the observer has ended training
         self._nonce_us = None if is_provisioned else context.now_us  # while it is unanswered
-        # The last answered nonce: no version above the minimum existed before this time.
+        # The last answered nonce: no version above `_adoptable_version` existed before this time.
         self._confirmed_us = context.now_us if is_provisioned else None
         self._minimum_version = 0  # to request
         self._adoptable_version = 0  # the lowest, which a running download may still deliver
@@ -123,6 +123,8 @@ class Relay:
                 context.count_branch("late_acknowledgement_after_restart")
             case m.BootReply() if message.nonce == self._nonce_us:
                 self._nonce_us, self._confirmed_us = None, message.nonce
+                if (held := self._held) and held.info.number >= message.latest_version:
+                    self._held = replace(held, confirmed_us=max(held.confirmed_us, message.nonce))
                 self._turns.confirm_disk(message.closed_base_version)
                 self._minimum_version = max(message.latest_version, message.closed_base_version + 1)
                 self._adoptable_version = max(self._adoptable_version, self._minimum_version)
@@ -519,8 +521,7 @@ class Relay:
         # A reservation holds only for the version in its reply, and for later ones.
         is_awaiting_reply = self._reservation and self._nonce_us is not None
         if held and not (self._is_busy() or is_awaiting_reply or self._is_backing_off()):
-            confirmed_us = max(held.confirmed_us, self._confirmed_us or 0)
-            self._start_training(replace(held, confirmed_us=confirmed_us))
+            self._start_training(held)
             return
         self._schedule_request(request_us)
         if self._is_busy():
