@@ -79,11 +79,6 @@ print(json.dumps([outcome, 1024 * resource.getrusage(resource.RUSAGE_CHILDREN).r
 """
 
 
-def mark_open_bug(reason):
-    """Set-up checks call `pytest.fail`, which this mark does not accept."""
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def create_fleet_overrides(relays_per_region, region_count=1):
     regions = [
         {"name": f"region_{index}", "latitude_deg": latitude, "longitude_deg": longitude}
