@@ -26,7 +26,7 @@ COST = {
 
 @pytest.mark.parametrize(
     ("core_count", "memory_gb", "process_limit", "expected_count"),
-    [(8, 100, None, 5), (32, 100, None, 20), (64, 100, None, 24), (8, 5, None, 3), (8, 100, 8, 3)],
+    [(8, 100, None, 5), (32, 100, None, 20), (64, 100, None, 24), (8, 6, None, 3), (8, 100, 8, 3)],
 )
 def test_cores_memory_and_hosts_limit_the_jobs(
     core_count, memory_gb, process_limit, expected_count
@@ -67,9 +67,8 @@ def test_sweep_needs_each_dataset_and_set_of_hosts_once_within_the_memory():
     job_byte_count = estimate_job_resources(size, 312, machine).memory_byte_count
     added_byte_count = estimate_concurrency(size, None, machine)[1]
     assert estimate_sweep_bytes([size], None, machine) == job_byte_count
-    assert estimate_sweep_bytes([size] * 3, None, machine) == pytest.approx(
-        job_byte_count + 2 * added_byte_count, rel=0.03
-    )
+    two, three = (estimate_sweep_bytes([size] * count, None, machine) for count in (2, 3))
+    assert three - two == added_byte_count < size.dataset_byte_count
     sizes = [replace(size, dataset_key=str(index)) for index in range(10)]
     assert estimate_sweep_bytes(sizes[:2], None, machine) > 1.9 * job_byte_count
     small_machine = machine._replace(memory_byte_count=round(1.5 * job_byte_count))

@@ -23,6 +23,7 @@ from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.memory_estimate import (
     COMMAND_BYTE_COUNT,
     LAUNCHER_BYTE_COUNT,
+    STANDING_HOST_BYTE_COUNT,
     TASK_BYTE_COUNT,
     estimate_command_bytes,
     estimate_loading_bytes,
@@ -164,7 +165,7 @@ def estimate_hosts_resources(task: Task, machine: Resources) -> Resources:
     round_count = max(own_pool_count, 1) * pool_size.worker_count
     size = task.size or UNKNOWN_SIZE
     byte_count = TASK_BYTE_COUNT + process_count * estimate_process_bytes(size)
-    byte_count += round_count * estimate_round_bytes(size)
+    byte_count += host_count * STANDING_HOST_BYTE_COUNT + round_count * estimate_round_bytes(size)
     return Resources(process_count + 1, 0.0, byte_count)
 
 

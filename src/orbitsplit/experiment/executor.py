@@ -39,7 +39,9 @@ class JobSize(msgspec.Struct, frozen=True):
     dataset_key: str = ""  # Tasks with one key share `dataset_byte_count` bytes of images.
     dataset_byte_count: int = 0
     sensor_count: int = 0
-    partition_byte_count: int = 0  # of all sensors' clips, arrival times and class proportions
+    partition_byte_count: int = (
+        0  # of memory, for the sensors' clips, arrival times and class proportions
+    )
     logit_count: int = 0  # of one evaluation; twice that for multi-label data
     contact_byte_count: int = 0  # of one block of the contact plan
     kept_byte_count: int = 0  # of one round's payloads, which a robust aggregation keeps

@@ -24,6 +24,7 @@ MAX_REPORT_PROCESS_COUNT = 6  # that have work at once, for one job's figures
 MIN_PROCESS_BYTE_COUNT = 5 * MIB
 MAX_PROCESS_BYTE_COUNT = 6 * MIB
 PROCESS_BYTES_PER_NODE = 3700  # of the whole job
+STANDING_HOST_BYTE_COUNT = 2 * MIB  # more, because it builds what an own host inherits
 # A forked process writes to ever more of its inherited pages, until it has held every role.
 COPIED_BYTES_PER_PROCESS = 4.5 * MIB
 COPYING_VERSION_COUNT = 60
@@ -31,7 +32,6 @@ BYTES_PER_NODE = 70_000
 BYTES_PER_SENSOR = 850
 BYTES_PER_LOGIT = 12  # of the evaluated clips
 CONTACT_BLOCK_COPIES = 9  # while one is computed
-PARTITION_COPIES = 2.5  # likewise
 ACTIVATION_COPIES_PER_STEP = 3
 PYTORCH_ACTIVATION_COPIES_PER_STEP = 24  # with those of the sensors, and of inner layers
 MODEL_COPIES_PER_ROUND = 8
@@ -84,7 +84,7 @@ def estimate_world_bytes(size: JobSize) -> int:
         TASK_BYTE_COUNT
         + MODEL_COPIES_PER_BUILD * size.version_byte_count
         + BYTES_PER_SENSOR * size.sensor_count
-        + PARTITION_COPIES * size.partition_byte_count
+        + size.partition_byte_count
         + CONTACT_BLOCK_COPIES * size.contact_byte_count
         + size.dataset_byte_count * (not size.dataset_key)
         + size.mobility_byte_count

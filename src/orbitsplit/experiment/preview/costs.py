@@ -105,13 +105,12 @@ def measure_job_size(world: World) -> JobSize:
 
 
 def _count_partition_bytes(world: World) -> int:
-    """Return those of its arrays, and of the class proportions from which the sensors drew."""
+    """Return the peak of its arrays, with those that draw the classes and record the arrivals."""
     data, partition = world.scenario.data, world.partition
     share_byte_count = 0  # for each sensor and class
     if data.partition == "dirichlet" or (data.partition == "iid" and data.zipf_exponent):
-        share_byte_count = 8 if data.dirichlet_level == "sensor" else 3
-    arrays = (partition.clip_indices, partition.times_us)
-    byte_count = sum(array.nbytes for array in arrays if array is not None)
+        share_byte_count = 20 if data.dirichlet_level == "sensor" else 8
+    byte_count = (5 if partition.times_us is None else 30) * len(partition.clip_indices)
     return byte_count + share_byte_count * world.sensors.count * world.dataset.class_count
 
 
