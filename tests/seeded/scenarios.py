@@ -47,6 +47,8 @@ FIRST_SUM_OFFSET = 250_000_000
 FIRST_FIELD_SEED = 4_000_000_000
 # These field trials also have seasons, idle drain and solar charging.
 SEASON_SEEDS = range(4_500_000_000, 5_000_000_000)
+# These trials have deadlines with almost no slack (`tight_scenarios.py`).
+TIGHT_SEEDS = range(5_000_000_000, 5_200_000_000)
 # From this offset into each FIRST_SUM_OFFSET seeds on, trials without partial sums have corrupt relays.
 FIRST_ROBUST_OFFSET = 240_000_000
 GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
@@ -99,7 +101,7 @@ class TrialSpecification:
 
 
 def get_profile(seed):
-    return PROFILE_CYCLE[seed % len(PROFILE_CYCLE)]
+    return "scheduled" if seed in TIGHT_SEEDS else PROFILE_CYCLE[seed % len(PROFILE_CYCLE)]
 
 
 def draw_log_uniform(generator, low, high):
@@ -112,7 +114,7 @@ def draw_crossing_s(generator, window_s, diameter):
     return draw_log_uniform(generator, generator.choice([0.002, high_s / 10]), high_s)
 
 
-def draw_ring_settings(generator, profile, path, relay_counts, window_s, end_s):
+def draw_ring_settings(generator, profile, path, relay_counts, window_s, end_s, draw_passes):
     """Write a contact plan to `path`. Return its settings, satellite count and crossing time."""
     satellite_count = generator.randint(
         *{
@@ -140,7 +142,7 @@ def draw_ring_settings(generator, profile, path, relay_counts, window_s, end_s):
     upload_fractions = [0.002] if profile == "long_job" else [0.002, 0.02, 0.1, 0.1, 0.4]
     for first, end in itertools.pairwise(itertools.accumulate(relay_counts, initial=0)):
         kbit_s = round(version_kbit / generator.choice(upload_fractions) / window_s, 3)
-        rows += contact_plans.draw_passes(
+        rows += draw_passes(
             generator, satellite_count, range(first, end), window_s, end_s, gaps, kbit_s
         )
     contact_plans.write_contact_plan(path, rows)
@@ -269,9 +271,11 @@ def draw_ground_settings(generator, seed, directory, relay_counts, window_s):
     )
 
 
-def draw_specification(generator, seed, directory):
+def draw_specification(
+    generator, seed, directory, profile=None, draw_passes=contact_plans.draw_passes
+):
     """Draw the trial of `seed`. Its contact plan, if it has a file, is written to `directory`."""
-    profile = get_profile(seed)
+    profile = profile or get_profile(seed)
     is_beyond_budget = profile in ("disks_survive", "disks_lost")
     has_time_bounds = profile not in KILL_PROFILES or generator.random() < 0.4
     relay_counts = [generator.randint(1, 3) for _ in range(generator.choice([1, 2, 2, 3]))]
@@ -300,7 +304,13 @@ def draw_specification(generator, seed, directory):
     else:
         plan_end_s = fault_end_s + RECOVERY_WINDOW_COUNT * window_s
         settings, satellite_count, crossing_s = draw_ring_settings(
-            generator, profile, directory / "plan.csv", relay_counts, window_s, plan_end_s
+            generator,
+            profile,
+            directory / "plan.csv",
+            relay_counts,
+            window_s,
+            plan_end_s,
+            draw_passes,
         )
     # P4 presumes that half of the relays work: no protocol commits while all are killed in turn.
     killable_relay_count = (sum(relay_counts) - 1) // 2 if has_time_bounds else sum(relay_counts)

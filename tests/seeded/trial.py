@@ -16,7 +16,8 @@ from tests.seeded.agreement import find_disagreements
 from tests.seeded.fakes import CrashingBackend, MemoryFiles
 from tests.seeded.promises import ViolationError, require, select_rows
 from tests.seeded.run_directory import write_run_directory
-from tests.seeded.scenarios import KILL_PROFILES, draw_specification
+from tests.seeded.scenarios import KILL_PROFILES, TIGHT_SEEDS, draw_specification
+from tests.seeded.tight_scenarios import draw_tight_specification
 
 from orbitsplit.backends.recovery import read_versions
 from orbitsplit.errors import JobError
@@ -36,7 +37,8 @@ MAX_DUPLICATION_FACTOR = 2
 
 
 class Trial:
-    def __init__(self, seed, draw=draw_specification):
+    def __init__(self, seed, draw=None):
+        draw = draw or (draw_tight_specification if seed in TIGHT_SEEDS else draw_specification)
         self._generator = generator = random.Random(seed)
         self._directory = tempfile.TemporaryDirectory(prefix="trial-")
         self.specification = specification = draw(generator, seed, Path(self._directory.name))
