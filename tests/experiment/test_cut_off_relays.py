@@ -1,8 +1,10 @@
 """`plan` names the relays that a partition of the contact plan separates from the replicas."""
 
 import itertools
+import subprocess
 
 import pytest
+from benchmarks.campaigns.harness import PROGRAM, TINY_SCENARIO_PATH
 from tests.experiment.test_preview import preview_small_scenario
 
 from orbitsplit.experiment.preview.text import format_preview
@@ -73,3 +75,13 @@ def test_partition_within_three_windows_cuts_off_no_relay(tmp_path, bridge_perio
     preview = preview_two_groups(tmp_path, bridge_periods_s)
     assert preview["crosslinks"]["cut_off"]["relays"] == []
     assert "Cut off" not in format_preview(preview)
+
+
+@pytest.mark.parametrize(("topology", "is_fragile"), [("intra_plane", True), ("grid", False)])
+def test_run_says_when_two_losses_could_split_every_quorum(topology, is_fragile, tmp_path):
+    settings = [f'links.crosslink_topology="{topology}"', "stop.max_versions=1"]
+    options = ["--processes=1", "--no-report", f"--output={tmp_path / 'run'}"]
+    options += [f"--set={setting}" for setting in settings]
+    command = [*PROGRAM, "run", TINY_SCENARIO_PATH, *options]
+    stderr = subprocess.run(command, check=True, capture_output=True, text=True).stderr
+    assert ("split every quorum" in stderr) == is_fragile

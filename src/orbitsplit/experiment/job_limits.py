@@ -5,6 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.errors import InfeasibleError
 from orbitsplit.experiment.capacity import (
     Resources,
@@ -28,6 +29,7 @@ from orbitsplit.experiment.preview.forecast import (
     forecast_job,
     forecast_workload,
 )
+from orbitsplit.experiment.preview.partitions import explain_fragile_quorum
 from orbitsplit.experiment.privacy_budget import check_accountant
 from orbitsplit.protocol.consensus.record import REPLICA_COUNT
 from orbitsplit.protocol.timing import (
@@ -189,9 +191,14 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
     check_accountant(world.scenario.privacy)
-    if not Path(task.directory, RUN_FILE).exists() and (warning := check_new_job(world)):
-        _logger.warning("%s: by the forecast, %s", Path(task.directory).name, warning)
-    directory, size = Path(task.directory), measure_job_size(world)
+    directory = Path(task.directory)
+    if not (directory / RUN_FILE).exists():
+        if warning := check_new_job(world):
+            _logger.warning("%s: by the forecast, %s", directory.name, warning)
+        crosslinks = world.plan.blocks.get_block(0).crosslinks
+        if warning := explain_fragile_quorum(world, crosslinks, BLOCK_US):
+            _logger.warning("%s: %s", directory.name, warning)
+    size = measure_job_size(world)
     if not task.encoded_agents:  # Otherwise the nodes are on the cluster's machines.
         check_memory(size, machine)
     check_job_disk(world, size, directory, task.resume, bool(task.source_digest))
