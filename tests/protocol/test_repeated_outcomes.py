@@ -1,10 +1,12 @@
 """An old disk twice returns the same undecided contribution, which must get the same outcome."""
 
 from collections import defaultdict
+from types import SimpleNamespace
 
 from tests.protocol.harness import create_trial
 from tests.seeded.promises import select_rows
 
+from orbitsplit.protocol.access.contribution import read_contribution
 from orbitsplit.records import events
 from orbitsplit.scenario import load_scenario
 
@@ -42,9 +44,19 @@ ROLLBACKS = [
 ]
 
 
+def choose_state(states):
+    """An old disk is always the last one with the contribution on version 1."""
+    for state in reversed(states):
+        contribution, _ = read_contribution(state.get)
+        if contribution and contribution.header.base_version == 1:
+            return state
+    return states[0]
+
+
 def test_payload_that_two_rollbacks_return_has_one_outcome():
     settings = {"round.max_staleness_versions": 2, "faults": ROLLBACKS}
     trial = create_trial(load_scenario(None, SETTINGS | settings), 2500)
+    trial._files._generator = SimpleNamespace(choice=choose_state)
     trial.simulate()
     outcomes = defaultdict(list)
     row_types = events.ContributionAcknowledged | events.ContributionRefused
