@@ -65,6 +65,7 @@ def test_contact_plan_that_ends_during_the_job_fails_without_a_violation(tmp_pat
         pytest.param(20294, id="stale_upload_delays_the_fetch"),
         pytest.param(20658, id="first_upload_during_a_change_of_replicas"),
         pytest.param(40079, id="slow_links_that_fit_the_budget_together"),
+        pytest.param(190436, id="download_resumes_after_a_later_commit"),
         pytest.param(1000100132, id="only_one_upload_fits_the_rest_of_the_pass"),
         pytest.param(1000100303, id="other_relays_requests_delay_the_first_upload"),
         *(pytest.param(seed, id=f"little_slack_{seed}") for seed in (45, 55, 59, 69, 81, 83, 116)),
@@ -79,7 +80,6 @@ def test_p4_holds_on_a_random_geometry(seed, tmp_path):
     "seed",
     [
         pytest.param(10435, id="carriers_second_round_trip_at_a_quarter_kilobit"),
-        pytest.param(190436, id="download_at_half_a_kilobit_misses_a_short_pass"),
     ],
 )
 def test_geometry_with_a_known_miss_commits_in_time(seed, tmp_path):

@@ -14,9 +14,6 @@ class MissedDeadlineError(Exception):
 OPEN_MISS = pytest.mark.xfail(
     strict=True, raises=MissedDeadlineError, reason="a slow satellite delays P4"
 )
-NO_SLACK_MISS = pytest.mark.xfail(
-    strict=True, raises=MissedDeadlineError, reason="the deadline allows only the ideal cycle"
-)
 
 
 @pytest.mark.parametrize(
@@ -28,7 +25,7 @@ NO_SLACK_MISS = pytest.mark.xfail(
         pytest.param("aggregator_fault_after_gap", marks=OPEN_MISS),
         "uploads_share_slow_gateway",
         pytest.param("uploads_share_longer_slowdown", marks=OPEN_MISS),
-        pytest.param("outage_ends_while_other_relays_are_idle", marks=NO_SLACK_MISS),
+        "outage_ends_while_other_relays_are_idle",
     ],
 )
 def test_job_meets_its_deadlines(name, tmp_path):

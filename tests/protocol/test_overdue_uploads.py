@@ -57,7 +57,6 @@ def test_upload_is_not_copied_while_no_commit_is_overdue(tmp_path):
     assert len(bases) == len(set(bases)) + 1 > 3
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known miss of rule 1 or 2")
 @pytest.mark.parametrize(
     ("fault", "relay_count"),
     [
@@ -66,7 +65,16 @@ def test_upload_is_not_copied_while_no_commit_is_overdue(tmp_path):
             3,
             id="grant_of_a_slow_gateway",
         ),
-        pytest.param(SLOWDOWN | {"at_s": 13, "rate_factor": 0.01}, 1, id="aggregator_is_slowed"),
+        pytest.param(
+            SLOWDOWN | {"at_s": 13, "rate_factor": 0.01},
+            1,
+            id="aggregator_is_slowed",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=ViolationError,
+                reason="the takeover takes 5 s of the 3 s that rule 1 leaves",
+            ),
+        ),
         pytest.param(
             {"kind": "pause", "targets": ["satellite-7"], "at_s": 5, "duration_s": 100},
             1,
@@ -77,7 +85,7 @@ def test_upload_is_not_copied_while_no_commit_is_overdue(tmp_path):
         ),
     ],
 )
-def test_overdue_commit_with_a_known_miss_is_on_time(tmp_path, fault, relay_count):
+def test_overdue_commit_is_on_time_despite_a_fault(tmp_path, fault, relay_count):
     run_with_fault(tmp_path, fault, 902, relay_count=relay_count)
 
 
@@ -94,3 +102,18 @@ def test_link_test_of_a_resigning_aggregator_does_not_occupy_its_crosslinks(tmp_
         if isinstance(call.args[2], LinkTest) and call.args[0]._context.node != call.args[1]
     ]
     assert 7 not in sources
+
+
+def test_upload_for_an_overdue_round_waits_for_no_poll(tmp_path):
+    """A gateway polls 16 relays every 7.5 s, and the commit is due 3 s after the upload."""
+    return_s = 1533
+    fault = {"at_s": 200, "duration_s": return_s - 200, "targets": ["sensors"], "fraction": 1.0}
+    overrides = {"faults": [fault], "round.duration_s": 360}
+    scenario = create_ring_scenario(tmp_path, relay_count=16, overrides=overrides)
+    rows = contact_plans.format_ring(12, 6000, 2000)
+    for index, rise_s in enumerate(range(0, 5400, 360)):
+        for relay in range(16):
+            names = (f"satellite-{index % 12}", f"relay-{relay}")
+            rows += contact_plans.format_contact(*names, rise_s, rise_s + 360, 64)
+    contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
+    run_job(scenario, return_s + WINDOW_S)

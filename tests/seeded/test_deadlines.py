@@ -61,21 +61,23 @@ SEEDS = {
     "distant_replicas_count_as_near": 19008724,
     "slowed_gateway_gets_an_upload_in_one_segment": 19000255,
     "link_test_outlasts_the_resignation": 2019000786,
+    "lossy_upload_through_a_slowed_gateway": 11021299,
+    "returning_gateway_waits_for_a_second_copy": 19010079,
+    "lost_candidates_heartbeat_restores_the_long_timeout": 19009637,
+    "next_gateway_lacks_the_unfinished_version": 5_070_000_154,
+    "later_version_restarts_a_download_in_a_short_pass": 5_070_000_834,
+    "repeated_prefetch_request_delays_an_urgent_upload": 5_070_000_310,
+    "lost_prefetch_request_is_repeated_to_every_gateway": 5_070_000_765,
+    "moved_sensor_delays_the_training_after_a_restart": 5_070_000_940,
+    "urgent_upload_crosses_each_crosslink_whole": 5_070_000_684,
+    "urgent_uploads_interleave_on_a_crosslink": 5_070_000_149,
+    "each_crosslink_part_costs_a_downlink_header": 5_070_000_067,
 }
 
 
 @pytest.mark.parametrize("cause", SEEDS)
 def test_seed_has_no_violation(cause):
     Trial(SEEDS[cause]).run(compares_checkers=True)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="a known miss of rule 1: lost frames delay an upload that a slowed gateway has interrupted",
-)
-def test_upload_on_a_lossy_link_commits_in_time_after_its_gateway_is_slowed():
-    Trial(11021299).run()
 
 
 @pytest.mark.xfail(
@@ -96,23 +98,9 @@ def test_upload_on_a_slow_link_precedes_its_gateways_crash():
     Trial(1_007_100_221).run()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="a known miss of rule 2: a gateway returns late, and a prefetch request then costs 0.3 s",
-)
-def test_upload_after_a_fetch_through_a_returning_gateway_commits_in_time():
-    Trial(19010079).run()
-
-
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="each sleep costs the whole timeout")
 def test_long_step_timeout_with_sleeping_sensors_misses_no_deadline():
     Trial(4_045_020_148).run()
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="several satellites fail at once")
-def test_replica_that_restarts_after_an_outage_of_four_misses_no_deadline():
-    Trial(19009637).run()
 
 
 @pytest.mark.parametrize(
@@ -122,7 +110,7 @@ def test_round_leaves_its_aggregator_before_the_setting(seed):
     Trial(seed).run()
 
 
-@pytest.mark.parametrize("seed", [8089839, 1_007_100_221, 19010079])
+@pytest.mark.parametrize("seed", [8089839, 1_007_100_221])
 def test_both_checkers_report_a_known_miss(seed):
     with pytest.raises(ViolationError, match="P4") as error:
         Trial(seed).run(compares_checkers=True)
@@ -151,7 +139,6 @@ def run_with_faults(seed, faults):
         raise
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the gateway has only 4.5 s left")
 def test_gateway_that_returns_late_after_a_takeover_delivers_a_version():
     run_with_faults(19007830, [create_fault("link_outage", [2, 7, 8, 10], 50.5, 30)])
 

@@ -144,6 +144,7 @@ class NodeContext:
         self.effects = Effects()
         self.silent_stations: tuple[int, ...] = ()
         self.status_us = -1  # of the newest status that it knows of, which names those
+        self.is_round_overdue = False  # by the aggregator's last reply to this gateway
         self._timers: dict[Callable[[], None], int] = {}
 
     def record_silent_stations(self, status_us: int, stations: tuple[int, ...]) -> bool:

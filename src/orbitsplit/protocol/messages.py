@@ -204,6 +204,7 @@ class VersionQuery(Message, frozen=True, omit_defaults=True):
 
     known_version: int
     is_for_subscribers: bool = False  # No relay of this gateway works on a contribution.
+    gateway: int | None = None  # the origin, if it knows no aggregator and a neighbor forwards
 
 
 class VersionReply(Message, frozen=True, omit_defaults=True):
@@ -263,8 +264,9 @@ class BlobPart(Message, frozen=True):
     data: bytes
 
 
-class Heartbeat(Message, frozen=True):
+class Heartbeat(Message, frozen=True, omit_defaults=True):
     term: Term
+    next_us: int = 0  # when the sender's next one is due, if that is before a tick has passed
 
 
 class ReplicaStatus(Message, frozen=True):

@@ -139,7 +139,9 @@ class Relay:
         if self._plan.get_contact(context.node, destination, context.now_us):
             self._selector.backoff.record_timeout(destination)
         if isinstance(message, m.DownloadRequest) and message.is_prefetch:
+            others = [item for item in self._prefetch_contacts if item.destination != destination]
             self._schedule_prefetch()
+            self._prefetch_contacts = others
         elif isinstance(message, m.UploadPart):
             if self.upload and message.header == self.upload.header:
                 self.upload.handle_undelivered(destination, message)
@@ -154,8 +156,9 @@ class Relay:
         if not is_waiting or self._is_busy() or held is None or self._is_backing_off():
             return
         mobility, now_us = self._context.environment.mobility, self._context.now_us
-        if any(mobility.has_moved(item, held.confirmed_us, now_us) for item in restarted_sensors):
-            self._nonce_us = self._context.now_us
+        moved = [mobility.has_moved(item, held.confirmed_us, now_us) for item in restarted_sensors]
+        if any(moved) and (all(moved) or not self._is_round_overdue(held.info.closed_us)):
+            self._nonce_us = now_us
             self._schedule_request(0)
         else:
             self._start_training(held)
@@ -279,14 +282,16 @@ class Relay:
         if request is None:
             self._schedule_prefetch()
             return
+        upload = self.upload
+        needs_copies = upload is not None and self._needs_copies(upload)
         contacts, is_uncontended, retry_us = self._selector.choose_gateways(
-            isinstance(request, m.DownloadRequest)
+            isinstance(request, m.DownloadRequest), is_urgent=needs_copies
         )
-        if isinstance(request, m.VersionSubscription) and self._held:
-            deadline = RoundDeadline(self._held.info.closed_us, context.timing.pass_window_us)
-            if deadline.is_overdue(context.now_us):
-                # The relays of an idle fleet share their slots.
-                retry_us = round_up(retry_us, context.timing.tick_us)
+        held = self._held
+        is_subscriber = isinstance(request, m.VersionSubscription)
+        if is_subscriber and held and self._is_round_overdue(held.info.closed_us):
+            # The relays of an idle fleet share their slots.
+            retry_us = round_up(retry_us, context.timing.tick_us)
         if not contacts:
             is_waiting = self._lacks_sensors and self._nonce_us is None
             held = None if self._is_busy() or is_waiting or self._is_backing_off() else self._held
@@ -302,7 +307,7 @@ class Relay:
             ):
                 context.send(satellite, m.CancelRequest())
         kind: m.TrafficKind = "control"
-        if self._nonce_us is None and (upload := self.upload):
+        if self._nonce_us is None and upload:
             reporter = upload.reporting_gateway
             best = contacts[self._gateways.index(reporter) if reporter in self._gateways else 0]
             upload.announce_contribution(best.destination)
@@ -313,23 +318,23 @@ class Relay:
                 context.count_branch("upload_without_grant")
                 start = upload.start
                 self._upload_part(upload, best, None)
-                self._send_copies(upload, contacts, start, NEVER_US)
+                if needs_copies:
+                    self._send_copies(upload, contacts, start, NEVER_US)
                 return
         for satellite in self._gateways:
             context.send(satellite, request, kind)
             if self._confirmed_us is None:  # The fetch overlaps the query.
                 context.send(satellite, self._create_download_request())
         context.set_timer(self._send_request, retry_us)
-        if self.upload and is_uncontended and isinstance(request, m.Submission):
+        if upload and needs_copies and is_uncontended and not isinstance(request, m.UploadRequest):
+            upload.announce_contribution(contacts[0].destination)
             reply_us = context.now_us + 2 * context.timing.link_timeout_us
-            self._send_copies(self.upload, contacts, 0, reply_us)
+            self._send_copies(upload, contacts, 0, reply_us)
 
     def _send_copies(
         self, upload: Upload, contacts: list[Contact], start: int, until_us: int
     ) -> None:
         context = self._context
-        if not self._needs_copies(upload):
-            return
         for contact in contacts:
             if not self._selector.backoff.count_timeouts(contact.destination):
                 upload.send_copy(contact, start, until_us)
@@ -338,16 +343,21 @@ class Relay:
             self._send_request, self._plan.find_next_rise_us(self._relay, context.now_us)
         )
 
-    def _needs_copies(self, upload: Upload) -> bool:
-        """Return whether a commit may be overdue, and a crosslink has room for each relay's copy."""
-        context, timing, header = self._context, self._context.timing, upload.header
-        if upload.is_stale or upload.is_pending or header.defect or self.is_stopped:
-            return False
-        deadline = RoundDeadline(upload.contribution.base_closed_us, timing.pass_window_us)
-        byte_count = context.environment.relays.count * header.byte_count
+    def _is_urgent(self, upload: Upload) -> bool:
+        """Return whether an overdue round may be waiting for `upload`."""
+        header = upload.header
         return (
-            deadline.is_overdue(context.now_us)
+            not (upload.is_stale or upload.is_pending or header.defect or self.is_stopped)
             and max(self._download.version, self._adoptable_version - 1) <= header.base_version
+            and self._is_round_overdue(upload.contribution.base_closed_us)
+        )
+
+    def _needs_copies(self, upload: Upload) -> bool:
+        """Return whether `upload` is urgent, and a crosslink has room for each relay's copy."""
+        timing = self._context.timing
+        byte_count = self._context.environment.relays.count * upload.header.byte_count
+        return (
+            self._is_urgent(upload)
             and compute_transmission_us(byte_count, timing.crosslink_kbit_s) <= timing.tick_us // 2
         )
 
@@ -387,6 +397,11 @@ class Relay:
         environment, closed_us = self._context.environment, upload.contribution.base_closed_us
         round_count = environment.scenario.round.get_max_staleness() + 1
         return closed_us + round_count * environment.timing.round_us
+
+    def _is_round_overdue(self, closed_us: int) -> bool:
+        """Return whether the round after a version that closed at `closed_us` would be overdue."""
+        context = self._context
+        return context.now_us > RoundDeadline(closed_us, context.timing.pass_window_us).overdue_us
 
     def _is_busy(self) -> bool:
         return bool(self._training_base or self.upload or self.is_stopped)
@@ -446,16 +461,17 @@ class Relay:
         if context.now_us < start_us:
             context.set_timer(self._send_prefetch, start_us)
             return
-        request = self._create_download_request()
+        request, upload, base = self._create_download_request(), self.upload, self._training_base
+        request_us = 0
+        if is_uncontended and contacts:
+            request_us = compute_transmission_us(m.measure_message(request), contacts[0].kbit_s)
         # A request would preempt the upload, whose last bytes could then be late or miss the pass.
-        upload = self.upload
         finish_us = upload.get_finish_us() if upload else 0
         is_uploading, window_us = context.now_us < finish_us, context.timing.pass_window_us
         can_wait = all(finish_us + window_us // 2 < contact.end_us for contact in contacts)
         # An upload without a grant has saved a round trip, which a short request may take.
         # So may any request if the upload is probably stale, because the reply then ends it.
-        if upload and is_uploading and is_uncontended and contacts:
-            request_us = compute_transmission_us(m.measure_message(request), contacts[0].kbit_s)
+        if upload and is_uploading and request_us:
             can_wait &= request_us > context.timing.link_timeout_us
             can_wait &= context.now_us < self._estimate_stale_us(upload)
         if is_uploading and can_wait and finish_us < context.now_us + window_us // 8:
@@ -463,9 +479,13 @@ class Relay:
             return
         # On a slowed link the upload takes longer, so no request is repeated before its outcome.
         is_sent = upload and not (upload.has_unsent_bytes() or upload.is_pending)
+        # Nor is one repeated that could still be crossing when an urgent upload begins.
+        is_long = request_us > context.timing.slot_us
+        is_urgent = base and is_long and self._is_round_overdue(base.info.closed_us)
         requested_keys = [contact.get_pass_key() for contact in self._prefetch_contacts]
         for contact in contacts:
-            if not ((is_uploading or is_sent) and contact.get_pass_key() in requested_keys):
+            is_repeat = contact.get_pass_key() in requested_keys
+            if not (is_repeat and (is_uploading or is_sent or is_urgent)):
                 context.send(contact.destination, request)
         self._prefetch_contacts = contacts
         if retry_us != NEVER_US:  # one slot later, so that an upload's request goes first
@@ -485,7 +505,7 @@ class Relay:
         kbit_s = min(downlink.kbit_s, environment.scenario.links.satellite_downlink_kbit_s)
         fetch_us = compute_transmission_us(environment.learner.version_byte_count, kbit_s)
         can_wait = (
-            RoundDeadline(upload.contribution.base_closed_us, window_us).is_overdue(context.now_us)
+            self._is_round_overdue(upload.contribution.base_closed_us)
             and context.now_us < self._estimate_stale_us(upload)
             and start_us + fetch_us + window_us // 2 < downlink.end_us
         )
@@ -556,7 +576,7 @@ class Relay:
     def _upload_part(self, upload: Upload, contact: Contact, grant: m.UploadGrant | None) -> None:
         """Send a part, and then the next one or a query for the outcome."""
         is_whole, contact = upload.start == 0, self._selector.limit_uplink(contact)
-        finish_us = upload.send_part(contact, grant)
+        finish_us = upload.send_part(contact, grant, self._is_urgent(upload))
         if is_whole and not upload.has_unsent_bytes():  # Only a fault can delay the outcome.
             retry_us = self._selector.choose_gateways(is_download=False).retry_us
             timeout_us = min(retry_us - self._context.now_us, contact.end_us - finish_us)
@@ -580,7 +600,8 @@ class Relay:
             promote_relay_state(context, upload.contribution)
             if context.environment.scenario.round.commit_rule == "all":
                 self._first_trainable_version = outcome.version
-            if context.environment.is_close_scheduled(header.base_version):
+            is_scheduled = context.environment.is_close_scheduled(header.base_version)
+            if is_scheduled and self._confirmed_us is not None:
                 next_request_us = reply.next_version_us
         elif outcome.reason == SUPERSEDED:
             context.count_branch("contribution_superseded")

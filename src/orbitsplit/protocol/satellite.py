@@ -56,7 +56,7 @@ class Satellite:
             if record.term.satellite == context.node:
                 self._election.start_campaign("start")
         elif context.now_us:  # A restarted satellite has missed the term's announcement.
-            context.set_timer(self._submitter.search_aggregator, context.now_us)
+            context.set_timer(self._submitter.start_after_restart, context.now_us)
 
     def _create_gateway(self) -> GatewayRole:
         return Gateway(self._context, self._submitter)
@@ -119,7 +119,8 @@ class Satellite:
             case m.UploadPart() if aggregator:
                 aggregator.handle_upload_part(source, message)
             case m.VersionQuery() if aggregator:
-                aggregator.handle_version_query(source, message)
+                gateway = source if message.gateway is None else message.gateway
+                aggregator.handle_version_query(gateway, message)
             case m.BootQuery() if aggregator:
                 aggregator.handle_boot_query(source, message)
             case m.WitnessReply() if aggregator:
@@ -135,6 +136,12 @@ class Satellite:
             case m.AggregatorQuery() if aggregator:
                 aggregator.handle_search()
                 self._submitter.redirect_sender(source)
+            case m.VersionQuery() if message.gateway is not None:
+                self._submitter.forward_query(source, message)
+            case m.VersionQuery() if (
+                source == self._context.node == self._replica.current_term.satellite
+            ):
+                self._submitter.search_version(message)  # Its own term has ended without a handoff.
             case m.Submission() | m.VersionQuery() | m.BootQuery() | m.AggregatorQuery():
                 self._submitter.redirect_sender(source)
             case m.SlowSatellites():
@@ -159,7 +166,7 @@ class Satellite:
         replica, network = self._replica, self._network
         match message:
             case m.Heartbeat():
-                is_accepted = replica.accept_term(message.term)
+                is_accepted = replica.handle_heartbeat(message)
                 network.send(source, replica.get_status())
                 self._follow_term(is_accepted)
             case m.Write():

@@ -73,6 +73,11 @@ class Timing:
     expected_training_us: int  # with the slowest sensor of a typical selection
     max_training_us: int  # with the slowest sensors, when every step times out without an extension
 
+    def compute_part_size(self, byte_count: int) -> int:
+        """Return the size of the parts in which `byte_count` bytes cross a route as a pipeline."""
+        slot_byte_count = int(self.crosslink_kbit_s * self.slot_us / 8000)
+        return max(-(-byte_count // PIPELINE_PART_COUNT), slot_byte_count, MIN_PART_BYTE_COUNT)
+
     def has_long_rounds(self) -> bool:
         """See `aggregation/long_rounds.py`."""
         return self.round_us > self.max_round_us

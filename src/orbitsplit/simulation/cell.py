@@ -162,6 +162,8 @@ class Cell:
     def reopen_links(self, time_us: int, sensors: set[int], have_restarted: bool) -> None:
         """Stop waiting for those of `sensors` whose new association shows that they cannot reply."""
         self.trainer.silent_sensors -= sensors
+        if have_restarted:
+            self.trainer.restart_us = time_us
         self.has_new_candidates = True
         self._drop_sensors(time_us, sensors if have_restarted else sensors & self.links.unreached)
 

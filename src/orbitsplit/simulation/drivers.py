@@ -136,6 +136,7 @@ class Driver:
             elif type(envelope) is Undelivered:
                 machine.handle_undelivered(envelope.peer, envelope.message)
         machine.finish_slot()
+        links.is_round_overdue = self.context.is_round_overdue
         effects = self.context.take_effects()
         if effects.cancels_writes:
             links.cancel_writes(now_us, effects.sends)

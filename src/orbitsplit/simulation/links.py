@@ -90,6 +90,7 @@ class Links:
         self._counter = 0
         self.envelopes: list[AnyEnvelope] = []
         self.log: list[Row] = []
+        self.is_round_overdue = False  # as far as the node knows
         # By satellite, the earliest end of the last part, and an empty part at its end offset.
         self._uploads: dict[int, tuple[int, UploadPart]] = {}
         self._outage_start_us = NEVER_US  # of the first message that the relay's outage has lost
@@ -462,9 +463,9 @@ class SatelliteLinks(Links):
             transfer.byte_count = transfer.remaining_bytes
 
     def _get_poll_us(self, time_us: int) -> int:
-        """After a gap in all coverage a version may be overdue, so an upload waits for no poll."""
+        """No upload waits for a poll in an overdue round, or after a gap in all coverage."""
         world, window_us = self._world, self._world.timing.pass_window_us
-        if world.relays.count < MIN_POLLED_RELAY_COUNT:
+        if world.relays.count < MIN_POLLED_RELAY_COUNT or self.is_round_overdue:
             return self._slot_us
         if world.node_table.has_carriers:  # No commit depends on one poll.
             return world.timing.poll_us

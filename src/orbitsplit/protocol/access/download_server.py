@@ -1,4 +1,8 @@
-"""The versions on their way from a gateway to its relays, at most one for each relay."""
+"""The versions on their way from a gateway to its relays, at most one for each relay.
+
+A gateway that rises later gets only the latest version. If the relay's next pass is too short for a
+whole one, that pass's gateway also gets the version of a download that outlasts this pass.
+"""
 
 from dataclasses import dataclass
 
@@ -33,6 +37,9 @@ class DownloadServer:
         self._cache = cache
         self._downlink = downlink
         self.downloads: dict[int, RunningDownload] = {}  # by node
+        # By node, the version of a download that outlasts its pass, and a time before the next pass.
+        self._unfinished: dict[int, tuple[CachedVersion, int]] = {}
+        self._forwarded = (-1, -1)  # the last such version's number, and its gateway
 
     def plan_download(self, relay: WaitingRelay[DownloadRequest], is_urgent: bool) -> Booking:
         """Only a download that is not urgent may resume an earlier version than the latest."""
@@ -60,6 +67,9 @@ class DownloadServer:
         duration_us = self._compute_duration_us(relay, booking.byte_count) + booking.rest_us
         if not booking.rest_us:
             cache.delivered = max(cache.delivered, number)
+        elif duration_us > context.timing.tick_us:
+            self._unfinished[relay.node] = version, relay.pass_end_us - 1
+            context.advance_timer(self._forward_unfinished, context.now_us)
         is_scheduled = number == cache.latest and not cache.is_subscribed
         self.downloads[relay.node] = download = RunningDownload(
             relay, number, version, cache.current_until_us if is_scheduled else 0,
@@ -68,9 +78,42 @@ class DownloadServer:
         self.send_available_bytes(download)
         return download
 
+    def _forward_unfinished(self) -> None:
+        """Send the version of each unfinished download just before its relay's next pass."""
+        context, plan, timing = self._context, self._context.environment.plan, self._context.timing
+        for node, (version, after_us) in sorted(self._unfinished.items()):
+            relay = context.environment.node_table.get_relay_index(node)
+            rise_us = plan.find_next_rise_us(relay, after_us)
+            if context.now_us < rise_us - timing.round_trip_us:
+                context.advance_timer(self._forward_unfinished, rise_us - timing.round_trip_us)
+            elif uplinks := plan.list_relay_contacts(relay, rise_us):
+                del self._unfinished[node]
+                for uplink in uplinks:
+                    self._forward_version(version, uplink.destination, node, rise_us)
+            else:  # The search for the next pass continues from there.
+                self._unfinished[node] = version, rise_us
+                context.advance_timer(self._forward_unfinished, context.now_us)
+
+    def _forward_version(
+        self, version: CachedVersion, gateway: int, node: int, rise_us: int
+    ) -> None:
+        context, forwarded = self._context, (version.info.number, gateway)
+        if contact := self._downlink.get_pass(gateway, node, rise_us):
+            duration_us = compute_transmission_us(version.byte_count, contact.kbit_s)
+            is_short = rise_us + duration_us + context.timing.tick_us > contact.end_us
+            if is_short and forwarded != self._forwarded:
+                context.count_branch("unfinished_version_forwarded")
+                self._forwarded = forwarded
+                self._cache.send_version(version, gateway)
+
     def send_available_bytes(self, download: RunningDownload) -> None:
+        """Each part costs a header, so a slow downlink waits for the rest while it has enough."""
         (info, byte_count, parts), offset, relay = download.version, download.end, download.relay
-        if self._context.now_us < relay.pass_end_us and (data := parts.get_prefix()[offset:]):
+        now_us, data = self._context.now_us, parts.get_prefix()[offset:]
+        busy_us = download.started_us + self._compute_duration_us(relay, offset - download.start)
+        crosslink_us = compute_transmission_us(byte_count, self._context.timing.crosslink_kbit_s)
+        can_wait = offset + len(data) < byte_count and now_us + crosslink_us < busy_us
+        if data and now_us < relay.pass_end_us and not can_wait:
             first_info, next_us = None if offset else info, download.next_version_us
             part = VersionPart(info.number, first_info, byte_count, offset, data, next_us)
             kind: TrafficKind = "urgent_version" if download.is_urgent else "version"

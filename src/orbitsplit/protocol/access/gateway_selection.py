@@ -46,7 +46,8 @@ class GatewaySelector:
         self.backoff: Backoff[int] = Backoff(context, timing.slot_us, max_factor)
         self.slow_until_us: dict[int, int] = {}  # by satellite
 
-    def choose_gateways(self, is_download: bool) -> Selection:
+    def choose_gateways(self, is_download: bool, is_urgent: bool = False) -> Selection:
+        """A request that `is_urgent` goes to every gateway, also on contended links."""
         context, backoff = self._context, self.backoff
         now_us, timing = context.now_us, context.timing
         in_view = self._plan.list_relay_passes(self._relay, now_us, self._uplink.byte_count)
@@ -62,7 +63,7 @@ class GatewaySelector:
         candidates = contacts or list(in_view)
         inferior = self._list_inferior(candidates, is_download) if len(candidates) > 1 else []
         is_uncontended = self._are_uncontended(candidates, is_download)
-        is_broadcast = is_uncontended and self._is_prompt
+        is_broadcast = (is_uncontended or is_urgent) and self._is_prompt
         if is_broadcast:
             # Without another gateway, a repeat delays no one and finds a return at once.
             contacts = candidates

@@ -39,12 +39,13 @@ class PendingRequest:
 class Submitter:
     def __init__(self, context: NodeContext, network: Network) -> None:
         self._context = context
-        self._network = network
+        self.network = network
         self._announcement = m.Announcement(NO_TERM, ())
-        self._pending: dict[int, PendingRequest] = {}  # by relay
+        self._pending: dict[tuple[int, bool], PendingRequest] = {}  # by relay, and if a boot query
         self._next_search_us = 0
         self._search_count = 0
         self._first_query_us = self._last_query_us = NEVER_US  # since the aggregator's last reply
+        self._searched_query: m.VersionQuery | None = None  # likewise
 
     def get_aggregator(self) -> int:
         """Return the satellite of the last known term, or -1."""
@@ -89,11 +90,30 @@ class Submitter:
         if source == announcement.term.satellite == self._announcement.term.satellite:
             self.search_aggregator()
 
+    def start_after_restart(self) -> None:
+        """Search for the aggregator, and for the version that the relays in view may wait for."""
+        context, environment = self._context, self._context.environment
+        passes = environment.plan.list_region_passes(context.now_us, context.now_us + 1)
+        is_gateway = any(item.satellite == context.node for item in passes)
+        if is_gateway and not environment.node_table.has_carriers:
+            self.search_version(m.VersionQuery(-1, is_for_subscribers=True))
+        else:
+            self.search_aggregator()
+
+    def search_version(self, query: m.VersionQuery) -> None:
+        """Search for the aggregator. The neighbors pass `query` on to it, which saves a round trip."""
+        self._searched_query = replace(query, gateway=self._context.node)
+        self.search_aggregator()
+
+    def forward_query(self, source: int, query: m.VersionQuery) -> None:
+        if source == query.gateway and self.get_aggregator() not in (-1, source):
+            self.network.send(self.get_aggregator(), query)
+
     def redirect_sender(self, source: int) -> None:
         if source == self._context.node:  # It has stepped down, and knows no later aggregator.
             self.search_aggregator()
         elif self._announcement.term != NO_TERM:
-            self._network.send(source, self._announcement)
+            self.network.send(source, self._announcement)
 
     def send_message(
         self, message: m.SatelliteMessage, kind: m.TrafficKind, reply_us: int = NEVER_US
@@ -102,7 +122,7 @@ class Submitter:
         if self._announcement.term == NO_TERM:
             self.search_aggregator()
         else:
-            self._network.send(self._announcement.term.satellite, message, kind)
+            self.network.send(self._announcement.term.satellite, message, kind)
         self._context.advance_timer(self.search_aggregator, reply_us)
 
     def record_query(self) -> None:
@@ -123,6 +143,7 @@ class Submitter:
 
     def cancel_search(self) -> None:
         self._first_query_us = self._last_query_us = NEVER_US
+        self._searched_query = None
         self._context.cancel_timers(self.search_aggregator)
 
     def search_aggregator(self) -> None:
@@ -139,7 +160,9 @@ class Submitter:
             for index in range(QUERIED_NEIGHBOR_COUNT)
             if neighbors
         }
-        self._network.multicast(queried.union(self._announcement.replicas), m.AggregatorQuery())
+        self.network.multicast(queried.union(self._announcement.replicas), m.AggregatorQuery())
+        if self._searched_query:
+            self.network.multicast(queried, self._searched_query)
 
     def submit_request(self, message: m.Submission | m.BootQuery) -> None:
         if isinstance(message, m.BootQuery):
@@ -167,7 +190,8 @@ class Submitter:
     def handle_reply(self, reply: m.Reply) -> m.Reply | None:
         """Return what the relay should get of `reply`."""
         self.cancel_search()
-        request = self._pending.get(reply.relay)
+        key = reply.relay, isinstance(reply, m.BootReply)
+        request = self._pending.get(key)
         if request is None:
             return None
         match request.message, reply:
@@ -189,16 +213,20 @@ class Submitter:
                 return replace(reply, start=start, end=end) if start < end else None
             case _:
                 return None
-        del self._pending[reply.relay]
+        del self._pending[key]
         if all(other.timeout_us == NEVER_US for other in self._pending.values()):
             self._context.cancel_timers(self._repeat_requests)
         return reply
 
     def _get_request(self, message: m.Submission | m.BootQuery) -> PendingRequest:
-        relay = message.header.relay if isinstance(message, m.Submission) else message.relay
-        request = self._pending.get(relay)
+        key = (
+            (message.header.relay, False)
+            if isinstance(message, m.Submission)
+            else (message.relay, True)
+        )
+        request = self._pending.get(key)
         if request is None or request.message != message:
-            request = self._pending[relay] = PendingRequest(message)
+            request = self._pending[key] = PendingRequest(message)
         return request
 
     def _store_part(self, part: m.UploadPart) -> PendingRequest:
@@ -210,8 +238,13 @@ class Submitter:
         self, request: PendingRequest, header: m.ContributionHeader, start: int, end: int
     ) -> None:
         context, timing = self._context, self._context.timing
+        # An overdue round needs one whole upload, so the most advanced one overtakes the others.
+        is_urgent = context.is_round_overdue and request is max(
+            self._pending.values(), key=lambda item: item.parts.count_bytes()
+        )
+        kind: m.TrafficKind = "urgent_upload" if is_urgent else "upload"
         for offset, data in request.parts.iterate_parts(start, end, timing.part_byte_count):
-            self.send_message(m.UploadPart(header, offset, data), "upload")
+            self.send_message(m.UploadPart(header, offset, data), kind)
             if context.now_us >= request.arrival_us or offset < request.sent_offset:
                 request.sent_offset = offset
             request.arrival_us = context.now_us + timing.write_us

@@ -84,8 +84,13 @@ class Upload:
         header = self.header
         return self._context.now_us, header.relay, header.base_version, header.payload_digest
 
-    def send_part(self, contact: Contact, grant: m.UploadGrant | None) -> int:
-        """Send the unsent bytes that fit `contact` and `grant`. Return when they should end."""
+    def send_part(
+        self, contact: Contact, grant: m.UploadGrant | None, is_urgent: bool = False
+    ) -> int:
+        """Send the unsent bytes that fit `contact` and `grant`. Return when they should end.
+
+        If the upload `is_urgent`, they go in parts that cross the crosslinks as a pipeline.
+        """
         satellite, grant = contact.destination, grant or m.UploadGrant(b"", self._end, 0)
         capacity = self._count_capacity(contact, self.start, contact.end_us)
         count = min(self._end - self.start, grant.byte_count, capacity)
@@ -94,10 +99,12 @@ class Upload:
         if count <= 0:
             return contact.end_us
         self._copy_offsets.pop(satellite, None)
-        self._send_range(
-            contact, self.start, count, "urgent_upload" if grant.is_urgent else "upload"
-        )
-        self.start += count
+        kind: m.TrafficKind = "urgent_upload" if grant.is_urgent else "upload"
+        end = self.start + count
+        size = self._choose_part_size(contact, count, capacity) if is_urgent else count
+        for offset in range(self.start, end, size):
+            self._send_range(contact, offset, min(size, end - offset), kind)
+        self.start = end
         self._finish_us[satellite] = finish_us = max(self._finish_us[satellite], grant.finish_us)
         return contact.end_us if count == capacity else finish_us
 
@@ -109,6 +116,13 @@ class Upload:
             self._context.count_branch("upload_copied")
             self._copy_offsets[contact.destination] = end - count
             self._send_range(contact, end - count, count, "upload")
+
+    def _choose_part_size(self, contact: Contact, count: int, capacity: int) -> int:
+        """The further parts' headers must fit `capacity`, and half a slot of the link."""
+        timing = self._context.timing
+        spare_count = min(capacity - count, int(contact.kbit_s * timing.slot_us / 16000))
+        part_count = 1 + spare_count // self._count_header_bytes(self._end)
+        return max(timing.compute_part_size(self.header.byte_count), -(-count // part_count))
 
     def _count_header_bytes(self, offset: int) -> int:
         return m.measure_message(m.UploadPart(self.header, offset, b"")) + LENGTH_PREFIX_BYTE_COUNT

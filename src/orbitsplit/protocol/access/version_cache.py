@@ -8,9 +8,11 @@ from typing import NamedTuple
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.parts import Parts
 from orbitsplit.protocol.access.submitter import Submitter
+from orbitsplit.protocol.aggregation.version_sender import send_version
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
+from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.units import round_up
 
 CACHED_VERSION_COUNT = 2
@@ -33,16 +35,23 @@ class VersionCache:
     def evict_versions(self) -> None:
         self.versions: dict[int, CachedVersion] = {}
         self.latest = -1
+        self._context.is_round_overdue = False
         self.current_until_us = 0
         self.is_subscribed = False  # otherwise `current_until_us` is the scheduled close
         self.next_query_us = 0
         self._skipped_version = -1  # The last query asked for no file up to it.
 
     def add_reply(self, reply: m.VersionReply) -> None:
-        number, file = reply.info.number, reply.file
+        context, number, file = self._context, reply.info.number, reply.file
         self._submitter.cancel_search()
-        if file is not None and number > self.latest:
-            self.latest, self.current_until_us, self.next_query_us = number, 0, 0
+        if number >= self.latest and context.environment.scenario.round.commit_deadline:
+            deadline = RoundDeadline(reply.info.closed_us, context.timing.pass_window_us)
+            context.is_round_overdue = reply.is_subscribed and deadline.is_overdue(context.now_us)
+        # An earlier version comes only from `send_version`, for a download that resumes here.
+        is_new = number > self.latest or not (reply.current_until_us or number in self.versions)
+        if file is not None and is_new:
+            if number > self.latest:
+                self.latest, self.current_until_us, self.next_query_us = number, 0, 0
             byte_count = reply.offset + len(file) + reply.rest_byte_count
             self.versions[number] = CachedVersion(reply.info, byte_count, Parts())
             for old_number in sorted(self.versions)[:-CACHED_VERSION_COUNT]:
@@ -56,6 +65,11 @@ class VersionCache:
                 self.current_until_us = reply.current_until_us
                 self.is_subscribed = reply.is_subscribed
             self.next_query_us = min(self.next_query_us, self.current_until_us)
+
+    def send_version(self, version: CachedVersion, gateway: int) -> None:
+        reply, file = m.VersionReply(version.info, None, 0), version.parts.get_prefix()
+        if len(file) == version.byte_count:
+            send_version(self._context, self._submitter.network, reply, file, [gateway])
 
     def get_closed_us(self) -> int:
         """Return when the latest version's round closed, or 0 without a version."""

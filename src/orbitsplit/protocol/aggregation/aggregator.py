@@ -205,16 +205,22 @@ class Aggregator:
         )
 
     def _probe_link_rates(self) -> None:
-        """Probe at each poll of an overdue round, but only at each tick of a long idle time."""
-        context = self._context
-        if self.round.is_empty_and_overdue(context.now_us) and not self.round.status:
+        """Probe at each poll of an overdue round, but only at each tick of a long idle time.
+
+        While a contribution is expected, a heartbeat at each poll shortens the failure timeout.
+        """
+        now_us, timing = self._context.now_us, self._context.timing
+        replicator, next_us = self.leader.replicator, now_us + timing.poll_us
+        is_waiting = self.round.is_empty_and_overdue(now_us) and not self.round.status
+        is_urgent = is_waiting and not self._is_idle()
+        if is_urgent or replicator.next_heartbeat_us:
+            replicator.next_heartbeat_us = next_us if is_urgent else 0
+            replicator.send_heartbeat()
+        if is_waiting:
             self.leader.stall_detector.send_rate_probes()
-            earlier_us = (
-                context.now_us - FREQUENT_PROBE_WINDOW_COUNT * context.timing.pass_window_us
-            )
-            is_recent = not self.round.is_empty_and_overdue(earlier_us)
-            if is_recent or not self._is_idle():
-                context.set_timer(self._probe_link_rates, context.now_us + context.timing.poll_us)
+            earlier_us = now_us - FREQUENT_PROBE_WINDOW_COUNT * timing.pass_window_us
+            if is_urgent or not self.round.is_empty_and_overdue(earlier_us):
+                self._context.set_timer(self._probe_link_rates, next_us)
 
     def _handle_overdue_write(self) -> None:
         context = self._context

@@ -13,7 +13,7 @@ from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import VersionOrder, VersionReply
 from orbitsplit.protocol.network import Network
-from orbitsplit.protocol.timing import MIN_PART_BYTE_COUNT, PIPELINE_PART_COUNT
+from orbitsplit.protocol.timing import MIN_PART_BYTE_COUNT
 
 SLOW_GATEWAY_PART_COUNT = 32
 
@@ -25,10 +25,9 @@ def send_version(
 
     A relay lags its gateway by the transmission of one part, so a slow gateway gets smaller ones.
     """
-    slot_byte_count = int(context.timing.crosslink_kbit_s * context.timing.slot_us / 8000)
     slow_gateways = set(gateways).intersection(network.list_slow_satellites()) - {context.node}
     for receivers, part_byte_count in (
-        (set(gateways) - slow_gateways, max(-(-len(file) // PIPELINE_PART_COUNT), slot_byte_count)),
+        (set(gateways) - slow_gateways, context.timing.compute_part_size(len(file))),
         (slow_gateways, -(-len(file) // SLOW_GATEWAY_PART_COUNT)),
     ):
         size = max(part_byte_count, MIN_PART_BYTE_COUNT)
@@ -75,7 +74,11 @@ class VersionSender:
         sources, sent_us = self._copies.get(gateway, ([], 0))
         if gateway == context.node or (gateway in replicas and gateway not in sources):
             return gateway
-        if not sources:
+        # A gateway that did not ask for a second copy within W/2 was down, and its route is intact.
+        was_down = (
+            len(sources) == 1 and context.now_us > sent_us + context.timing.pass_window_us // 2
+        )
+        if not sources or was_down:
             return context.node
         candidates = {context.node, *replicas} - {gateway}
         routes = context.environment.router.find_routes(

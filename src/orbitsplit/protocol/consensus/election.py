@@ -341,8 +341,9 @@ class Election:
             since_us = max(campaign.progress_us, campaign.queried_us)
             if context.now_us - since_us >= timing.part_round_trip_us:
                 self._query_blobs(campaign)
-            self._network.multicast(campaign.asked, Heartbeat(campaign.prepare.term))
-            context.set_timer(self._handle_timeout, context.now_us + timing.tick_us // 2)
+            next_us = context.now_us + timing.tick_us // 2
+            self._network.multicast(campaign.asked, Heartbeat(campaign.prepare.term, next_us))
+            context.set_timer(self._handle_timeout, next_us)
         elif campaign.ignored:
             self._abandon_campaign()
         else:

@@ -24,6 +24,7 @@ from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import (
     BlobPart,
+    Heartbeat,
     MissingBlobs,
     Prepare,
     ReplicaStatus,
@@ -64,6 +65,7 @@ class Replica:
         self.current_term = self._disk_record.term if self._disk_record else NO_TERM
         self.last_contact_us = context.now_us  # with an aggregator or a candidate
         self.silence_timeout_us = context.timing.failure_timeout_us  # counted from that contact
+        self._heartbeat = Heartbeat(NO_TERM)  # the last one
         self.resignation: Resignation | None = None  # since the last stored record's term began
         self._ended_term: Term | None = None  # the last whose aggregator announced its end
         self._witnessed: Record | None = None  # the highest
@@ -144,9 +146,17 @@ class Replica:
         self.current_term = term
         # The announcement of a term's end overtakes the earlier messages of that term.
         if term != self._ended_term:
-            self.last_contact_us = self._context.now_us
-            self.silence_timeout_us = self._context.timing.failure_timeout_us
+            now_us, timing, heartbeat = self._context.now_us, self._context.timing, self._heartbeat
+            self.last_contact_us, self.silence_timeout_us = now_us, timing.failure_timeout_us
+            if heartbeat.term == term and now_us < heartbeat.next_us:
+                delay_us = 3 * timing.control_round_trip_us // 2
+                self.silence_timeout_us = heartbeat.next_us - now_us + delay_us
         return True
+
+    def handle_heartbeat(self, heartbeat: Heartbeat) -> bool:
+        if heartbeat.term >= self.current_term:
+            self._heartbeat = heartbeat
+        return self.accept_term(heartbeat.term)
 
     def handle_prepare(self, prepare: Prepare, is_aggregator: bool) -> Vote:
         if prepare.is_pre_vote:
@@ -232,6 +242,8 @@ class Replica:
         return True
 
     def _accept_record(self, record: Record) -> bool:
+        if record.term > self.get_position()[0]:  # Its candidate's heartbeats have ended.
+            self._heartbeat = Heartbeat(NO_TERM)
         return self.member in record.list_voters() and self.accept_term(record.term)
 
     def _list_held_digests(self) -> list[bytes]:

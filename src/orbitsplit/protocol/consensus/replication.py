@@ -80,6 +80,7 @@ class Replicator:
         }
         self._witnesses: set[Member] = set()  # of `record`
         self.successor: int | None = None
+        self.next_heartbeat_us = 0  # see `Heartbeat.next_us`
         self.queue_end_us = 0  # when one crosslink would have carried everything sent so far
 
     def start_write(self, record: Record, blobs: dict[bytes, bytes]) -> None:
@@ -275,7 +276,7 @@ class Replicator:
         satellites = sorted({member.satellite for member in members})
         for satellite in satellites:
             self._monitor.record_request(satellite)
-        self._network.multicast(satellites, Heartbeat(self.record.term))
+        self._network.multicast(satellites, Heartbeat(self.record.term, self.next_heartbeat_us))
 
 
 def _has_new_parts(previous: MissingBlobs, current: MissingBlobs) -> bool:

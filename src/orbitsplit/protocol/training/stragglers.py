@@ -40,12 +40,19 @@ def find_due_us(phase: Environment, relay: int, closed_us: int, since_us: int, n
     Its base closed at `closed_us`. No result is needed before the round's own end, or without contact.
     """
     timing, plan = phase.timing, phase.plan
-    if not phase.scenario.round.commit_deadline or since_us == now_us:
+    deadline = RoundDeadline(closed_us, timing.pass_window_us)
+    # After 3W without a commit or a gap in coverage, rule 1 allows only the fastest sensor's time.
+    has_slack = (
+        now_us <= deadline.commit_us
+        or phase.node_table.has_carriers
+        or not plan.is_coverage_continuous(now_us - (deadline.commit_us - closed_us), now_us)
+    )
+    if not phase.scenario.round.commit_deadline or (since_us == now_us and has_slack):
         return NEVER_US
     has_contact = plan.list_relay_contacts(relay, now_us)
     return max(
-        since_us + _get_min_limit_us(phase),
-        RoundDeadline(closed_us, timing.pass_window_us).overdue_us,
+        since_us + has_slack * _get_min_limit_us(phase),
+        deadline.overdue_us,
         closed_us + timing.round_us,
         now_us if has_contact else plan.find_next_rise_us(relay, now_us),
     )

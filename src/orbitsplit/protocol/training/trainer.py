@@ -13,6 +13,7 @@ from orbitsplit.learning.learner import Update
 from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.context import AdoptedVersion, Environment
 from orbitsplit.protocol.policies import create_generator
+from orbitsplit.protocol.round_deadline import RoundDeadline
 from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
 from orbitsplit.protocol.training import stragglers
 from orbitsplit.protocol.training.battery_reports import BatteryReports
@@ -108,6 +109,7 @@ class Trainer:
         self._previous: TrainingRound | None = None
         # They did not acknowledge an invitation, and have not associated since.
         self.silent_sensors: set[int] = set()
+        self.restart_us = 0  # of the last sensor that associated after a restart
         self._slow_sensors: set[int] = set()  # passed over until a round completes a step
         self._tried_sensors: set[int] = set()  # invited in a usable wake since such a round
         self.timeout_us = NEVER_US
@@ -131,9 +133,7 @@ class Trainer:
         generator = create_generator(environment.scenario.seed, "training", self._relay, now_us)
         if self._first_attempt[0] != info.number:
             self._first_attempt = (info.number, now_us)
-        sensors, step_limits, returns_early = self._select_sensors(
-            now_us, generator, info.closed_us
-        )
+        sensors, step_limits, returns_early = self._select_sensors(now_us, generator, base)
         self.effects.history.append(TrainingStarted(now_us, self._relay, info.number, len(sensors)))
         self.clip_count = 0
         if not sensors:
@@ -169,11 +169,17 @@ class Trainer:
         return self._invited_us + min(sum(fastest_us), timeout_us)
 
     def _select_sensors(
-        self, now_us: int, generator: random.Random, closed_us: int
+        self, now_us: int, generator: random.Random, base: AdoptedVersion
     ) -> tuple[list[int], dict[int, int], bool]:
         """Return the sensors to invite, the stragglers' step counts, and whether their layers return."""
         phase, levels = self._get_phase(), self._get_levels(now_us)
-        avoided = self.silent_sensors | self._slow_sensors
+        avoided, closed_us = self.silent_sensors | self._slow_sensors, base.info.closed_us
+        deadline = RoundDeadline(closed_us, phase.timing.pass_window_us)
+        if base.confirmed_us < self.restart_us and deadline.is_overdue(now_us):
+            # With a sensor that has moved, the restarted ones would need a new confirmation.
+            attached = phase.mobility.list_attached(self._relay, now_us)
+            has_moved = phase.mobility.has_moved
+            avoided |= {item for item in attached if has_moved(item, base.confirmed_us, now_us)}
         sensors = select_sensors(phase, self._relay, now_us, generator, levels, avoided)
         if sensors and phase.sensors.has_duty_cycle:
             sensors, avoided = self._prefer_usable_wakes(now_us, generator, sensors, avoided)
