@@ -50,6 +50,7 @@ class Timing:
     # Detection and election. None of these depends on the model.
     control_round_trip_us: int  # across the constellation, carrying a record without blobs one way
     failure_timeout_us: int  # of silence, before a replica campaigns or is replaced
+    heartbeat_margin_us: int  # the same, beyond the time for which a heartbeat was announced
     campaign_timeout_us: int  # of a candidate's silence, before the next one campaigns
     rank_delay_us: int  # between the campaigns of successive replicas
     takeover_us: (
@@ -295,6 +296,7 @@ def derive_timing(
         part_byte_count=part_byte_count,
         control_round_trip_us=control_round_trip_us,
         failure_timeout_us=failure_timeout_us,
+        heartbeat_margin_us=3 * control_round_trip_us // 2 + late_us,
         campaign_timeout_us=4 * control_round_trip_us,
         rank_delay_us=rank_delay_us,
         takeover_us=takeover_us,

@@ -149,8 +149,8 @@ class Replica:
             now_us, timing, heartbeat = self._context.now_us, self._context.timing, self._heartbeat
             self.last_contact_us, self.silence_timeout_us = now_us, timing.failure_timeout_us
             if heartbeat.term == term and now_us < heartbeat.next_us:
-                delay_us = 3 * timing.control_round_trip_us // 2
-                self.silence_timeout_us = heartbeat.next_us - now_us + delay_us
+                timeout_us = heartbeat.next_us - now_us + timing.heartbeat_margin_us
+                self.silence_timeout_us = min(timeout_us, timing.failure_timeout_us)
         return True
 
     def handle_heartbeat(self, heartbeat: Heartbeat) -> bool:
