@@ -113,7 +113,7 @@ def test_too_few_processes_for_any_job_names_the_limit(monkeypatch):
     ("function_name", "allowance"),
     [
         ("read_process_allowance", Allowance(28, "ulimit -u 30")),
-        ("read_memory_allowance", Allowance(400 << 20, "the cgroup's memory.high")),
+        ("read_memory_allowance", Allowance(350 << 20, "the cgroup's memory.high")),
     ],
 )
 def test_job_and_plan_fit_a_limit(monkeypatch, tiny_path, tmp_path, function_name, allowance):
