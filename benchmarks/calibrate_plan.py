@@ -71,7 +71,6 @@ RANDOM_FIELDS = (
 )  # fmt: skip
 QUANTILES = (0, 0.05, 0.25, 0.5, 0.75, 0.95, 1)
 TOLERANCE = 1.5
-DEPLETED_EXIT_STATUS = 3
 
 Estimator = Callable[[], dict[str, Any]]
 
@@ -92,8 +91,8 @@ def measure_job(path: Path, process_limit: int | None, settings: list[str]) -> d
                 process.wait(POLL_INTERVAL_S)
             except subprocess.TimeoutExpired:
                 continue
-        if process.returncode not in (0, DEPLETED_EXIT_STATUS):
-            sys.exit(f"{command} exited with {process.returncode}")
+        if process.returncode:  # A job with a violation or with depleted batteries has a result.
+            print(f"{settings} exited with {process.returncode}", flush=True)
         summary = json.loads((directory / "summary.json").read_text())
         quantities = json.loads((directory / "verdict.json").read_text())["quantities"]
         disk_byte_count = measure_directory_bytes(directory)

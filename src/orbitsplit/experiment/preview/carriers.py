@@ -53,7 +53,7 @@ def summarize_carriers(
         "stations": stations,
         "satellites_without_station": node_table.satellite_count - len(np.unique(passes["source"])),
         "regions": [
-            _summarize_region(name, region)
+            _summarize_region(name, region, world.scenario.round.get_max_staleness())
             for name, region in zip(world.relays.region_names, forecast.regions, strict=True)
             if region.links
         ],
@@ -102,12 +102,13 @@ def _explain_exclusions(
     limit, reasons = world.scenario.round.get_max_staleness(), {}
     is_predictable = world.scenario.round.commit_factory is None  # in its versions
     for name, region in zip(world.relays.region_names, forecast.regions, strict=True):
-        version, time_us = region.first_merge or (0, 0)
+        stalenesses = region.list_stalenesses()
+        version, time_us = region.find_first_merge(factor * limit) or (0, 0)
         is_late = time_us > factor * max_time_s * SECOND_US
-        if is_predictable and min(region.stalenesses, default=0) > factor * limit:
+        if is_predictable and min(stalenesses, default=0) > factor * limit:
             reasons[name] = (
                 f"round.max_staleness_versions = {limit} excludes region {name!r}, whose "
-                f"contributions arrive {min(region.stalenesses)} to {max(region.stalenesses)} "
+                f"contributions arrive {min(stalenesses)} to {max(stalenesses)} "
                 'versions late; set it to "auto", or add stations'
             )
         elif not ignores_stop and (
@@ -139,13 +140,13 @@ def _list_unroutable_relays(world: World) -> list[int]:
     return np.flatnonzero(has_pass & ~has_route).tolist()
 
 
-def _summarize_region(name: str, forecast: RegionForecast) -> dict[str, Any]:
+def _summarize_region(name: str, forecast: RegionForecast, limit: int) -> dict[str, Any]:
     cycles_us = np.ravel([links.cycles_us for links in forecast.links])
     cycles_s = np.quantile(cycles_us / SECOND_US, [0.5, 0.95, 1], method="nearest").tolist()
     median_s, high_s, longest_s = (
         round(item, 1) if math.isfinite(item) else None for item in cycles_s
     )
-    stalenesses, first_merge = forecast.stalenesses, forecast.first_merge
+    stalenesses, first_merge = forecast.list_stalenesses(), forecast.find_first_merge(limit)
     return {
         "name": name,
         "median_cycle_s": median_s,
@@ -156,5 +157,7 @@ def _summarize_region(name: str, forecast: RegionForecast) -> dict[str, Any]:
         "median_staleness": int(np.median(stalenesses)) if stalenesses else None,
         "max_staleness": max(stalenesses, default=None),
         "merges_per_relay_day": round(forecast.merges_per_relay_day, 1),
-        "refused_fraction": round(forecast.refused_count / max(len(stalenesses), 1), 3),
+        "refused_fraction": round(
+            sum(item > limit for item in stalenesses) / max(len(stalenesses), 1), 3
+        ),
     }

@@ -18,7 +18,7 @@ from orbitsplit.protocol.custody.cycles import FORECAST_US
 from orbitsplit.protocol.timing import count_kept_payload_bytes
 from orbitsplit.records.disk_format import BLOCK_BYTES
 from orbitsplit.simulation.world import World
-from orbitsplit.units import round_up
+from orbitsplit.units import SECOND_US, round_up
 
 SUM_COPIES_PER_VERSION = 0.7  # in audit/
 PACKED_COPIES_PER_PAYLOAD = 0.55  # in audit/, with a robust aggregation
@@ -85,9 +85,11 @@ def estimate_disk_bytes(
     )
     span_count = version_count // compute_span_length(version_count)
     final_bytes += span_count * checkpoint_bytes
+    # The interval is of wall time, which is far shorter than the simulated time.
+    is_timed = world.scenario.runtime.checkpoint_interval_s < workload.duration_us / SECOND_US
     running_bytes = (
         _estimate_working_bytes(world, size, workload)
-        + (RECENT_CHECKPOINT_COUNT + 1) * checkpoint_bytes
+        + (is_timed * RECENT_CHECKPOINT_COUNT + 1) * checkpoint_bytes
         + _estimate_cache_bytes(world, workload)
         + bool(frozen_bytes) * version_count * model_bytes
     )

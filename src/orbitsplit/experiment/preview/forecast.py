@@ -55,11 +55,16 @@ class Workload(NamedTuple):
 @dataclass
 class RegionForecast:
     links: list[RelayLinks]
-    stalenesses: list[int] = field(default_factory=list)  # of the sampled relays' contributions
-    refused_count: int = 0
+    # Of the sampled relays' contributions: the staleness, the open round's version, and the time.
+    arrivals: list[tuple[int, int, float]] = field(default_factory=list)
     merges_per_relay_day: float = 0.0
-    first_merge: tuple[int, float] | None = None  # the version, and the contribution's arrival
     free_us: list[float] = field(default_factory=lambda: [0, 0])  # its downlink's and uplink's
+
+    def list_stalenesses(self) -> list[int]:
+        return [item[0] for item in self.arrivals]
+
+    def find_first_merge(self, max_staleness: float) -> tuple[int, float] | None:
+        return next((item[1:] for item in self.arrivals if item[0] <= max_staleness), None)
 
 
 class Forecast(NamedTuple):
@@ -239,8 +244,7 @@ class _Forecaster:
 
     def _start_training(self, relay: _Relay) -> None:
         if self._is_ideal:
-            end_us = self._now_us + self._world.timing.training_us
-            self._schedule(end_us, self._start_upload, relay)
+            self._schedule_upload(relay, self._now_us + self._world.timing.training_us)
             return
         training = self._sensors.start_training(relay.index, round(self._now_us))
         if relay.is_idle:  # It has fetched the versions since.
@@ -255,7 +259,11 @@ class _Forecaster:
             return
         self._usable_until_us = max(self._usable_until_us, training.end_us, training.awake_until_us)
         self._totals[1:] += relay.weight * np.array([1, training.sensor_count, training.step_count])
-        self._schedule(training.end_us, self._start_upload, relay)
+        self._schedule_upload(relay, training.end_us)
+
+    def _schedule_upload(self, relay: _Relay, ready_us: float) -> None:
+        """It joins the queue only in contact, because the region's other relays may have one sooner."""
+        self._schedule(relay.links.find_contact_us(ready_us, True), self._start_upload, relay)
 
     def _start_upload(self, relay: _Relay) -> None:
         arrival_us = relay.links.find_arrival_us(self._queue_transfer(relay, is_upload=True))
@@ -274,14 +282,12 @@ class _Forecaster:
                 return
         if relay in self._reserving:
             self._reserving.remove(relay)
-        region.stalenesses.append(latest - relay.base)
+        region.arrivals.append((latest - relay.base, latest + 1, self._now_us))
         relay.stale_count = relay.stale_count + 1 if relay.base < oldest_base else 0
         if relay.stale_count:
-            region.refused_count += 1
             self._request_version(relay)
             return
         region.merges_per_relay_day += relay.share
-        region.first_merge = region.first_merge or (latest + 1, self._now_us)
         self._totals[0] += relay.weight
         self._open_count += relay.weight
         if relay.base == latest or settings.commit_rule == "all":
