@@ -57,7 +57,7 @@ CASES: dict[str, tuple[str, int | None, list[str]]] = {
 KINDS: dict[str, tuple[ModuleType, str, tuple[str, ...]]] = {
     "time": (costs, r"\w+_CPU_S\w*|SERIAL_FRACTION|\w+_FACTOR|START_S", ("wall_time_s", "cpu_time_s")),
     "memory": (memory_estimate, r"(TASK|M.._PROCESS)_BYTE_COUNT|MODEL_COPIES_PER_NODE|ACTIVATION_COPIES_PER_STEP", ("memory_byte_count",)),
-    "disk": (disk_space, r"LOG_BYTES_\w+|SUM_COPIES_PER_VERSION|RECORD_COPIES|REPLICAS_PER_PASS_WINDOW|CHECKPOINT_\w+_PER_\w+", ("disk_byte_count",)),
+    "disk": (disk_space, r"LOG_BYTES_\w+|SUM_COPIES_PER_VERSION|RECORD_SUM_COPIES|REPLICAS_PER_PASS_WINDOW|CHECKPOINT_\w+_PER_\w+", ("disk_byte_count",)),
 }  # fmt: skip
 PRIOR_WEIGHT = 0.15  # of a constant's change, against an estimate's error, both as logarithms
 ITERATION_COUNT = 20

@@ -224,3 +224,14 @@ def test_forecast_of_central_training_ignores_the_contacts(tmp_path):
     costs = plan_job(TINY_SCENARIO_PATH, overrides=settings)["costs"]
     run = run_finished_job(TINY_SCENARIO_PATH, tmp_path / "run", settings)
     assert costs["version_count"] == run.summary["version_count"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forecast omits control traffic")
+def test_forecast_has_the_relays_bytes_with_a_small_model(tmp_path):
+    settings = {"round.commit_rule": "buffer", "round.buffer_size": 1, "stop.max_versions": 20}
+    sizes = plan_job(TINY_SCENARIO_PATH, overrides=settings)["bytes"]
+    options = {"process_limit": 1, "report": False}
+    run = run_job(TINY_SCENARIO_PATH, tmp_path / "run", overrides=settings, **options)
+    links = ("relay_uplink", "relay_downlink")
+    byte_count = sum(run.verdict.quantities[f"{link}_byte_count"] for link in links)
+    assert byte_count <= 1.5 * 20 * sum(sizes[f"{link}_per_version"] for link in links)

@@ -60,6 +60,13 @@ def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
     # A gateway refuses a stale payload before its upload, unless it is a carrier.
     merged_count = workload.get_version_mean(workload.merged_count)
     upload_count = training_count if world.node_table.has_carriers else merged_count
+    download_count = training_count
+    if not world.node_table.has_carriers:  # A busy relay also fetches each version that it can.
+        kbit_s = len(world.relays.region_names) * world.scenario.links.satellite_downlink_kbit_s
+        capacity = workload.get_version_mean(workload.duration_us) * kbit_s / 8000
+        download_count = max(
+            download_count, min(world.relays.count, capacity / learner.version_byte_count)
+        )
     return {
         "step_uplink": activation_bytes,
         "step_downlink": gradient_bytes,
@@ -69,7 +76,7 @@ def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
             workload.get_version_mean(step_bytes + workload.sensor_count * front_bytes)
         ),
         "relay_uplink_per_version": round(upload_count * learner.max_update_byte_count),
-        "relay_downlink_per_version": round(training_count * learner.version_byte_count),
+        "relay_downlink_per_version": round(download_count * learner.version_byte_count),
     }
 
 

@@ -31,13 +31,15 @@ METRIC_BYTES_PER_CLASS = 55
 MANIFEST_BYTES_PER_CONTRIBUTION = 175  # in versions/; a disk's copy has a quarter
 
 EMPTY_DISK_BYTES = 6 * BLOCK_BYTES  # the directory, two roots and small values
-REPLICAS_PER_PASS_WINDOW = 0.55  # that the handoffs add, among all satellites
-RECORD_COPIES = 2.2  # a version, the strategy's state and a sum, until a replica releases two
+REPLICAS_PER_PASS_WINDOW = 0.64  # that the handoffs add, among all satellites
+RECORD_SUM_COPIES = (
+    0.15  # A replica has a version, the strategy's state and a sum, until it releases two.
+)
 # Until it is compacted, a node's file also has the blocks of deleted values.
-WORKING_COPIES_PER_REPLICA = 5.2
-WORKING_COPIES_PER_KEPT_PAYLOAD = 1.5  # on a replica, with a robust aggregation
-WORKING_COPIES_PER_RELAY = 0.8
-WORKING_BYTES_PER_NODE = 2_700
+WORKING_RECORDS_PER_REPLICA = 1.9
+WORKING_COPIES_PER_KEPT_PAYLOAD = 1.3  # on a replica, with a robust aggregation
+WORKING_COPIES_PER_RELAY = 0.6
+WORKING_BYTES_PER_NODE = 2_100
 # On all carriers and stations: at one time, and in the deleted blocks of the files that it crossed.
 CARRIED_COPIES_PER_RELAY = 0.6
 CARRIED_COPIES_PER_PAYLOAD = 0.34
@@ -64,6 +66,7 @@ def estimate_disk_bytes(
     if size.is_central:
         return result_bytes, result_bytes
     former_count, former_copies = _count_former_replicas(world, workload)
+    record_copies = _count_record_copies(world)
     relay_bytes = WORKING_COPIES_PER_RELAY * round_up(model_bytes, BLOCK_BYTES)
     final_bytes = (
         result_bytes
@@ -72,14 +75,14 @@ def estimate_disk_bytes(
         + _estimate_record_bytes(world, size, workload)
         + _estimate_archive_bytes(size, version_count, contribution_count)
         + size.disk_node_count * EMPTY_DISK_BYTES
-        + (REPLICA_COUNT * RECORD_COPIES + former_count * former_copies) * model_bytes
+        + (REPLICA_COUNT * record_copies + former_count * former_copies) * model_bytes
         + size.relay_count * relay_bytes * (relay_bytes < MIN_RECLAIMED_BYTES)
     )
     pending_copies = CHECKPOINT_COPIES_PER_RELAY
     pending_copies += CARRIED_COPIES_PER_RELAY * world.node_table.has_carriers
     checkpoint_bytes = (  # It refers to `versions/` for each replica's version.
         size.disk_node_count * CHECKPOINT_BYTES_PER_NODE
-        + (REPLICA_COUNT * (RECORD_COPIES - 1) + former_count * (former_copies - 1)) * model_bytes
+        + (REPLICA_COUNT * (record_copies - 1) + former_count * (former_copies - 1)) * model_bytes
         + size.relay_count * pending_copies * model_bytes
         + CHECKPOINT_COPIES_PER_KEPT_PAYLOAD * _count_kept_bytes(world)
     )
@@ -135,6 +138,12 @@ def _estimate_archive_bytes(size: JobSize, version_count: int, contribution_coun
     return (version_count + 1) * ARCHIVE_COPY_COUNT * block_count * BLOCK_BYTES
 
 
+def _count_record_copies(world: World) -> float:
+    """Return the size of a replica's record, in copies of the model."""
+    learner = world.learner
+    return 1 + len(learner.merger.initial_state) / learner.version_byte_count + RECORD_SUM_COPIES
+
+
 def _count_kept_bytes(world: World) -> int:
     count = world.scenario.round.get_contribution_count(world.relays.count) or world.relays.count
     return count_kept_payload_bytes(world.learner, count)
@@ -151,19 +160,25 @@ def _count_former_replicas(world: World, workload: Workload) -> tuple[float, flo
     window_count = workload.duration_us / world.timing.pass_window_us
     other_count = max(world.node_table.satellite_count - REPLICA_COUNT, 1)
     count = _saturate(window_count * REPLICAS_PER_PASS_WINDOW, other_count)
-    return 0 if world.node_table.has_ground_core else count, 1 if is_released else RECORD_COPIES
+    return (
+        0 if world.node_table.has_ground_core else count,
+        1 if is_released else _count_record_copies(world),
+    )
 
 
 def _estimate_working_bytes(world: World, size: JobSize, workload: Workload) -> float:
     """A satellite's file that is mostly free shrinks once that gains MIN_SHRINK_BYTES."""
     model_bytes = round_up(size.version_byte_count, BLOCK_BYTES)
     former_count, former_copies = _count_former_replicas(world, workload)
-    replica_bytes = WORKING_COPIES_PER_REPLICA * model_bytes
+    replica_bytes = WORKING_RECORDS_PER_REPLICA * _count_record_copies(world) * model_bytes
     replica_bytes += WORKING_COPIES_PER_KEPT_PAYLOAD * _count_kept_bytes(world)
-    former_bytes = min(replica_bytes, max(MIN_SHRINK_BYTES, 3 * former_copies * model_bytes))
+    # A former replica's file is largest before the release, which every job begins without.
+    record_bytes = _count_record_copies(world) * model_bytes
+    max_bytes = MIN_SHRINK_BYTES if _count_kept_bytes(world) else math.inf
+    former_bytes = min(replica_bytes + record_bytes - former_copies * model_bytes, max_bytes)
     byte_count = (
         REPLICA_COUNT * replica_bytes
-        + former_count * max(former_bytes - (former_copies - 1) * model_bytes, 0)
+        + former_count * former_bytes
         + size.relay_count * WORKING_COPIES_PER_RELAY * model_bytes
         + size.disk_node_count * WORKING_BYTES_PER_NODE
     )
