@@ -10,6 +10,19 @@ from orbitsplit.experiment.cluster.inputs import InputFile
 from orbitsplit.records import file_digests
 
 
+def create_sender(session_directory, monkeypatch, worker_count=1):
+    """Return a sender to a worker in this process, and the list of the blocks that it has sent."""
+    session, blocks = type("Session", (), {"directory": session_directory}), []
+    monkeypatch.setattr(data_transfer.tasks, "wait_for_session", lambda session_id: session)
+    sender = data_transfer.InputSender(
+        "session",
+        lambda function, *arguments: function(*arguments),
+        lambda block: blocks.append(block) or block,
+        worker_count,
+    )
+    return sender, blocks
+
+
 def write_directory_study(directory):
     write_arrays(directory / "calls", LARGE_ARRAYS)
     return write_study(directory, 'data.path = "calls"\n', {})
@@ -32,23 +45,15 @@ def test_cluster_gives_the_local_digests(tmp_path, cluster, write_data_study):
 
 @pytest.mark.parametrize("name", ["calls", "calls/train_images.npy"])
 def test_data_is_sent_once_and_checked(tmp_path, monkeypatch, name):
-    monkeypatch.setattr(file_digests, "BLOCK_BYTE_COUNT", 10_000)
-    session = type("Session", (), {"directory": tmp_path / "worker"})
-    monkeypatch.setattr(data_transfer.tasks, "wait_for_session", lambda session_id: session)
-    (write_arrays(tmp_path / "calls") / "empty").touch()
-    file, blocks = (
-        InputFile("data.path", tmp_path / name, file_digests.hash_input(tmp_path / name)),
-        [],
-    )
-
     def send_data(file):
-        return data_transfer.send_data(
-            file,
-            "session",
-            lambda function, *arguments: function(*arguments),
-            lambda block: blocks.append(block) or block,
-        )
+        (path,) = sender.send_files({f"../inputs/{file.digest}": file}, tmp_path).values()
+        return path
 
+    monkeypatch.setattr(data_transfer, "MAX_INPUT_BYTE_COUNT", 0)
+    monkeypatch.setattr(data_transfer, "MIN_BLOCK_BYTE_COUNT", 10_000)
+    sender, blocks = create_sender(tmp_path / "worker", monkeypatch)
+    (write_arrays(tmp_path / "calls") / "empty").touch()
+    file = InputFile("data.path", tmp_path / name, file_digests.hash_input(tmp_path / name))
     path, block_count = send_data(file), len(blocks)
     assert file_digests.has_digest(tmp_path / path, file.digest) and block_count >= 5
     assert send_data(file) == path and len(blocks) == block_count

@@ -1,12 +1,17 @@
 """A worker runs the launcher's code and files, and none of its own."""
 
 import json
+import os
+from pathlib import Path
 
 import pytest
+from tests.cluster.test_data_directories import create_sender
 from tests.experiment.studies import format_strategy, run_study, write_files, write_study
 
 from orbitsplit import InputError, load_run, load_scenario
+from orbitsplit.experiment.cluster.inputs import InputFile, relocate_inputs
 from orbitsplit.experiment.inputs import describe_inputs
+from orbitsplit.records.files import hash_file
 
 HEADER = """
     import importlib, os, sys
@@ -72,14 +77,29 @@ def test_linked_module_finds_the_files_beside_its_target(cluster, tmp_path):
     )
 
 
-def test_edited_file_is_sent_with_its_recorded_content_or_not_at_all(tmp_path):
-    from orbitsplit.experiment.cluster.inputs import read_input, relocate_inputs
+def test_edited_file_is_sent_with_its_recorded_content_or_not_at_all(tmp_path, monkeypatch):
+    def send_file(worker_name, cache_directory):
+        sender, _ = create_sender(tmp_path / worker_name, monkeypatch)
+        (path,) = sender.send_files(files, cache_directory).values()
+        return Path(path).read_bytes()
 
     write_study(tmp_path, 'data.path = "calls.npz"', {"calls.npz": "first"})
     scenario = load_scenario(tmp_path / "scenario.toml")
-    (file,) = relocate_inputs(scenario, describe_inputs(scenario)).files.values()
-    assert read_input(file, tmp_path) == b"first"
+    files = relocate_inputs(scenario, describe_inputs(scenario)).files
+    assert send_file("worker-1", tmp_path) == b"first"
     write_files(tmp_path, {"calls.npz": "second"})
-    assert read_input(file, tmp_path) == b"first"
+    assert send_file("worker-2", tmp_path) == b"first"
     with pytest.raises(InputError, match=r"calls\.npz is absent or has changed"):
-        read_input(file, tmp_path / "another-command")
+        send_file("worker-3", tmp_path / "another-command")
+    write_files(tmp_path, {"calls.npz": "first"})
+    next(tmp_path.glob("inputs/*")).write_text("a damaged copy")
+    assert send_file("worker-4", tmp_path) == b"first"
+
+
+@pytest.mark.parametrize("key", ["data.path", ""])
+def test_blocks_of_all_workers_fit_one_limit(tmp_path, monkeypatch, key):
+    (path := tmp_path / "weights").write_bytes(content := os.urandom(5 << 20))
+    sender, blocks = create_sender(tmp_path / "worker", monkeypatch, worker_count=32)
+    sender.send_files({"../inputs/weights": InputFile(key, path, hash_file(path))}, tmp_path)
+    assert b"".join(blocks) == content
+    assert 32 * max(map(len, blocks)) <= 64 << 20

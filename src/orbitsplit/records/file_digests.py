@@ -107,11 +107,13 @@ def hash_content(path: Path) -> str:
         return hash_file(path)
 
     def hash_blocks(blocks: list[tuple[str, int]]) -> bytes:
-        contents = (read_block(f"{path}/{name}", offset) for name, offset in blocks)
+        contents = (
+            read_block(f"{path}/{name}", offset, BLOCK_BYTE_COUNT) for name, offset in blocks
+        )
         return b"".join(hashlib.sha256(content).digest() for content in contents)
 
     files = _list_data_files(path)
-    prefix, blocks = _hash_listing(files), _list_file_blocks(files)
+    prefix, blocks = _hash_listing(files), _list_file_blocks(files, BLOCK_BYTE_COUNT)
     # Threads that hash small files mostly wait for the interpreter's lock.
     is_small = sum(file.status.st_size for file in files) < len(files) * MIN_THREAD_BYTE_COUNT
     digests = map_in_threads(hash_blocks, [blocks] if is_small else [[block] for block in blocks])
@@ -131,24 +133,22 @@ def _hash_listing(files: list[_DataFile]) -> str:
     return hashlib.sha256(os.fsencode(text)).hexdigest()[:16]
 
 
-def list_blocks(path: Path) -> list[tuple[str, int]]:
+def list_blocks(path: Path, byte_count: int) -> list[tuple[str, int]]:
     """Return the file's relative path and the offset of each block. An empty file has one."""
-    is_directory = path.is_dir()
-    return _list_file_blocks(
-        _list_data_files(path) if is_directory else [_DataFile("", path.stat())]
-    )
+    files = _list_data_files(path) if path.is_dir() else [_DataFile("", path.stat())]
+    return _list_file_blocks(files, byte_count)
 
 
-def _list_file_blocks(files: list[_DataFile]) -> list[tuple[str, int]]:
+def _list_file_blocks(files: list[_DataFile], byte_count: int) -> list[tuple[str, int]]:
     return [
         (file.name, offset)
         for file in files
-        for offset in range(0, max(file.status.st_size, 1), BLOCK_BYTE_COUNT)
+        for offset in range(0, max(file.status.st_size, 1), byte_count)
     ]
 
 
-def read_block(path: Path | str, offset: int) -> bytes:
+def read_block(path: Path | str, offset: int, byte_count: int) -> bytes:
     """A read allocates its whole limit, which costs far more than a small file."""
     with open(path, "rb") as stream:
         stream.seek(offset)
-        return stream.read(min(BLOCK_BYTE_COUNT, os.fstat(stream.fileno()).st_size))
+        return stream.read(min(byte_count, os.fstat(stream.fileno()).st_size))

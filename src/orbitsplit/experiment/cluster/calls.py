@@ -11,8 +11,8 @@ import msgspec
 
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.connection import SchedulerConnection
-from orbitsplit.experiment.cluster.data_transfer import is_streamed, send_data
-from orbitsplit.experiment.cluster.inputs import add_snapshot, read_input, relocate_inputs
+from orbitsplit.experiment.cluster.data_transfer import InputSender
+from orbitsplit.experiment.cluster.inputs import add_snapshot, relocate_inputs
 from orbitsplit.experiment.cluster.outboxes import OutboxCollector
 from orbitsplit.experiment.cluster.transfer_priority import TransferPriority
 from orbitsplit.experiment.cluster.workers import LATE_TIMEOUT_S, WorkerTable
@@ -37,8 +37,7 @@ class WorkerCalls:
         self.poll_interval_s = SWEEP_POLL_INTERVAL_S  # between the calls of `should_wait`
         self.outboxes = OutboxCollector(workers, self.call_function)
         self.priority = TransferPriority()
-        self._scattered: dict[tuple[str, str], Any] = {}  # by worker and SHA-256
-        self._scatter_locks: dict[str, threading.Lock] = {}
+        self._input_locks: dict[str, threading.Lock] = {}  # by worker
         self.pool_addresses: dict[tuple[str, str], tuple[str, int]] = {}  # by list name and worker
         workers.subscribe_topic(tasks.POOL_TOPIC, self._receive_pool_address)
 
@@ -61,10 +60,14 @@ class WorkerCalls:
         return self._workers.is_timely(worker)
 
     def send_inputs(self, worker: str, task: Task) -> tuple[str, dict[str, Any]]:
-        """Return the scenario with relative paths, and its files as data or paths on `worker`.
+        """Return the scenario with relative paths, and its descriptions and its files' paths on `worker`.
 
         Raise InputError if the content that the job has recorded for a file is no longer available.
         """
+
+        def should_wait() -> bool:
+            return not self.is_lost(worker, task)
+
         directory = Path(task.directory)
         text, inputs = (directory / SCENARIO_FILE).read_bytes(), read_input_digests(directory)
         # The launcher has validated it, and `load_scenario` takes three times as long.
@@ -75,23 +78,16 @@ class WorkerCalls:
         if plan and plan.destination:
             self.outboxes.add_outbox(worker, directory, list(map(Path, plan.stores)))
         scenario_text, files, descriptions = relocated
-        sources: dict[str, Any] = {}
-        with self._scatter_locks.setdefault(worker, threading.Lock()):
-            for name, file in files.items():
-                if is_streamed(file):
-                    sources[name] = send_data(
-                        file,
-                        self._workers.session_id,
-                        partial(self.call_function, worker, lambda: not self.is_lost(worker, task)),
-                        partial(self.send_bytes, worker),
-                    )
-                    continue
-                future = self._scattered.get((worker, file.digest))
-                if getattr(future, "status", None) != "finished":
-                    content = read_input(file, Path(task.cache_directory))
-                    self._scattered[worker, file.digest] = self.send_bytes(worker, content)
-                sources[name] = self._scattered[worker, file.digest]
-        return scenario_text, sources | descriptions
+        sender = InputSender(
+            self._workers.session_id,
+            partial(self.call_function, worker, should_wait),
+            partial(self.send_bytes, worker, should_wait=should_wait),
+            len(self._workers.machines),
+        )
+        with self._input_locks.setdefault(worker, threading.Lock()):
+            return scenario_text, sender.send_files(
+                files, Path(task.cache_directory)
+            ) | descriptions
 
     def call_function(
         self, worker: str, should_wait: Callable[[], bool], function: Any, *arguments: object

@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import hashlib
 import json
 import os
 import threading
@@ -13,21 +12,19 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from orbitsplit.errors import InputError
-from orbitsplit.records.files import hash_file, write_once
+from orbitsplit.records.files import hash_file
 from orbitsplit.records.layout import INPUTS_FILE, WORKSPACE_PLAN_FILE
 from orbitsplit.records.run_id import read_run_id
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.files import list_data_files, replace_files
-from orbitsplit.user_code.input_check import format_change
-from orbitsplit.user_code.snapshot import encode_json
+from orbitsplit.user_code.snapshot import encode_json, restore_file
 from orbitsplit.user_code.workspace import WorkspacePlan
 
 MAX_RETAINED_BYTE_COUNT = 256 << 20  # of one data file
 MAX_BUNDLED_BYTE_COUNT = 1 << 20  # A snapshot's files up to this size travel in one ZIP file.
 WORKER_STORE = "../inputs/snapshot"  # relative to a task's directory
 
-_bundle_lock = threading.Lock()
+_bundle_lock, _copy_lock = threading.Lock(), threading.Lock()
 
 
 class InputFile(NamedTuple):
@@ -81,21 +78,15 @@ def get_outbox_name(run_directory: Path) -> str:
     return f"run-{read_run_id(run_directory)}"
 
 
-def read_input(file: InputFile, cache_directory: Path) -> bytes:
-    """Return the recorded content, or raise InputError. A copy serves the workers that join later."""
-    copy_path = cache_directory / "inputs" / file.digest
-    for path in (copy_path, file.path):
-        try:
-            content = path.read_bytes()
-        except OSError:
-            continue
-        if hashlib.sha256(content).hexdigest() == file.digest:
-            if file.key and path != copy_path and len(content) <= MAX_RETAINED_BYTE_COUNT:
-                with contextlib.suppress(OSError):
-                    copy_path.parent.mkdir(mode=0o700, exist_ok=True)
-                    write_once(copy_path, content)
-            return content
-    raise InputError(format_change(file.key or "the snapshot", file.path))
+def retain_input(file: InputFile, cache_directory: Path) -> Path:
+    """Return the path of a data file's copy, which may be absent. It serves workers that join later."""
+    path = cache_directory / "inputs" / file.digest
+    with _copy_lock, contextlib.suppress(OSError):
+        is_small = file.path.is_file() and file.path.stat().st_size <= MAX_RETAINED_BYTE_COUNT
+        if file.key and is_small and not path.exists():
+            path.parent.mkdir(mode=0o700, exist_ok=True)
+            restore_file([file.path], file.digest, path)
+    return path
 
 
 @functools.lru_cache(maxsize=256)

@@ -28,7 +28,6 @@ class Session:
 
     def __init__(self, parent_directory: Path) -> None:
         self.directory = parent_directory / f"{SESSION_PREFIX}{uuid.uuid4().hex}"
-        self.input_lock = threading.Lock()
         self.is_closed = False
         self.running_attempts: dict[str, Future[Any]] = {}  # the reply of each, by its id
         self.cancelled_attempt_ids: set[str] = set()

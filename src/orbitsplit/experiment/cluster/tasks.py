@@ -48,7 +48,7 @@ from orbitsplit.experiment.job.checkpoint_request import request_checkpoints
 from orbitsplit.experiment.local_executor import build_server_environment
 from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
 from orbitsplit.records.checksums import amend_summary
-from orbitsplit.records.files import write_atomically
+from orbitsplit.records.files import link_or_copy_file, write_atomically
 from orbitsplit.records.layout import (
     CHECKPOINT_COPY_DIRECTORY,
     CHECKPOINT_COPY_SUFFIX,
@@ -208,8 +208,7 @@ def preload_inputs(
     """Start the session's fork server, and run an `inputs` task in it."""
     session = wait_for_session(session_id)
     directory = session.directory / f"preload-{uuid.uuid4().hex}"
-    with session.input_lock:
-        _write_inputs(directory, scenario_text, inputs)
+    _write_inputs(directory, scenario_text, inputs)
     task = _relocate_task(msgspec.msgpack.decode(encoded_task, type=Task), session, directory)
     _run_task(session, task, lambda: None, _is_cancelled)
 
@@ -274,8 +273,7 @@ def _run_attempt(
             for path in list((upload := session.directory / request.upload_name).iterdir()):
                 path.rename(directory / path.name)
             upload.rmdir()
-        with session.input_lock:
-            _write_inputs(directory, scenario_text, inputs)
+        _write_inputs(directory, scenario_text, inputs)
         unpack_files(directory, msgspec.msgpack.decode(start_archive, type=Archive))
         publish_status = partial(publish_progress, is_computed=False)
         result = _run_task(session, task, publish_status, is_cancelled)
@@ -379,8 +377,7 @@ def run_pool(
             published_address = address
             worker.log_event(POOL_TOPIC, (session_id, list_name, worker.address, address))
 
-    with session.input_lock:
-        _write_inputs(directory, scenario_text, inputs)
+    _write_inputs(directory, scenario_text, inputs)
     return msgspec.msgpack.encode(
         _run_task(session, task, publish_address, _is_cancelled, interval_s=0)
     )
@@ -586,17 +583,18 @@ def _get_scratch_directory() -> Path:
     return prepare_scratch_directory(Path(distributed.get_worker().local_directory).parent)
 
 
-def _write_inputs(directory: Path, scenario_text: str, inputs: dict[str, bytes]) -> None:
-    """`inputs` has the files by the relative paths that `scenario_text` names."""
+def _write_inputs(directory: Path, scenario_text: str, inputs: dict[str, Any]) -> None:
+    """`inputs` has each file's content, or its path in the session, by its path in `directory`."""
     if WORKSPACE_PLAN_FILE in inputs:
         plan = decode_plan(inputs[WORKSPACE_PLAN_FILE])
         plan.destination = plan.destination and str(get_outbox(plan.destination))
         inputs = inputs | {WORKSPACE_PLAN_FILE: encode_json(plan)}
     for name, content in {**inputs, SCENARIO_FILE: scenario_text.encode()}.items():
         path = Path(os.path.normpath(directory / name))
-        if not path.exists():  # jobs share an input, so that a fork server loads it once
-            path.parent.mkdir(parents=True, exist_ok=True)
-            if isinstance(content, str):  # It has arrived in blocks.
-                path.symlink_to(content)
-            else:
-                write_atomically(path, content)
+        if path.exists():
+            continue
+        path.parent.mkdir(parents=True, exist_ok=True)
+        if isinstance(content, bytes):
+            write_atomically(path, content)
+        else:  # An agent outlasts the session, whose tasks share the inputs.
+            path.symlink_to(content) if os.path.isdir(content) else link_or_copy_file(content, path)
