@@ -57,6 +57,8 @@ class DetachedBodies:
         self._bodies: dict[DetachedBody, SatelliteMessage] = {}  # in order of arrival
         self._spilled: dict[DetachedBody, tuple[int, int]] = {}  # length and offset
         self._spill_file: IO[bytes] | None = None
+        self._retained: set[DetachedBody] = set()  # by the last checkpoint
+        self.spilled_byte_count = 0  # since the host's last report, without those
         self._incomplete: list[EnvelopeBatch] = []
         self._void_until_us = -1
 
@@ -94,6 +96,7 @@ class DetachedBodies:
         # The body of a lost packet stays until `retain_bodies`: no timeout proves that it was lost.
         while (key := next(iter(self._bodies))).created_us < frame.key.created_us - self._round_us:
             data = msgspec.msgpack.encode(self._bodies.pop(key))
+            self.spilled_byte_count += len(data) * (key not in self._retained)
             with add_path_to_errors(Path(tempfile.gettempdir())):
                 self._spill_file = file = self._spill_file or tempfile.TemporaryFile()  # noqa: SIM115
                 self._spilled[key] = (len(data), file.tell())
@@ -116,7 +119,7 @@ class DetachedBodies:
         self._bodies = {key: body for key in retained if (body := self.find_body(key))}
         if self._spill_file:
             self._spill_file.close()
-        self._spilled, self._spill_file = {}, None
+        self._spilled, self._spill_file, self._retained = {}, None, set(retained)
 
     def void_bodies(self, until_us: int) -> None:
         """Stop waiting for bodies sent up to `until_us`, when a process died. Their packets are lost."""

@@ -81,6 +81,7 @@ class Report(Frame):
     batches: list[tuple[int, int, bytes]]
     observations: list[tuple[int, Observation]]  # with the node that made each
     cpu_time_s: float = 0.0  # that the host has spent on this job, in the reply to commands
+    spilled_byte_count: int = 0  # of packet bodies, since its last report of a slot
 
 
 class PluginCall(Frame):

@@ -1,5 +1,6 @@
 """The event loop of a process that hosts nodes, for one job or for several at once."""
 
+import errno
 import gc
 import itertools
 import resource
@@ -23,6 +24,7 @@ from orbitsplit.backends.transport import Connection, DeferredPoller, Poller
 from orbitsplit.backends.workers.clients import JobPoolClient, PoolClient, PoolLostError
 from orbitsplit.backends.workers.frames import RoundResult
 from orbitsplit.errors import HostsLostError, JobError, describe_failure, is_caused_by_full_disk
+from orbitsplit.records.shared_blobs import count_blob_descriptors
 from orbitsplit.simulation.storage import DiskLostError
 
 RESERVED_DESCRIPTOR_COUNT = 40
@@ -36,9 +38,10 @@ JobFactory = Callable[[frames.StartJob, PluginCaller], JobInputs]
 PeersFactory = Callable[[PeerHandler, Poller], Peers[Any]]
 
 
-def count_free_descriptors(host_count: int) -> int:
+def count_free_descriptors(host_count: int, shares_blobs: bool = False) -> int:
     """Return how many descriptors are left when every other host has connected."""
-    limit = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] % 2**32, 8192)
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0] % 2**32
+    limit = min(limit - count_blob_descriptors() * shares_blobs, 8192)
     return max(limit - host_count - RESERVED_DESCRIPTOR_COUNT, 16)
 
 
@@ -104,7 +107,15 @@ class HostProcess:
         """Return when no coordinator is left or, with `is_standing`, never."""
         gc.set_threshold(COLLECTION_THRESHOLD)
         while is_standing or self._coordinators:
-            self._poller.dispatch_events(None)
+            try:
+                self._poller.dispatch_events(None)
+            except (JobError, OSError) as error:
+                # After this process's death, only a standing host's jobs return to a checkpoint.
+                lacks_descriptor = getattr(error, "errno", None) in (errno.EMFILE, errno.ENFILE)
+                if is_standing or not (lacks_descriptor or isinstance(error, JobError)):
+                    raise
+                for connection in list(self._coordinators):
+                    self._fail_job(connection, error)
             self._serve_active_jobs()
 
     def _serve_active_jobs(self) -> None:

@@ -118,7 +118,9 @@ class HostedJob:
         if not is_flushed:
             yield from runner.flush_reported_stores(slot)
         batches = runner.route_envelopes(slot.envelopes, is_flushed) if slot.envelopes else []
-        coordinator.send_frame(Report(host.get_wake_us(), batches, slot.observations))
+        byte_count, self._bodies.spilled_byte_count = self._bodies.spilled_byte_count, 0
+        report = Report(host.get_wake_us(), batches, slot.observations, 0.0, byte_count)
+        coordinator.send_frame(report)
         # A committed version must reach the observer before anything that follows from it.
         if coordinator.backlog:
             coordinator.flush_backlog()

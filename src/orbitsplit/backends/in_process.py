@@ -23,6 +23,8 @@ class NoPeers:
 
 
 class InProcessBackend:
+    spilled_byte_count = 0
+
     def __init__(
         self,
         world: World,

@@ -58,6 +58,7 @@ class ProcessBackend:
         self._observations: list[tuple[int, Observation]] = []
         self._dead_hosts: list[int] = []
         self.cpu_times_s: dict[int, float] = {}  # by host, as of the last commands
+        self.spilled_byte_count = 0
         self._command_log: CommandLog = []
         try:
             self._start_hosts(list(range(placement.host_count)))
@@ -233,6 +234,7 @@ class ProcessBackend:
                 self._tokens[destination].append(frames.create_token(host, self._time_us))
             self._schedule_host(destination, arrival_us)
         self._observations += frame.observations
+        self.spilled_byte_count += frame.spilled_byte_count
 
     def _handle_death(self, host: int) -> None:
         self._spawner.handle_death(host)

@@ -91,9 +91,9 @@ class ForkSpawner:
 
     def _serve_job(self, command_log: CommandLog, index: int, stream: socket.socket) -> None:
         world, placement, run_directory = assignment = self._assignment
-        descriptor_count = count_free_descriptors(placement.host_count) // 2
-        create_storage = partial(RunFiles, world, run_directory, descriptor_count)
         poller = Poller(can_share_blobs(world))
+        descriptor_count = count_free_descriptors(placement.host_count, poller.shares_blobs) // 2
+        create_storage = partial(RunFiles, world, run_directory, descriptor_count)
         with open_short_path(self._socket_directory.path) as directory:
             process = HostProcess(
                 poller,

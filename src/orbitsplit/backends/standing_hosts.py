@@ -95,7 +95,8 @@ def run_standing_hosts(settings: StandingSettings, dataset: Dataset | None) -> N
 def _serve_jobs(
     settings: StandingSettings, pid_table: memoryview, index: int, stream: socket.socket
 ) -> None:
-    descriptor_count = count_free_descriptors(settings.host_count) // 2
+    shares_blobs = has_blob_sharing(settings.directory)
+    descriptor_count = count_free_descriptors(settings.host_count, shares_blobs) // 2
     reader = AssignmentReader()
 
     def create_job(start: StartJob, call_plugin: PluginCaller) -> JobInputs:
@@ -109,7 +110,7 @@ def _serve_jobs(
     stream.close()
     # Other jobs have work for every core, so a message need not preempt a step of training.
     lower_priority(idle_core=None)
-    poller = Poller(has_blob_sharing(settings.directory))
+    poller = Poller(shares_blobs)
     request_wakeup = watch_syncs(poller)
     with open_short_path(settings.directory) as directory:
         create_peers = partial(UnixPeers, directory, index, poller, descriptor_count)

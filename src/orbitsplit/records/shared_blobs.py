@@ -23,7 +23,8 @@ from orbitsplit.records.partial_versions import Buffer, hash_blob
 
 MIN_SHARED_BYTE_COUNT = 1 << 20
 _DESCRIPTORS_PER_FILE = 2  # `mmap` keeps a duplicate
-_DESCRIPTOR_LIMIT_DIVISOR = 4  # The other descriptors are for sockets, disks and logs.
+# The other descriptors are for sockets, disks and logs.
+_RESERVED_DESCRIPTOR_COUNT, _DESCRIPTOR_LIMIT_DIVISOR = 64, 4
 _F_ADD_SEALS = 1033  # Linux's value, which conda's Pythons lack
 _SEALS = 2 | 4 | 8  # F_SEAL_SHRINK, F_SEAL_GROW and F_SEAL_WRITE
 
@@ -112,10 +113,15 @@ def compute_digest(data: Buffer) -> bytes:
     return hash_blob(data)
 
 
+def count_blob_descriptors() -> int:
+    """Return how many descriptors this process's shared values may take."""
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return max(limit - _RESERVED_DESCRIPTOR_COUNT, 0) // _DESCRIPTOR_LIMIT_DIVISOR
+
+
 def _get_address(data: Buffer | BlobFile) -> int:
     return np.frombuffer(data, np.uint8).ctypes.data
 
 
 def _can_open_file() -> bool:
-    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-    return len(_open_files) * _DESCRIPTORS_PER_FILE < limit // _DESCRIPTOR_LIMIT_DIVISOR
+    return len(_open_files) * _DESCRIPTORS_PER_FILE < count_blob_descriptors()

@@ -8,6 +8,8 @@ from orbitsplit.simulation.control import Command, Horizon, NodeRanges
 
 
 class Backend(Protocol):
+    spilled_byte_count: int  # of packet bodies in temporary files, which a checkpoint frees
+
     def get_wake_us(self) -> int:
         """Return the earliest slot in which a node has an event."""
 

@@ -28,6 +28,9 @@ SHORT_INTERVAL_FRACTION = 0.125
 # A job on several machines idles them all while it repeats work. So it saves at further commits,
 # as often as this share of its time pays for.
 FREQUENT_COST_FRACTION = 0.04
+# Only a checkpoint shows which spilled packet bodies are no longer in transit. So one is due after
+# the larger of these, of which the second keeps its cost in proportion.
+MAX_SPILLED_BYTE_COUNT, MAX_SPILLED_VERSION_COUNT = 64 << 20, 32
 SUCCESS_REPLY = b"\0"  # Any other reply is an error's text, after this prefix if a disk is full.
 DISK_FULL_PREFIX = b"\1"
 MAX_REPLY_BYTE_COUNT = 4096
@@ -67,6 +70,9 @@ class Checkpointer:
         has_committed = len(self._results.versions) > self._version_count
         self._version_count = len(self._results.versions)
         due_s = self._commit_due_s if has_committed else self._due_s
+        if (byte_count := simulation.backend.spilled_byte_count) > MAX_SPILLED_BYTE_COUNT:
+            version_byte_count = simulation.world.learner.version_byte_count
+            due_s *= byte_count <= MAX_SPILLED_VERSION_COUNT * version_byte_count
         store, now_us = self._store, simulation.now_us
         if (started_s < due_s and not has_committed) or simulation.is_stop_pending():
             return
@@ -77,6 +83,7 @@ class Checkpointer:
         if self._pending or (store.checkpoints and now_us <= store.checkpoints[-1].time_us):
             return
         digests = save_simulation(simulation, store.files, store.create_directory(now_us))
+        simulation.backend.spilled_byte_count = 0
         if digests is not None:
             checkpoint = Checkpoint(
                 time_us=now_us,
