@@ -14,11 +14,14 @@ from tests.experiment.studies import (
     format_strategy,
     list_artifacts,
     run_study,
+    sweep_study,
+    write_files,
     write_study,
 )
 from tests.experiment.transfers import LocalSource
 
 from orbitsplit.experiment.cluster.record_copy import RecordCopy
+from orbitsplit.experiment.joining.results import fetch_job
 from orbitsplit.records.layout import PROBE_CLIPS_FILE, STAGING_DIRECTORY
 from orbitsplit.records.permissions import Access, copy_file, read_access
 from orbitsplit.records.probes import write_probe_clips
@@ -118,3 +121,36 @@ def test_copy_keeps_the_group_that_may_read_it(tmp_path):
     os.chown(source, -1, OTHER_GROUP_ID)
     copy_file(source, tmp_path / "copy")
     assert read_access(tmp_path / "copy") == Access(0o640, OTHER_GROUP_ID)
+
+
+def test_synthetic_probe_clips_of_a_joined_job_are_as_readable_as_its_records(tmp_path):
+    files = {"model.py": format_model(gain="1"), "sweep.toml": 'base = "scenario.toml"'}
+    study = write_study(tmp_path, MODEL_SETTINGS, files)
+    (job,) = sweep_study(study, join=True).jobs
+    assert read_access(job.directory / PROBE_CLIPS_FILE) == read_access(job.directory / "run.json")
+
+
+def test_joined_command_fetches_a_job_without_another_users_probe_clips(tmp_path, monkeypatch):
+    source = write_files(tmp_path / "shared", {PROBE_CLIPS_FILE: "", "run.json": "{}"})
+    monkeypatch.setattr(os, "access", lambda path, mode: path.name != PROBE_CLIPS_FILE)
+    fetch_job(source, tmp_path / "local")
+    assert os.listdir(tmp_path / "local") == ["run.json"]
+
+
+@pytest.mark.parametrize(
+    ("output_mode", "mask", "expected_mode"),
+    [(0o2775, 0o022, 0o775), (0o2775, 0o077, 0o700), (0o755, 0o022, 0o755), (0o1777, 0o022, 0o755)],
+)
+def test_joined_directories_are_writable_by_the_group_of_the_output(
+    tmp_path, output_mode, mask, expected_mode
+):
+    study = write_study(tmp_path, "", {"sweep.toml": 'base = "scenario.toml"'})
+    (study / "out").mkdir()
+    (study / "out").chmod(output_mode)
+    former_mask = os.umask(mask)
+    try:
+        sweep_study(study, join=True)
+    finally:
+        os.umask(former_mask)
+    modes = {path.stat().st_mode & 0o777 for path in study.glob("out/*/**/")}
+    assert modes == {expected_mode}

@@ -47,10 +47,23 @@ def create_file(path: Path, access: Access) -> BinaryIO:
     return open(descriptor, "wb")
 
 
+def create_shared_directory(path: Path) -> None:
+    """Create `path` unless it exists. A group that may read it and write its parent may write it."""
+    is_new = not path.is_dir()
+    path.mkdir(exist_ok=True)
+    with contextlib.suppress(OSError):  # Another user was first, or the file system has no modes.
+        parent, status = path.parent.stat(), path.stat()
+        is_shared = parent.st_mode & (stat.S_IWGRP | stat.S_ISVTX) == stat.S_IWGRP
+        is_readable = status.st_gid == parent.st_gid and status.st_mode & stat.S_IRGRP
+        if is_new and is_shared and is_readable and not _has_acl(path.parent):
+            path.chmod(status.st_mode | stat.S_IWGRP)
+
+
 def share_file(path: Path, model: Path, source: Path) -> None:
     """Open a private file to the readers of `model` who can read `source`, whose content it holds."""
     with contextlib.suppress(OSError):  # One of them is absent, or the file system has no modes.
-        access = read_effective_access(source)
+        # The model's directories exclude the same users from both, and only while they are there.
+        access = read_access(model) if source == model else read_effective_access(source)
         mode = model.stat().st_mode & 0o777 & (access.mode | stat.S_IRWXU)
         _admit_group(path, Access(mode, access.group_id))
 

@@ -23,7 +23,7 @@ from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records import layout
 from orbitsplit.records.files import Stamp, get_stamp
 from orbitsplit.records.ownership import get_temporary_target, remove_entries
-from orbitsplit.records.permissions import read_access
+from orbitsplit.records.permissions import create_shared_directory, read_access
 from orbitsplit.user_code.artifacts import install_file
 from orbitsplit.user_code.comparison import read_stored_files
 
@@ -122,7 +122,7 @@ class CheckpointPublisher:
         self._copy.start_from_records(self._job_directory)
 
     def publish_artifacts(self) -> None:
-        self.directory.mkdir(exist_ok=True)
+        create_shared_directory(self.directory)
         names = (layout.ARTIFACT_DIRECTORY,)
         _copy_changed_files(self._job_directory, self.directory, names, self._stamps)
 
@@ -132,7 +132,7 @@ class CheckpointPublisher:
         def copy_side_files() -> bool:
             if self._stamps:  # If a successor has deleted its files, this publisher is outdated.
                 self.directory.stat()
-            self.directory.mkdir(exist_ok=True)
+            create_shared_directory(self.directory)
             names = (*_SIDE_NAMES, *_DESCRIPTION_NAMES)
             _copy_changed_files(self._job_directory, self.directory, names, self._stamps)
             return is_current()
@@ -155,6 +155,8 @@ def _copy_changed_files(
         with (source / name).open("rb") as stream:
             status = os.fstat(stream.fileno())
             if stamps.get(name) != get_stamp(status):
+                for parent in reversed(Path(name).parents[:-1]):
+                    create_shared_directory(target / parent)
                 digest = install_file(stream, target / name, read_access(stream.fileno()))
                 if name.startswith(f"{layout.SNAPSHOT_STORE}/") and not name.endswith(digest):
                     (

@@ -54,6 +54,7 @@ from orbitsplit.experiment.sweep_record import (
 )
 from orbitsplit.records import layout
 from orbitsplit.records.files import sync_directory
+from orbitsplit.records.permissions import create_shared_directory
 from orbitsplit.records.private_directory import PrivateDirectory, remove_orphans
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
@@ -330,5 +331,5 @@ class JoinedCommand:
             if has_open_jobs:
                 membership.remove_files(list_report_names())
             membership.publish_file(layout.SWEEP_FILE, content + b"\n")
-        (self.directory / layout.JOB_DIRECTORY).mkdir(exist_ok=True)
+        create_shared_directory(self.directory / layout.JOB_DIRECTORY)
         sync_directory(self.directory)

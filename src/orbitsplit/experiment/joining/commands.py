@@ -21,6 +21,7 @@ from orbitsplit.experiment.joining.progress import ProgressCopier
 from orbitsplit.experiment.output_directory import is_locked, lock_directory
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import LEASE_DIRECTORY
+from orbitsplit.records.permissions import create_shared_directory
 
 COMMAND_DIRECTORY = f"{LEASE_DIRECTORY}/commands"
 COUNTER_FILE = "heartbeat"
@@ -67,8 +68,8 @@ class Heartbeat:
         self._interval_s = get_heartbeat_interval_s(lease_timeout_s)
         self._is_closed = threading.Event()
         self._lock = contextlib.ExitStack()
-        self.directory.parent.mkdir(exist_ok=True)
-        self.directory.mkdir()
+        create_shared_directory(self.directory.parent)
+        create_shared_directory(self.directory)
         try:
             self._lock.enter_context(lock_directory(self.directory))
             self._write_counter(0, "wb")

@@ -13,6 +13,7 @@ from orbitsplit.experiment.joining.journal import (
 )
 from orbitsplit.experiment.joining.membership import Membership
 from orbitsplit.records.layout import FIGURE_DIRECTORY, REPORT_FILE, RESULTS_FILE
+from orbitsplit.records.permissions import create_shared_directory
 
 
 def has_final_report(state: SweepState, needs_page: bool) -> bool:
@@ -56,7 +57,7 @@ def publish_final_report(
 def _list_drafts(directory: Path, journal: Journal) -> Iterator[str]:
     """The sweep's page is last, since it links to the others. A job that is absent gets none."""
     sweep_directory = journal.sweep_directory
-    (sweep_directory / FIGURE_DIRECTORY).mkdir(exist_ok=True)
+    create_shared_directory(sweep_directory / FIGURE_DIRECTORY)
     paths = (path for path in directory.rglob("*") if path.is_file())
     names = [str(path.relative_to(directory)) for path in paths]
     for name in sorted(names, key=lambda name: name == REPORT_FILE):

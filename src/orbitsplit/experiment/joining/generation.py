@@ -16,6 +16,7 @@ from orbitsplit.experiment.sweep_record import JobRecord, SweepRecord
 from orbitsplit.records.files import sync_directory
 from orbitsplit.records.layout import LEASE_DIRECTORY
 from orbitsplit.records.machine import Platform
+from orbitsplit.records.permissions import create_shared_directory
 from orbitsplit.user_code.comparison import StoredFiles, read_stored_files
 from orbitsplit.user_code.snapshot import LISTED, Snapshot
 
@@ -57,7 +58,7 @@ def read_generation(sweep_directory: Path, generation_id: str) -> Generation:
 
 def write_generation(sweep_directory: Path, generation: Generation) -> None:
     path = get_generation_path(sweep_directory, generation.generation_id)
-    path.parent.mkdir(exist_ok=True)
+    create_shared_directory(path.parent)
     sync_directory(path.parents[1])
     write_json(path, msgspec.to_builtins(generation))
 

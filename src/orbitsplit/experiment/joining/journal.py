@@ -18,6 +18,7 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import add_path_to_errors, sync_directory
 from orbitsplit.records.layout import LEASE_DIRECTORY
+from orbitsplit.records.permissions import create_shared_directory
 
 JOURNAL_DIRECTORY = f"{LEASE_DIRECTORY}/journal"
 REPORT_LEASE = ""  # in place of a job's name, for results.csv and the report
@@ -161,7 +162,7 @@ class Journal:
 
     def create_directory(self) -> None:
         for directory in (self._directory.parent, self._directory):
-            directory.mkdir(exist_ok=True)
+            create_shared_directory(directory)
             sync_directory(directory.parent)
 
     def read_entries(self) -> None:

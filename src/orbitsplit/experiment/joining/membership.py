@@ -31,6 +31,7 @@ from orbitsplit.experiment.joining.results import install_result, remove_superse
 from orbitsplit.experiment.joining.shares import Load
 from orbitsplit.records.files import move_entry, sync_directory, write_atomically
 from orbitsplit.records.layout import JOB_DIRECTORY
+from orbitsplit.records.permissions import create_shared_directory
 
 _logger = logging.getLogger(__name__)
 
@@ -164,7 +165,7 @@ class Membership:
 
     def publish_file(self, name: str, content: bytes, sync: bool = True) -> bool:
         """Replace a file of the sweep, unless the journal has grown since `content` was derived."""
-        (directory := self.get_draft_directory()).mkdir(exist_ok=True)
+        create_shared_directory(directory := self.get_draft_directory())
         write_atomically(directory / name, content, sync)
         if (is_published := self.publish_drafts([name])) and sync:
             sync_directory(self._directory)

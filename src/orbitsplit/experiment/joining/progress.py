@@ -11,6 +11,7 @@ from pathlib import Path
 
 from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import METRICS_FILE, PROGRESS_DIRECTORY, SCENARIO_FILE
+from orbitsplit.records.permissions import create_shared_directory
 
 
 class ProgressCopier:
@@ -34,7 +35,7 @@ class ProgressCopier:
             inode, offset = self._positions.setdefault(name, (0, 0))
             if inode != status.st_ino or offset > status.st_size:  # A new attempt has replaced it.
                 for directory in (self._directory, target):  # A deleted command gets no directory.
-                    directory.mkdir(exist_ok=True)
+                    create_shared_directory(directory)
                 write_volatile(target / SCENARIO_FILE, (job_directory / SCENARIO_FILE).read_bytes())
                 write_volatile(target / METRICS_FILE, source.read())
                 self._positions[name] = status.st_ino, source.tell()

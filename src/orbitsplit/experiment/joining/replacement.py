@@ -18,6 +18,7 @@ from pathlib import Path
 from orbitsplit.records import layout
 from orbitsplit.records.files import move_entry, sync_paths
 from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.permissions import create_shared_directory
 
 # Entries that the launcher writes. A result has the current ones.
 SETTING_NAMES = (
@@ -114,7 +115,7 @@ def _finish_replacement(path: Path) -> None:
                 with contextlib.suppress(IsADirectoryError):
                     job_directory.unlink()
             for name in (_JOB_NAME, _TRASH_NAME):
-                (clearing / name).mkdir(exist_ok=True)
+                create_shared_directory(clearing / name)
             _clear_records(job_directory, clearing / _TRASH_NAME)
         rename_once(clearing, filling)
     if not has_entry(filling):

@@ -24,6 +24,7 @@ from orbitsplit.records import layout
 from orbitsplit.records.checksums import hash_bytes
 from orbitsplit.records.files import hash_file, link_or_copy_file, sync_directory, sync_tree
 from orbitsplit.records.ownership import list_entries, remove_entries
+from orbitsplit.records.permissions import create_shared_directory
 from orbitsplit.scenario import format_scenario
 from orbitsplit.user_code.comparison import read_stored_files
 
@@ -44,7 +45,7 @@ def get_epoch_directory(sweep_directory: Path, lease: Lease | Published) -> Path
 def create_epoch_directory(sweep_directory: Path, lease: Lease) -> Path:
     path = get_epoch_directory(sweep_directory, lease)
     for directory in (path.parents[1], path.parent, path):
-        directory.mkdir(exist_ok=True)
+        create_shared_directory(directory)
         sync_directory(directory.parent)
     return path
 
@@ -81,7 +82,10 @@ def fetch_job(source: Path, target: Path) -> None:
     for name in ("", *entries.shared_directories):
         (target / name).mkdir(parents=True, exist_ok=True)
     names = set(entries.foreign).intersection([*SETTING_NAMES, *_NUMBERED_NAMES])
-    for name in names.union(entries.own) - {layout.LOCK_FILE}:
+    omitted_names = {layout.LOCK_FILE}
+    if not os.access(source / layout.PROBE_CLIPS_FILE, os.R_OK):  # Each attempt writes them again.
+        omitted_names.add(layout.PROBE_CLIPS_FILE)
+    for name in names.union(entries.own) - omitted_names:
         copy_tree(source / name, target / name)
 
 
@@ -177,7 +181,7 @@ def copy_tree(source: Path, target: Path) -> None:
     if not source.is_dir():
         link_or_copy_file(source, target)
         return
-    target.mkdir(exist_ok=True)
+    create_shared_directory(target)
     for path in source.iterdir():
         if path.exists() or not path.is_symlink():  # A dangling link stays in the job's directory.
             copy_tree(path, target / path.name)
