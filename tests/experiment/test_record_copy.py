@@ -8,6 +8,8 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
@@ -19,11 +21,15 @@ from orbitsplit.errors import RestartError
 from orbitsplit.experiment.cluster import file_pieces, record_copy
 from orbitsplit.experiment.cluster.range_digests import RangeDigests
 from orbitsplit.experiment.cluster.record_copy import RecordCopy
+from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.experiment.cluster.tasks import JobRequest
+from orbitsplit.experiment.cluster.transfers import _list_start_files
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     count_copied_versions,
     read_saved_state,
     restore_checkpoint_copy,
 )
+from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.job import checkpoint_retention
 from orbitsplit.experiment.remote_result import install_result
 from orbitsplit.experiment.saved_verdict import save_verdict
@@ -253,15 +259,82 @@ def test_results_that_wait_replace_a_flipped_bit_of_an_archive(sources, director
     assert_same_files(directory, sources / "finished")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last one is restored")
-def test_damaged_copy_restores_an_earlier_checkpoint(sources, directory, monkeypatch):
+@pytest.mark.parametrize("pattern", ["*/versions/000015.safetensors", "*.state"])
+def test_damaged_copy_restores_an_earlier_checkpoint(
+    sources, directory, tmp_path, monkeypatch, pattern
+):
     monkeypatch.setattr(checkpoint_retention, "MIN_SPAN_LENGTH", 8)
     receive_checkpoint(RecordCopy(directory), sources / "late")
-    if len(list(directory.glob("checkpoints/copy/*/checkpoints/*/manifest"))) != 1:
-        pytest.fail("the copy lacks the earlier checkpoint")
-    flip_bit(next(directory.glob("checkpoints/copy/*/versions/000015.safetensors")))
+    flip_bit(next(directory.glob(f"checkpoints/copy/{pattern}")), 200)
+    worker = shutil.copytree(directory, tmp_path / "worker")
+    sent_names = _list_start_files(directory, has_start_points=True)
+    for path in list(filter(Path.is_file, worker.glob("checkpoints/**/*"))):
+        if str(path.relative_to(worker)) not in sent_names:
+            path.unlink()
+    restore_checkpoint_copy(worker)
+    assert len(list(worker.glob("versions/*.json"))) == 9
+    assert_same_record(resume_job(worker).path, sources / "expected")
+
+
+def create_remote_job(directory, source_directory, delete_files):
+    """Return a job whose transfers call `delete_files` before each batch, and its attempt."""
+
+    class DeletingSource(LocalSource):
+        def read_pieces(self, pieces):
+            for batch in super().read_pieces(pieces):
+                delete_files()
+                yield batch
+
+    def start_download(*arguments):
+        source = DeletingSource(source_directory)
+        source.lock_directory = RemoteJob._start_download(job, *arguments).lock_directory
+        return source
+
+    task = Task(kind="job", directory=str(directory), cache_directory="", hang_timeout_s=1)
+    job = RemoteJob(JobRequest(task, False, "session", "", None), Mock(), {}, None)
+    job._start_download = start_download
+    return job, Attempt("worker")
+
+
+def delete_once(directory, pattern):
+    """Return a function that deletes the first match, and the list that gets its path."""
+
+    def delete_file():
+        if not deleted_paths:
+            deleted_paths.extend(sorted(directory.glob(pattern))[:1])
+            for path in deleted_paths:
+                path.unlink()
+
+    deleted_paths = []
+    return delete_file, deleted_paths
+
+
+def test_deletion_during_a_checkpoints_transfer_costs_a_repetition(sources, directory):
+    delete_file, deleted_paths = delete_once(directory, "checkpoints/copy/*/history/*.log")
+    job, attempt = create_remote_job(directory, sources / "late", delete_file)
+    with pytest.raises(InterruptedError):
+        job._copy_checkpoint(attempt, Mock(), "attempt")
+    assert deleted_paths and job._copy_checkpoint(attempt, Mock(), "attempt")
     restore_checkpoint_copy(directory)
-    assert len(list(directory.glob("versions/*.json"))) == 9
+    assert len(load_run(directory).manifests) == 19
+
+
+@pytest.mark.parametrize("pattern", ["history/reader.log", "nodes/*/node.store"])
+def test_deletion_during_a_results_transfer_costs_a_repetition(sources, directory, pattern):
+    receive_checkpoint(RecordCopy(directory), sources / "late")
+    delete_file, deleted_paths = delete_once(directory, f".orbitsplit-staging/{pattern}")
+    job, attempt = create_remote_job(directory, sources / "finished", delete_file)
+    job._receive_result(attempt, Mock(), "attempt", TaskResult(task=job.task, outcome="completed"))
+    assert deleted_paths and install_result(directory)
+    assert_same_files(directory, sources / "finished")
+
+
+def test_deletion_before_the_installation_restarts_the_job(sources, directory):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    receive_result(copy, sources / "finished")
+    next(directory.glob("checkpoints/copy/*/versions/000002.json")).unlink()
+    with pytest.raises(RestartError, match=r"000002\.json"):
+        install_result(directory)
 
 
 def test_result_replaces_a_file_that_the_device_cannot_read(sources, directory, monkeypatch):

@@ -4,6 +4,7 @@ Checks, the unpacking of results and reports run on the launcher's machine.
 """
 
 import contextlib
+import logging
 import threading
 import time
 from collections import deque
@@ -22,10 +23,10 @@ from orbitsplit.experiment.cluster.job_key import create_job_key
 from orbitsplit.experiment.cluster.job_mover import JobMover
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.pools import PoolGroup
-from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.experiment.cluster.remote_job import DEPARTURE_CAUSE, Attempt, RemoteJob
 from orbitsplit.experiment.cluster.retained_attempts import RetainedAttempt, RetainedAttempts
 from orbitsplit.experiment.cluster.spanning import SpanningJob
-from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.experiment.cluster.workers import LATE_TIMEOUT_S, WorkerTable
 from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.heartbeat import Activity, HeartbeatWriter, get_job_name
 from orbitsplit.experiment.job.checkpoint_request import CHECKPOINT_TIMEOUT_S
@@ -35,6 +36,8 @@ from orbitsplit.experiment.pooling.allocation import can_use_pools
 from orbitsplit.records.machine import Platform
 
 REBALANCE_INTERVAL_S = 0.25
+
+_logger = logging.getLogger(__name__)
 
 
 class ClusterExecutor:
@@ -240,13 +243,17 @@ class ClusterExecutor:
             if not self._calls.is_lost(attempt.worker, job.task):
                 self._workers.open_session(attempt.worker)  # again, through a new connection
             elif not self._workers.may_return(attempt.worker):
-                job.handle_lost_worker(attempt, "has left, or is silent")
+                job.handle_lost_worker(attempt, DEPARTURE_CAUSE)
         self._retained.remove_attempts(job.request.key, list(job.released_ids))
         attempts, job.former_attempts = job.list_attempts(), self._list_sources(job)
         timely = [attempt for attempt in attempts if not self._workers.is_late(attempt.worker)]
         for attempt in sorted(timely, key=Attempt.get_rank, reverse=True)[1:]:
             job.end_attempt(attempt)
         if attempts and not timely and (worker := self._choose_worker(job.task, is_urgent=True)):
+            _logger.warning(
+                "%s: continuing on worker %s, because worker %s has sent no heartbeat for %g s",
+                *(get_job_name(job.task.directory), worker, attempts[-1].worker, LATE_TIMEOUT_S),
+            )
             self._start_attempt(job, worker)
         elif timely and any(
             source.attempt_id not in job.source_ids and job.is_behind(source)

@@ -174,6 +174,8 @@ class RecordCopy:
         ):
             with write_lock, source.lock_directory():
                 for piece, content in batch:
+                    if piece.offset or files[piece.name].has_held_range:
+                        os.stat(f"{staging}/{piece.name}")  # A deleted file would get a hole.
                     write_piece(staging, piece, content)
         with source.lock_directory():
             for name in files.keys() - receipt.digests.keys():

@@ -43,6 +43,7 @@ from orbitsplit.user_code.task_workspace import read_plan
 
 EMPTY_POOL_LIST = msgspec.json.encode(PoolList())
 REPEAT_DELAY_S = 0.5
+DEPARTURE_CAUSE = "was lost: it has left the cluster, or is silent"
 
 
 @dataclass(eq=False)
@@ -108,6 +109,7 @@ class RemoteJob:
         self._lock = threading.RLock()  # of the directory
         self._copy = RecordCopy(self._directory)
         self._downloader: Attempt | None = None  # the only one that may write to the copy
+        self._absent_paths: set[str] = set()  # that have ended a transfer since the last checkpoint
         self._uploads: dict[str, Upload] = {}  # by worker, until an attempt takes one
         self._stored_metrics: tuple[bytearray, int] | None = None  # whose prefix is in the file
 
@@ -213,7 +215,9 @@ class RemoteJob:
             if not self._collect_sources(attempt):
                 self._accept_result(attempt, self._call_worker(attempt))
         except tasks.WORKER_LOSS_ERRORS as error:
-            self.handle_lost_worker(attempt, f"was lost: {error}")
+            # The text of Dask's own errors names only its tasks.
+            cause = f"was lost: {error}" if isinstance(error, OSError) else DEPARTURE_CAUSE
+            self.handle_lost_worker(attempt, cause)
         except InputError as error:  # An input file was deleted.
             self._finish_job(attempt, self._create_failure("invalid_input", str(error)))
         except JobError as error:
@@ -320,7 +324,8 @@ class RemoteJob:
         inputs = calls.send_inputs(worker, task)
         request.start_checkpoint_name = self._copy.name
         if resume:
-            (upload := self._get_upload(worker)).send_records(channel)
+            # Unless a former attempt has just repaired the copy, its last checkpoint may be damaged.
+            (upload := self._get_upload(worker)).send_records(channel, not attempt.sources)
             self._uploads.pop(worker, None)
             request.upload_name = upload.name
         encoded_result = calls.run_job(
@@ -354,7 +359,14 @@ class RemoteJob:
                     raise InterruptedError("another transfer of the job has begun")
                 require_own_directory(self._directory)
                 with report_storage_error(f"the job's {subject} cannot be stored"):
-                    yield
+                    try:
+                        yield
+                        return
+                    except FileNotFoundError as error:  # The next transfer replaces the file.
+                        if error.filename in self._absent_paths:
+                            raise
+                        self._absent_paths.add(error.filename)
+                raise InterruptedError("a file of the job's copy was deleted")
 
         with self._lock:
             if not (attempt.is_ended or self.result):
@@ -370,7 +382,7 @@ class RemoteJob:
                 self._copy.stage_result(download)
                 with download.lock_directory():
                     self._finish_job(attempt, result, attempt_id)
-            except InterruptedError:  # The executor is about to end one of the two attempts.
+            except InterruptedError:  # A file was deleted, or one of two attempts will be ended.
                 time.sleep(REPEAT_DELAY_S)
 
     def _save_progress(self, attempt: Attempt) -> bool:
@@ -405,6 +417,7 @@ class RemoteJob:
             channel.deferral_deadline_s = deadline_s
             with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):  # The previous copy stays.
                 if self._copy_checkpoint(attempt, channel, progress.attempt_id):
+                    self._absent_paths.clear()
                     self._release_former_attempts(attempt)
         return True
 

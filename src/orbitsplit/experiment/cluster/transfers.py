@@ -111,18 +111,21 @@ class Upload:
         self._byte_counts: dict[str, int] = {}  # of the files whose sent bytes never change
         self._lock = threading.Lock()
 
-    def send_records(self, channel: Channel) -> None:
-        """Send what the worker lacks of the job's own records, and of its last copied checkpoint."""
+    def send_records(self, channel: Channel, has_start_points: bool = False) -> None:
+        """Send what the worker lacks of the job's own records, and of its last copied checkpoint.
+
+        `has_start_points` adds the earlier checkpoints, for the case that this one is damaged.
+        """
         with self._lock:
             while True:
                 name = layout.find_last_checkpoint(self._directory)
-                self._send_files(channel)
+                self._send_files(channel, has_start_points)
                 if layout.find_last_checkpoint(self._directory) == name:
                     return
 
-    def _send_files(self, channel: Channel) -> None:
+    def _send_files(self, channel: Channel, has_start_points: bool) -> None:
         with report_storage_error():
-            leaves = _list_start_files(self._directory)
+            leaves = _list_start_files(self._directory, has_start_points)
         directories = [name for name, count in leaves.items() if count is None]
         arguments = (self._session_id, self.name, msgspec.msgpack.encode(directories))
         if not channel.call_task(tasks.prepare_upload, *arguments):
@@ -154,16 +157,21 @@ class Upload:
         )
 
 
-def _list_start_files(directory: Path) -> dict[str, int | None]:
+def _list_start_files(directory: Path, has_start_points: bool) -> dict[str, int | None]:
     """Return the length of each file that an attempt starts from, and None for an empty directory."""
-    from orbitsplit.experiment.continuation.checkpoint_copy import (
-        read_saved_state,  # It imports NumPy.
-    )
+    # These import NumPy.
+    from orbitsplit.experiment.cluster.record_copy import DISK_DIRECTORY
+    from orbitsplit.experiment.continuation.checkpoint_copy import read_saved_state
 
     names = {name for name in list_entries(directory).own if not name.startswith(".")}
     names -= {*tasks.PROGRESS_FILE_NAMES, layout.CHECKPOINT_COPY_DIRECTORY}
     leaves = dict(list_leaves(directory, names))
-    if found := read_saved_state(directory):
+    found, copy = read_saved_state(directory), layout.CHECKPOINT_COPY_DIRECTORY
+    if not found or has_start_points:
+        paths = set((directory / copy).glob(f"*/{layout.CHECKPOINT_DIRECTORY}" if found else "*"))
+        paths.discard(directory / copy / DISK_DIRECTORY)
+        leaves.update(list_leaves(directory, [str(path.relative_to(directory)) for path in paths]))
+    if found:
         state_path, saved = found
         counts: dict[str, int | None] = dict.fromkeys([state_path.name, *saved.increment_names])
         if saved.tree_name:
@@ -172,9 +180,7 @@ def _list_start_files(directory: Path) -> dict[str, int | None]:
         for name, count in counts.items():
             with contextlib.suppress(FileNotFoundError):  # The restore notices it.
                 size = os.stat(f"{state_path.parent}/{name}").st_size
-                leaves[f"{layout.CHECKPOINT_COPY_DIRECTORY}/{name}"] = (
-                    size if count is None else min(size, count)
-                )
+                leaves[f"{copy}/{name}"] = size if count is None else min(size, count)
     return leaves
 
 

@@ -38,6 +38,7 @@ from orbitsplit.records.checksums import (
     list_version_names,
     read_checksums,
 )
+from orbitsplit.records.clock import Clock
 from orbitsplit.records.files import (
     FORMAT_VERSION,
     link_or_copy_file,
@@ -48,6 +49,7 @@ from orbitsplit.records.files import (
 from orbitsplit.records.layout import find_last_checkpoint
 from orbitsplit.records.log import decode_rows, has_intact_frames
 from orbitsplit.records.ownership import list_entries, remove_entries
+from orbitsplit.records.permissions import create_shared_directory
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import (
     decode_checked,
@@ -323,7 +325,8 @@ class CheckpointCopy:
         if not (update and prepare_update()):
             return
         names = [*(self._increment_names if byte_counts else []), uuid.uuid4().hex]
-        self._directory.mkdir(parents=True, exist_ok=True)
+        for directory in (self._directory.parent, self._directory):
+            create_shared_directory(directory)
         lines = {layout.CHECKSUM_FILE: compress_content(format_checksums(update.checksums))}
         increment = msgspec.msgpack.encode(update.additions | lines)
         write_atomically(self._directory / names[-1], increment, sync=True)
@@ -380,20 +383,23 @@ def count_copied_versions(run_directory: Path) -> int:
 def restore_checkpoint_copy(run_directory: Path) -> None:
     """Replace the run's records by those of its checkpoint's copy, if it has one.
 
-    A copy that is damaged, incomplete or of another build is deleted, and the run's own records stay.
+    If that is damaged, the copy's last intact checkpoint takes its place. A copy without one, or of
+    another build, is deleted, and the run's own records stay.
     """
     if (state_path := _find_state_path(run_directory)) is None:
         return
-    staging = create_staging_directory(run_directory)
-    store, has_disks = CheckpointStore(staging), False
-    with contextlib.suppress(*_DAMAGE_ERRORS, InputError, JobError):
-        _unpack_copy(state_path, staging)
-        _restore_merged_payloads(staging)
-        store.load_checkpoints()
-        if store.checkpoints:
-            extract_checkpoint_disks(staging, staging)  # They replace the run's own disks.
-            has_disks = True
-    if has_disks:
+    for unpack_checkpoint in (_unpack_copy, _unpack_start_point):
+        store = CheckpointStore(staging := create_staging_directory(run_directory))
+        with contextlib.suppress(*_DAMAGE_ERRORS, InputError, JobError):
+            unpack_checkpoint(state_path, staging)
+            _restore_merged_payloads(staging)
+            store.load_checkpoints()
+            if store.checkpoints:
+                extract_checkpoint_disks(staging, staging)  # They replace the run's own disks.
+                break
+    else:
+        store.checkpoints = []
+    if store.checkpoints:
         with contextlib.suppress(RestartError):
             accept_staged_records(run_directory)
     remove_entries(run_directory, [layout.STAGING_DIRECTORY, layout.CHECKPOINT_COPY_DIRECTORY])
@@ -476,6 +482,20 @@ def _unpack_copy(state_path: Path, directory: Path) -> SavedState:
         _append_files(directory, state_path.with_name(name).read_bytes())
     _append_files(directory, saved.state)
     return saved
+
+
+def _unpack_start_point(state_path: Path, directory: Path) -> None:
+    """Copy the last intact checkpoint of a launcher's tree, if it has one. It needs no saved state."""
+    for path in state_path.parent.glob(f"*/{layout.RUN_FILE}"):
+        (store := CheckpointStore(tree := path.parent)).load_checkpoints()
+        for checkpoint in store.checkpoints[-1:]:
+            byte_counts = _count_covered_bytes(checkpoint)
+            names = {*list_copied_names(byte_counts), *checkpoint.list_paths()}
+            _copy_records(tree, directory, [*names, *_list_whole_files(tree)], byte_counts)
+            (directory / layout.CLOCK_FILE).write_bytes(Clock(int(state_path.stem)).encode())
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(state_path.parents[2] / layout.MACHINE_FILE, directory)
+            return
 
 
 def _copy_base(base: _Base, run_directory: Path, directory: Path) -> None:
