@@ -69,17 +69,17 @@ _OTHER_SUBJECTS = frozenset(
         "accuracy acc error uncertainty std sigma precision resolution drift distance dist range "
         "radius diameter width beamwidth depth spacing area coverage cover age x y easting northing "
         "latitude lat longitude lon azimuth heading bearing course groundspeed voltage temperature "
-        "gain weights file files recordings card sd deployment cost price type kind model make "
-        "vendor manufacturer owner serial firmware version status date utc fiber fibre fence road "
+        "gain weights file files recordings deployment cost price type kind model make "
+        "vendor manufacturer owner serial firmware version status date utc fiber fibre road "
         "odometer displacement separation east north hacc vacc eph epv volume wingspan aperture "
-        "wavelength wave snow rain rainfall slew polarization freq frequency fft temp health "
-        "chemistry brand changed replaced warranty",
+        "wavelength rain rainfall slew polarization freq frequency fft temp health "
+        "chemistry brand changed replaced warranty tether cable rope transect trip leg visibility "
+        "tilt band state source last service clock zone",
     )
 )
-# Other subjects that can also modify a column's own word: `antenna_band`, but `s_band_antennas`.
-_MODIFIERS = {"tether", "cable", "rope", "transect", "trip", "leg", "visibility", "tilt", "band"}
-_MODIFIERS |= {"state", "source", "last", "service", "clock", "zone"}
-_CHARGE_WORDS = {"level", "soc", "charge", "remaining", "cycles"}  # modifiers of a capacity
+_CHARGE_WORDS = {"level", "soc", "charge", "remaining", "cycles"}  # other subjects of a battery
+_OTHER_OBJECTS = {"wave", "snow", "fence", "sd", "card"}  # with a height or capacity of their own
+_PREPOSITIONS = {"above", "below", "over", "at", "in", "of", "per"}
 # These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
 _MEASURES = {"length", "duration", "peak"}
 
@@ -157,14 +157,17 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
             specific.update(set(specific_words) - _COMMON_WORDS)
             common.update(common_words)
     other_subjects = _OTHER_SUBJECTS | ({"id", "name"} if column_dimension else set())
-    other_subjects |= {"audio", "last"} if column_dimension == "data rate" else set()
-    modifiers = _MODIFIERS | (_CHARGE_WORDS if column_dimension == "energy" else set())
-    has_own_subject = dimension in ("energy", "data rate") or any(
-        _score_word(word, specific, own_words) and following not in modifiers
-        for word, following in itertools.pairwise([*words, ""])
-    )
-    other_subjects |= set() if has_own_subject else modifiers
-    if other_subjects.intersection(words) - specific - common:
+    other_subjects |= _CHARGE_WORDS if column_dimension == "energy" else set()
+    objects = _OTHER_OBJECTS | ({"audio", "last"} if column_dimension == "data rate" else set())
+    # The subject is the last word before any preposition: `road_altitude`, `altitude_above_road`.
+    phrase = list(itertools.takewhile(lambda word: word not in _PREPOSITIONS, words))
+    ends = [
+        index + 1 for index, word in enumerate(phrase) if _score_word(word, specific, own_words)
+    ]
+    ends += [len(phrase)] if dimension in ("energy", "data rate") else []  # Its unit names it.
+    others = (other_subjects | objects).intersection(phrase[ends[-1] :] if ends else words)
+    others |= objects.intersection(phrase) if own_words.isdisjoint(phrase) else set()
+    if others - specific - common:
         return 0
     measures = _MEASURES.intersection(words) - common
     subject_words = [word for word in words if word not in _FILLER_WORDS | measures]
