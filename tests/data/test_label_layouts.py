@@ -338,6 +338,13 @@ def test_ambiguous_layout_needs_annotations(tmp_path, directories):
         ("310526_0600/owl,010626_0600/wren", {"owl", "wren"}),
         ("260501/north,476538/south", {"260501", "476538"}),
         ("260501,260502", None),
+        ("2026-05-01/060000/owl,2026-05-01/101201/wren", {"owl", "wren"}),
+        ("260501/owl/rec_a,260502/owl/rec_b", {"owl"}),
+        ("260501/0600/owl,260502/0700/owl,260502/0700/wren", {"owl", "wren"}),
+        ("250501/owl,250503/owl,260502/owl,260504/wren,260504/owl", {"owl", "wren"}),
+        ("110124/song,110124/call,120301/song,120301/call", "'110124' may be a date or a species"),
+        ("110124/north,120301/north,301217/north", "are too far apart"),
+        ("110124/song,110125/song,110125/flight_call", "names a type of sound"),
         ("202605/owl,202606/wren", {"owl", "wren"}),
         (
             "train_audio/owl,train_audio/wren,train_soundscapes/site1,train_soundscapes/site2",
@@ -370,7 +377,7 @@ def test_only_species_become_classes(tmp_path, directories, expected):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ids are taken for dates.")
 def test_ids_that_look_like_dates_give_no_wrong_class(tmp_path):
-    directories = ("110124/song", "110124/call", "120301/song", "120301/call")
+    directories = ("110124/north", "110124/south", "110125/north", "110125/south")
     create_files(tmp_path, [f"{name}/0.wav" for name in directories])
     with contextlib.suppress(InputError):
-        assert set(list_usable(tmp_path, "species")) == {("110124",), ("120301",)}
+        assert set(list_usable(tmp_path, "species")) == {("110124",), ("110125",)}

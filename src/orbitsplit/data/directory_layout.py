@@ -1,9 +1,12 @@
 """Takes each file's species and split from the names of its directories."""
 
 import itertools
+import math
 import os
 import re
+import statistics
 from dataclasses import replace
+from datetime import datetime
 from pathlib import Path
 
 from orbitsplit.data.recording import MAX_RECORDING_COUNT, SPLIT_NAMES, Recording
@@ -44,6 +47,9 @@ _GROUP = re.compile(
     re.IGNORECASE,
 )
 _DATE_PART = re.compile(r"\d\d?([-_.]?\d\d){0,2}")  # a month, a day or a time, below a date
+_DATE_PATTERNS = ("%y%m%d", "%d%m%y", "%m%d%y", "%Y%m")  # of six digits
+_MAX_GAP_DAYS = 93  # between the dates of a quarterly survey
+_SOUND_TYPE = re.compile(r"(?<![a-z])(song|call|alarm|drumming)s?(?![a-z])", re.IGNORECASE)
 
 _Parts = tuple[str, ...]
 
@@ -163,7 +169,7 @@ def _find_species_depth(directories: list[_Parts]) -> tuple[int, _Parts]:
         are_groups = are_dates or all(map(_NUMBERED_GROUP.fullmatch, names))
         if len(splits - {None}) > 1 or (is_grouping and has_next_level) or are_groups:
             if all(map(str.isdecimal, names)):
-                _check_numeric_groups(directories, depth)
+                _check_numeric_groups(directories, depth, is_below_date)
             species_depth = depth + 1
             is_below_date = are_dates or all(name[0].isdigit() for name in names)
         elif len(names) > 1:
@@ -220,21 +226,38 @@ def _check_dates(directories: list[_Parts], depth: int, is_below_date: bool) -> 
         )
 
 
-def _check_numeric_groups(directories: list[_Parts], depth: int) -> None:
+def _check_numeric_groups(directories: list[_Parts], depth: int, is_below_date: bool) -> None:
     """A number is a date only if its recordings are in subdirectories. It may be a taxon's id."""
     if parts := next((parts for parts in directories if len(parts) == depth + 1), None):
         raise InputError(
             f"the directory {'/'.join(parts)!r} may be a date or a species, because it holds "
             "recordings and others like it hold directories; move them, or import an index"
         )
-    leaves = {(parts[depth], parts[-1]) for parts in directories if len(parts) > depth}
-    names, leaf_names = map(set, zip(*leaves, strict=True))
-    has_short_date = any(_SHORT_DATE.match(name) and not _YEAR.fullmatch(name) for name in names)
-    if has_short_date and len(leaves) == len(leaf_names) and len(names) > 1:
-        raise InputError(
-            f"the directory {min(names)!r} may be a date or a species, because it has no "
-            "subdirectory in common with others like it; rename them, or import an index"
-        )
+    pairs = {(parts[depth], child) for parts in directories for child in parts[depth + 1 :]}
+    names, children = {name for name, _ in pairs}, {child for _, child in pairs}
+    if len(names) < 2 or is_below_date or all(map(_YEAR.fullmatch, names)):
+        return
+    if len(pairs) == len(children):
+        cause = "it has no subdirectory in common with others like it"
+    elif all(map(_SOUND_TYPE.search, children)):
+        cause = "each subdirectory names a type of sound"
+    elif all(_measure_median_gap(names, pattern) > _MAX_GAP_DAYS for pattern in _DATE_PATTERNS):
+        cause = "it and others like it are too far apart for the dates of a survey"
+    else:
+        return
+    raise InputError(
+        f"the directory {min(names)!r} may be a date or a species, because {cause}; write dates "
+        "as 2026-05-01, or import an index"
+    )
+
+
+def _measure_median_gap(names: set[str], date_pattern: str) -> float:
+    """Return the days between successive dates, or infinity if a name is no date of that pattern."""
+    try:
+        dates = sorted(datetime.strptime(name, date_pattern) for name in names)
+    except ValueError:
+        return math.inf
+    return statistics.median_low((end - start).days for start, end in itertools.pairwise(dates))
 
 
 def _check_unknown_splits(directories: list[_Parts], depth: int) -> None:
