@@ -52,7 +52,7 @@ def test_other_classes_within_a_wrapper_are_refused(wrap):
 def test_wrapped_classes_name_the_labels_except_in_a_stored_job(wrap):
     result = {"train": wrap(Clips("abcd")), "test": wrap(Clips("abcd"))}
     assert _parse_result(result)[1] == list("abcd")
-    with use_reader_rules(ReaderRules(format_version=5)):
+    with use_reader_rules(ReaderRules(learning_format=5)):
         assert _parse_result(result)[1] is None
 
 

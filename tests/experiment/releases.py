@@ -43,7 +43,8 @@ def relabel_run(directory, format_version, revision=2):
     info = json.loads((directory / "run.json").read_text())
     (directory / "run.json").write_text(json.dumps(info | {"format_version": format_version}))
     settings = tomllib.loads((directory / "scenario.toml").read_text())
-    del settings["runtime"]["strict_inputs"], settings["runtime"]["reader_format"]
+    for key in ("strict_inputs", "reader_format", "learning_format"):
+        del settings["runtime"][key]
     for phase in (settings, *settings["before_fork"]):
         phase["strategy"]["revision"] = revision
     (directory / "scenario.toml").write_text(tomli_w.dumps(settings))

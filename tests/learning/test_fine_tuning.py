@@ -97,7 +97,7 @@ def test_frozen_buffer_that_training_changes_is_refused(create_learner, name, cu
 
 def test_stored_job_keeps_the_payload_of_its_frozen_pattern(create_learner):
     settings = describe_model("ResNet", "stem") | {"model.frozen": ["layer2.norm.*"]}
-    learner = create_learner(settings | {"runtime.reader_format": 5})
+    learner = create_learner(settings | {"runtime.learning_format": 5})
     assert learner.version_format.frozen_names == ["layer2.norm.bias", "layer2.norm.weight"]
 
 

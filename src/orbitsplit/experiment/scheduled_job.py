@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
+from msgspec.structs import replace
+
 from orbitsplit.experiment.continuation.decision import Continuation
 from orbitsplit.experiment.continuation.stored_job import StoredJob
 from orbitsplit.experiment.executor import DiskSize, JobSize, TaskKind
@@ -58,6 +60,12 @@ class ScheduledJob:
     def attach_snapshot(self, snapshot: JobSnapshot | None) -> None:
         self.snapshot = snapshot
         self.inputs |= snapshot.digests if snapshot else {}
+
+    def keep_learning_format(self) -> None:
+        """Unlike a kept default, it applies to no other job of the sweep."""
+        runtime = replace(self.scenario.runtime, learning_format=self.stored.learning_format)
+        self.scenario = replace(self.scenario, runtime=runtime)
+        self.inputs["runtime.learning_format"] = str(runtime.learning_format)
 
     def get_status(self) -> str:
         """Return the summary's status, or `pending` or `running` before there is one."""

@@ -337,6 +337,8 @@ class Scheduler:
                 f"{subject} {decision.reason}. {remedy}, or choose another output directory."
             )
         job.continuation = decision
+        if decision.action != "start":
+            job.keep_learning_format()
 
     def _get_hosts_key(self, job: ScheduledJob) -> str:
         """Return what the jobs on one set of standing hosts have in common, or nothing.

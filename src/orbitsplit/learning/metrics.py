@@ -1,8 +1,9 @@
 """The metrics of a model's outputs. docs/reference/detection.md defines them."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from typing import Any
 
 import numpy as np
 
@@ -69,6 +70,31 @@ class Evaluation:
             validation = self.validation.get_columns(region_names)
             columns |= {f"validation_{name}": value for name, value in validation.items()}
         return columns
+
+    def restore_local_metrics(
+        self, row: Mapping[str, Any], region_names: Sequence[str], prefix: str = ""
+    ) -> "Evaluation":
+        """Take the metrics of the relays' models from a `row` of `metrics.csv`. An absent one is NaN."""
+
+        def get_value(column: str) -> float:
+            return math.nan if (value := row.get(prefix + column)) is None else float(value)
+
+        recalls, precisions, aurocs = (
+            [get_value(f"local_{name}_{label}") for label in range(len(values))]
+            for name, values in self.get_class_metrics().items()
+        )
+        recall, accuracy = get_value("local_macro_recall"), get_value("local_accuracy")
+        pairs, validation = map(list_region_columns, region_names), self.validation
+        return replace(
+            self,
+            local=Evaluation(
+                accuracy, recall, recalls, get_value("local_loss"), precisions, aurocs
+            ),
+            local_metrics=(recall, accuracy),
+            region_metrics=[(get_value(first), get_value(second)) for first, second in pairs],
+            validation=validation
+            and validation.restore_local_metrics(row, region_names, "validation_"),
+        )
 
 
 @np.errstate(all="ignore")

@@ -38,7 +38,7 @@ def check_output_order(
         or model.initial_weights_exclude  # Its output layer is probably new.
         or not model.match_initial_weights
         or (model.initial_origin and model.initial_origin.class_names is not None)
-        or scenario.runtime.reader_format < _FIRST_FORMAT
+        or scenario.runtime.learning_format < _FIRST_FORMAT
     ):
         return
     labels, classes = dataset.test_labels, np.arange(dataset.class_count)

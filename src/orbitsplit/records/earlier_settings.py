@@ -8,6 +8,7 @@ Settings = dict[tuple[str, str], Any]  # by table and key
 
 PUBLIC_MOMENTS_KEY = ("privacy", "public_moments")
 READER_FORMAT_KEY = ("runtime", "reader_format")
+LEARNING_FORMAT_KEY = ("runtime", "learning_format")
 # By format: the values that it was the last to use for a key that is not assigned.
 EARLIER_DEFAULTS: dict[int, Settings] = {
     1: {
@@ -72,14 +73,17 @@ def infer_earlier_format(table: Table) -> int | None:
 
 def upgrade_table(table: Table) -> Table:
     """Return an earlier format's `table` without removed keys, and with the values that it implies."""
+    if not is_resolved_table(table):
+        return table
     match table:
-        case {"privacy": {"clip_norm": _} as privacy} if is_resolved_table(table):
+        case {"privacy": {"clip_norm": _} as privacy}:
             table = table | {"privacy": {"public_moments": True} | privacy}
-    if (format_version := infer_earlier_format(table)) is None:
-        is_format_5 = is_resolved_table(table) and "reader_format" not in table["runtime"]
-        return (
-            table | {"runtime": table["runtime"] | {"reader_format": 5}} if is_format_5 else table
-        )
+    format_version = infer_earlier_format(table)
+    if "reader_format" not in (runtime := table["runtime"]):
+        formats = {"reader_format": 4 if format_version else 5, "learning_format": 5}
+        table = table | {"runtime": formats | runtime}
+    if format_version is None:
+        return table
     table = {
         name: value for name, value in copy.deepcopy(table).items() if name not in _REMOVED_KEYS
     }

@@ -1,7 +1,7 @@
 """The relays' local tensors, which a version's file in `audit/` has beside its sum."""
 
 import hashlib
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -28,9 +28,15 @@ def name_local_tensors(relays: Sequence[int], stacked: Mapping[str, NDArray[Any]
 
 
 def read_local_tensors(
-    run_directory: Path, versions: range, relays: Collection[int]
+    run_directory: Path,
+    versions: range,
+    relays: Collection[int],
+    list_lost_relays: Callable[[int], Collection[int] | None] = lambda version: None,
 ) -> dict[int, Tensors]:
-    """Return each relay's tensors of the last of `versions` that has any. A relay without is absent."""
+    """Return each relay's tensors of the last of `versions` that has any. A relay without is absent.
+
+    An unreadable file is an error, unless `list_lost_relays` names its relays, which then get `{}`.
+    """
     found: dict[int, Tensors] = {}
     for version in reversed(versions):
         if len(found) == len(relays):
@@ -39,7 +45,11 @@ def read_local_tensors(
         try:
             found |= _read_file(path, set(relays).difference(found))
         except (OSError, safetensors.SafetensorError, ValueError) as error:
-            raise InputError(f"{path}: cannot read the relays' local tensors: {error}") from error
+            if (lost_relays := list_lost_relays(version)) is None:
+                raise InputError(
+                    f"{path}: cannot read the relays' local tensors: {error}"
+                ) from error
+            found = {relay: {} for relay in lost_relays} | found
     return found
 
 

@@ -105,6 +105,14 @@ class Run:
             return read_format_history(self.info)
         return FormatHistory()
 
+    @property
+    def learning_format(self) -> int:
+        """`runtime.learning_format`. A joined checkpoint's `scenario.toml` is its successor's."""
+        with contextlib.suppress(InputError):
+            if self.settings.get("runtime", {}).get("learning_format") == 5:
+                return 5
+        return max(self.format_history.initial_format, 5)
+
     @cached_property
     def earlier_release(self) -> EarlierRelease | None:
         """How a release of formats 1 to 4 computed the run's first versions, if one did."""

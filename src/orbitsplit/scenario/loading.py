@@ -15,6 +15,7 @@ import tomli_w
 from msgspec.structs import replace
 
 from orbitsplit.errors import InputError
+from orbitsplit.records.earlier_settings import LEARNING_FORMAT_KEY
 from orbitsplit.records.layout import SCENARIO_FILE
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.exclusions import (
@@ -38,6 +39,7 @@ from orbitsplit.scenario.weights_origin import add_weights_origin
 
 StoredInputs = Collection[tuple[str, str]]
 """Items of stored jobs' inputs.json, whose values stay valid even if a new job's are refused."""
+_REPEATED_TABLES = ("stop", "record", "runtime")  # With other values of these, a run is repeated.
 
 
 def load_scenario(path: Path | str | None = None, overrides: Overrides = ()) -> Scenario:
@@ -122,6 +124,11 @@ def build_scenario(
     table = convert_to_toml(initial)
     for assignment in assignments:
         apply_assignment(table, assignment)
+    keys = {item.key for item in assignments if not item.is_resolved}
+    # A scenario that only derives from a run's is a new job, which gets today's rules of learning.
+    is_derived = study_directory or any(key[0] not in _REPEATED_TABLES for key in keys)
+    if is_derived and LEARNING_FORMAT_KEY not in keys:
+        apply_assignment(table, KeyAssignment("", LEARNING_FORMAT_KEY, None))
     table = convert_to_toml(table)  # Removes the keys that were reset to their defaults.
     try:
         scenario = convert_scenario(table)

@@ -15,6 +15,7 @@ from orbitsplit.records.files import FORMAT_VERSION
 class ReaderRules(NamedTuple):
     is_strict: bool = True  # `runtime.strict_inputs`
     format_version: int = FORMAT_VERSION  # `runtime.reader_format`
+    learning_format: int = FORMAT_VERSION  # `runtime.learning_format`
 
 
 _rules = contextvars.ContextVar("reader_rules", default=ReaderRules())  # noqa: B039

@@ -74,7 +74,8 @@ def create_fork_scenario(
         earlier = original.list_phases()[original.find_phase_index(version - 1)]
         versions = [*(entry.version for entry in earlier.before_fork), version]
         forks = _create_forks(versions, earlier.list_phases())
-    scenario = replace(scenario, before_fork=forks)
+    runtime = replace(scenario.runtime, learning_format=source.learning_format)
+    scenario = replace(scenario, before_fork=forks, runtime=runtime)
     try:
         validate_scenario(scenario)
     except SettingError as error:

@@ -17,9 +17,12 @@ from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table, is_report_ke
 from orbitsplit.experiment.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.output_directory import list_sweep_directories, read_json
 from orbitsplit.records import layout
+from orbitsplit.records.clock import find_clock
+from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import COMPLETE_STATUSES, Run, check_format_version
 from orbitsplit.records.watermark import Watermark, fit_watermark
+from orbitsplit.units import to_seconds
 
 _START_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CHECKPOINT_COPY_DIRECTORY)
 
@@ -40,6 +43,7 @@ class StoredJob:
     has_disks_on_cluster: bool = False
     needs_migration: bool = False  # an earlier release ran it last
     has_snapshot: bool = False
+    learning_format: int = FORMAT_VERSION
 
 
 class _ContinuedRun(Run):
@@ -77,6 +81,7 @@ def read_stored_job(directory: Path) -> StoredJob:
         has_snapshot=(directory / layout.SNAPSHOT_MANIFEST_FILE).exists(),
         has_disks_on_cluster=(directory / layout.CLUSTER_AGENTS_FILE).exists(),
         needs_migration=run.format_history.needs_migration(),
+        learning_format=run.learning_format,
     )
 
 
@@ -130,5 +135,12 @@ def _has_stale_scenario(run: Run) -> bool:
 def _read_complete_summary(run: Run) -> dict[str, Any] | None:
     with contextlib.suppress(InputError):  # Truncated by a power loss.
         if (summary := run.summary) and summary.get("status") in COMPLETE_STATUSES:
-            return summary
+            return None if _has_earlier_records(run, summary) else summary
     return None
+
+
+def _has_earlier_records(run: Run, summary: Mapping[str, Any]) -> bool:
+    """Return whether the job ended while it was copied, and a replay can write its records again."""
+    if run.format_history.has_earlier_part() or summary.get("unplanned_faults"):
+        return False
+    return 0 < to_seconds(find_clock(run.path).resume_us) < (summary.get("stop_time_s") or 0)

@@ -1,5 +1,6 @@
 """Evaluates versions in a process of its own, beside training."""
 
+import json
 import socket
 import time
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.local_tensors import read_local_tensors
+from orbitsplit.records.run import Run
 from orbitsplit.simulation.world import World
 from orbitsplit.system_limits import count_cores
 
@@ -44,8 +46,13 @@ class Evaluator:
         versions_directory: Path,
         handle_result: Callable[[int, Evaluation], None],
         max_process_count: int = 1,
+        kept_version_count: int = 0,
     ) -> None:
-        """One evaluation is divided among up to `max_process_count` processes if it is long."""
+        """One evaluation is divided among up to `max_process_count` processes if it is long.
+
+        `audit/` may have lost the local tensors of the versions that an earlier attempt has left.
+        """
+        self._kept_version_count = kept_version_count
         self._max_process_count = max_process_count
         self._world = world
         self._versions_directory = versions_directory
@@ -103,7 +110,14 @@ class Evaluator:
         map_batches, world = partial(_map_in_processes, self._max_process_count), self._world
         holdings = list_holdings(world.dataset, world.partition, world.relays, world.sensors)
         local_tensors: dict[int, Tensors] = {}  # by relay, after the versions before `next_number`
-        next_number = 1
+        next_number, run = 1, Run(self._versions_directory.parent)
+
+        def list_lost_relays(number: int) -> list[int] | None:
+            if number >= self._kept_version_count:
+                return None
+            path = self._versions_directory / f"{format_version_stem(number)}.json"
+            entries, nodes = json.loads(path.read_bytes())["contributions"], world.node_table
+            return [nodes.relays.index(nodes.parse_name(entry["relay"])) for entry in entries]
 
         def evaluate_version(header: memoryview, payload: memoryview) -> None:
             nonlocal next_number
@@ -113,11 +127,19 @@ class Evaluator:
                 if world.learner.local_names:
                     versions, next_number = range(next_number, number + 1), number + 1
                     relays = range(world.relays.count)
-                    local_tensors.update(read_local_tensors(path.parents[1], versions, relays))
-                file = path.read_bytes()
-                connection.send_frame(
-                    world.learner.evaluate(file, map_batches, holdings, local_tensors)
+                    local_tensors.update(
+                        read_local_tensors(run.path, versions, relays, list_lost_relays)
+                    )
+                file, is_known = path.read_bytes(), all(local_tensors.values())
+                result = world.learner.evaluate(
+                    file, map_batches, holdings, local_tensors if is_known else {}
                 )
+                if (
+                    not is_known
+                ):  # The former metrics.csv stays until its last version is evaluated.
+                    rows = run.metrics[number : self._kept_version_count] or [{}]
+                    result = result.restore_local_metrics(rows[0], world.relays.region_names)
+                connection.send_frame(result)
             except Exception as error:
                 connection.send_frame(repr(error))
 

@@ -43,7 +43,6 @@ from orbitsplit.records.events import (
     Transmission,
 )
 from orbitsplit.records.files import format_version_stem, write_atomically
-from orbitsplit.records.format_history import read_format_history
 from orbitsplit.records.layout import (
     METRICS_FILE,
     PAYLOAD_DIGEST_DIRECTORY,
@@ -91,20 +90,25 @@ class Results:
         self.target_version: int | None = None
         self._plateau_version: int | None = None
         self._depletion_time_s = math.inf  # when training stopped because of the batteries
+        run = Run(run_directory)
         # A run that began before the validation split was read continues on the test split.
-        uses_validation = (info := Run(run_directory).info).get("stop_split") == "validation"
+        uses_validation = run.info.get("stop_split") == "validation"
         # A migration does not move the stop back to a version that the job has trained past.
-        self._min_final_version = info.get("min_final_version", 0)
-        self._first_format_6_version = read_format_history(info).get_first_version(6)
+        self._min_final_version = run.info.get("min_final_version", 0)
+        self._first_format_6_version = run.format_history.get_first_version(6)
         stop = world.scenario.stop
         self._stop_rule = StopRule(
             stop,
             find_exempt_labels(stop, world.dataset),
             uses_validation,
-            stops_on_relay_models(info),
+            stops_on_relay_models(run),
         )
         self.evaluator = Evaluator(
-            world, run_directory / VERSION_DIRECTORY, self._write_metrics, evaluator_count
+            world,
+            run_directory / VERSION_DIRECTORY,
+            self._write_metrics,
+            evaluator_count,
+            kept_version_count,
         )
         self._metrics_file = MetricsFile(run_directory / METRICS_FILE, kept_version_count)
         self._logits_file = None

@@ -25,7 +25,7 @@ def read_target(run: Run) -> Target:
     has_local_tensors = bool(run.info.get("model", {}).get("local_names"))
     is_validated = run.info.get("stop_split") == "validation"
     stop = run.settings["stop"]
-    return select_target(stop, has_local_tensors, is_validated, stops_on_relay_models(run.info))
+    return select_target(stop, has_local_tensors, is_validated, stops_on_relay_models(run))
 
 
 def select_target(

@@ -78,9 +78,14 @@ class Binding(NamedTuple):
 def load_state(module: nn.Module, tensors: Tensors) -> None:
     """Call `load_state_dict` with the metadata without which a layer assumes its oldest format.
 
-    Buffers are copied, because a layer may keep the tensor that it is given.
+    Buffers are copied, because a layer may keep the tensor that it is given. As in a job, a tied
+    buffer gets the value of its first name: under `[privacy]`, format 5 stored another for each.
     """
     parameters = dict(module.named_parameters(remove_duplicate=False))
+    first_names: dict[int, str] = {}
+    for name, buffer in module.named_buffers(remove_duplicate=False):
+        if name in tensors and (first_name := first_names.setdefault(id(buffer), name)) != name:
+            tensors = tensors | {name: tensors[first_name]}
     state: Any = OrderedDict(
         (name, torch.from_numpy(value) if name in parameters else torch.tensor(value))
         for name, value in tensors.items()

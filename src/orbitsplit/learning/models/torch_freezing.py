@@ -40,7 +40,7 @@ def freeze_modules(model: nn.Module, patterns: Iterable[str]) -> None:
 
 def _has_frozen_buffers(prefix: str, module: nn.Module, names: Collection[str]) -> bool:
     """Return whether `names` have a layer's running statistics, or all of its buffers and parameters."""
-    if get_reader_rules().format_version < _BUFFER_PATTERN_FORMAT:
+    if get_reader_rules().learning_format < _BUFFER_PATTERN_FORMAT:
         return False
     if isinstance(module, nn.modules.batchnorm._NormBase):
         keys = ["running_mean", "running_var"]
@@ -55,7 +55,7 @@ def check_frozen_buffers(
     model: nn.Module, names: Collection[str], is_constant: Callable[[str], bool]
 ) -> None:
     """Raise `InputError` if training changes a buffer of `names` whose submodule is not frozen."""
-    if get_reader_rules().format_version < _BUFFER_PATTERN_FORMAT:
+    if get_reader_rules().learning_format < _BUFFER_PATTERN_FORMAT:
         return
     for name, _ in model.named_buffers(remove_duplicate=False):
         if name in names and name.rpartition(".")[0] not in names and not is_constant(name):

@@ -58,7 +58,7 @@ def _iterate_class_lists(
     if has_classes(dataset):
         yield _ClassList(list(dataset.classes), dataset, owner, is_certain)
         return
-    if get_reader_rules().format_version < _WRAPPER_FORMAT or id(dataset) in parent_ids:
+    if get_reader_rules().learning_format < _WRAPPER_FORMAT or id(dataset) in parent_ids:
         return
     for name, inner in _iterate_inner_datasets(dataset):
         lists = list(

@@ -84,7 +84,7 @@ class _Source:
             "data.factory", str(settings.factory), settings.arguments, len(self._roots), copy_index
         )
         digests = sorted(self.factory.modules.sources.digests.items())
-        rules = get_reader_rules().format_version
+        rules = get_reader_rules().learning_format
         identity = repr((settings.factory, settings.arguments, self._roots, digests, rules))
         self.key = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._pid = 0

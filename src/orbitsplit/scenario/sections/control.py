@@ -139,7 +139,7 @@ class Recording(Section):
 
 
 class Runtime(Section):
-    """How the simulator executes. Apart from `instruction_set` and `reader_format`, these keys change no result, unless a node's process is lost or a cluster's machines differ."""
+    """How the simulator executes. Apart from `instruction_set` and the two formats, these keys change no result, unless a node's process is lost or a cluster's machines differ."""
 
     cell_lookahead: Annotated[
         bool, Meta(description="A relay and its sensors run ahead of the global clock.")
@@ -162,6 +162,14 @@ class Runtime(Section):
             ge=4,
             le=FORMAT_VERSION,
             description="The format whose rules read the input files. A stored job [keeps its own](earlier-formats.md#checks-of-inputs), so do not set it.",
+        ),
+    ] = FORMAT_VERSION
+    learning_format: Annotated[
+        int,
+        Meta(
+            ge=5,
+            le=FORMAT_VERSION,
+            description="The format whose rules freeze buffers, compare classes and choose the columns of `[stop]`. A stored job [keeps its own](earlier-formats.md#rules-of-learning), so do not set it.",
         ),
     ] = FORMAT_VERSION
     span_machines: Annotated[
@@ -212,7 +220,7 @@ class Runtime(Section):
     ] = 45.0
 
     def get_reader_rules(self) -> ReaderRules:
-        return ReaderRules(self.strict_inputs, self.reader_format)
+        return ReaderRules(self.strict_inputs, self.reader_format, self.learning_format)
 
     def use_reader_rules(self) -> AbstractContextManager[None]:
         return use_reader_rules(self.get_reader_rules())
