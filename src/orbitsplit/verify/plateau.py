@@ -18,7 +18,7 @@ def check_plateau_stop(records: RunRecords, check: Check) -> None:
     if not records.is_finished or not (is_claimed or stop.plateau_versions):
         return
     rows, column = records.run.training_metrics, stop.plateau_metric or "macro_recall"
-    column = select_stop_column(column, stops_on_relay_models(records.run.info))
+    column = select_stop_column(column, stops_on_relay_models(records.run))
     sign = -1 if column.endswith("loss") else 1
     if records.run.info.get("stop_split") == "validation":
         column = f"validation_{column}"
