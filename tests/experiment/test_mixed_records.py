@@ -57,12 +57,7 @@ def stages(tmp_path_factory):
 
 def mix_stages(stages, directory, early_names=()):
     shutil.copytree(stages / "late", directory)
-    for name in early_names:
-        if (directory / name).is_dir():
-            shutil.rmtree(directory / name)
-            shutil.copytree(stages / "early" / name, directory / name)
-        else:
-            shutil.copy(stages / "early" / name, directory / name)
+    copy_entries(stages / "early", directory, early_names)
     return directory
 
 
@@ -103,6 +98,58 @@ def test_cold_start_refuses_records_of_different_times(stages, tmp_path, early_n
     with pytest.raises(JobError, match=cause):
         prepare_cold_start(directory)
     assert read_versions(directory) == read_versions(stages / "late")
+
+
+def copy_entries(source, directory, names):
+    for name in names:
+        if (source / name).is_dir():
+            shutil.rmtree(directory / name)
+            shutil.copytree(source / name, directory / name)
+        else:
+            shutil.copy(source / name, directory / name)
+
+
+@pytest.mark.parametrize("format_version", [5, 6])
+@pytest.mark.parametrize(
+    ("limit", "raised_limit"),
+    [
+        ({}, {"stop.max_versions": 5}),
+        ({}, {"stop.max_versions": 8}),
+        ({"stop.max_time_s": 600}, {"stop.max_time_s": 1500}),
+    ],
+)
+def test_copy_with_raised_limits_and_the_former_stop_continues(
+    tmp_path, format_version, limit, raised_limit
+):
+    """The copy missed `rewind.json`, which its listing preceded."""
+    if format_version == 5 and not limit:
+        unpack_directory(5, "finished", tmp_path / "run")
+    else:
+        resume_run(tmp_path / "run", limit)
+    copy = shutil.copytree(tmp_path / "run", tmp_path / "copy")
+    expected = resume_run(tmp_path / "run", raised_limit)
+    copy_entries(expected.path, copy, ["inputs.json", "scenario.toml"])
+    (copy / "summary.json").unlink()
+    if format_version == 5 and limit:
+        request_cold_start(copy)
+    run = resume_run(copy, raised_limit)
+    assert run.verdict.passed, run.verdict.format_text()
+    assert run.summary["version_count"] == expected.summary["version_count"]
+    if not limit:
+        assert run.summary["final_digest"] == expected.summary["final_digest"]
+
+
+@pytest.mark.parametrize("is_extension", [False, True])
+def test_copy_during_which_the_job_ended_resumes_to_its_result(stages, tmp_path, is_extension):
+    early, complete, overrides = stages / "early", stages / "complete", {}
+    if is_extension:
+        early, overrides = complete, {"stop.max_versions": load_run(complete).final_version + 4}
+        complete = resume_job(shutil.copytree(early, tmp_path / "run"), overrides).path
+    copy = shutil.copytree(complete, tmp_path / "copy")
+    copy_entries(early, copy, ["audit", "checksums.sha256", "clock.json", "events.log"])
+    run = resume_job(copy, overrides)
+    assert run.verdict.passed, run.verdict.format_text()
+    assert_same_record(copy, complete)
 
 
 def test_cold_start_refuses_an_event_log_that_lacks_a_synced_fault(tmp_path):

@@ -97,6 +97,9 @@ def decide_continuation(
     is_extended = stored.stop_reason is not None and not stop_keys.isdisjoint(
         list_raised_limits(stored.inputs, request.inputs)
     )
+    if stored.summary is None and stored.stop_reason == "max_versions":
+        # A copy can have an extension's limit without its rewind.
+        is_extended |= stored.version_count <= read_limit(stored.inputs, _VERSION_LIMIT_KEY)
     if is_complete and not is_extended:
         has_same_labels = all(
             stored.inputs.get(key) == request.inputs.get(key)

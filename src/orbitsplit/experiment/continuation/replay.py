@@ -210,7 +210,7 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
             for name in list_entries(run_directory).own
             if name.partition("/")[0] in layout.REPLAYED_ENTRIES
         )
-        if read_rewind(run_directory):
+        if read_rewind(run_directory) or find_stop(Run(run_directory)):
             _cancel_stop(run_directory, store)
         return StartPoint(cold_start_us=reserved_us, divergence=divergence)
     # A fork's source has other clients, and a fault can change an outcome before it is detected.
@@ -257,7 +257,10 @@ def _select_outcomes(rows: Iterable[Row]) -> list[Outcome]:
 
 
 def _cancel_stop(run_directory: Path, store: CheckpointStore) -> None:
-    """Extend the job from the end of its drain, whose versions stay. Batteries stay depleted."""
+    """Let the cold start derive the stop from the current limits. The drain's versions stay.
+
+    A copy can have an extension's limits without its rewind. Batteries stay depleted.
+    """
     stop = find_stop(run := Run(run_directory))
     if not (stop and stop.reason == events.BATTERIES_DEPLETED):
         store.retain_checkpoints([])  # they hold the length of the event log
