@@ -75,7 +75,9 @@ def test_run_of_format_1_is_verified_and_resumed_with_its_own_arithmetic(tiny_pa
         "stop.max_versions": 8,
     }
     scenario, directory = (
-        apply_format_1_defaults(load_scenario(tiny_path, overrides)),
+        apply_format_1_defaults(
+            load_scenario(tiny_path, overrides | {"runtime.learning_format": 5})
+        ),
         tmp_path / "run",
     )
     run = run_job(scenario, directory, process_limit=1, report=False)

@@ -344,7 +344,7 @@ class Run:
         """Return `version`, by default the final one, in evaluation mode.
 
         It maps standardised N x C x H x W clips to logits. A `model.factory` is called, which runs
-        its code; `factory` replaces one that has moved. With `relay`, it has that relay's local tensors.
+        its code; `factory` replaces the snapshot's. With `relay`, it has that relay's local tensors.
         """
         from orbitsplit.inference.loading import load_model
 
