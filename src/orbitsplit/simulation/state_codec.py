@@ -164,8 +164,6 @@ class _Decoder:
     def __init__(
         self, state: EncodedState, references: Mapping[str, object], blobs: BlobReader
     ) -> None:
-        self._references = references
-        self._blobs = blobs
         self._classes = [
             (_require_state_class(getattr(sys.modules.get(module), name, name)), names)
             for module, name, names in state.classes

@@ -179,7 +179,6 @@ class Linear:
 
     def __init__(self, input_features: int, output_features: int, has_relu: bool = False) -> None:
         self.shape = (input_features, output_features, has_relu)
-        self.output_shape = (output_features,)
 
     def forward(self, inputs: Batch, weight: FloatArray, bias: FloatArray) -> FloatArray:
         """Return the output, `sample_count x output_features`."""

@@ -26,7 +26,7 @@ class HalfDivider:
         needs_input_gradient: bool,
         is_divisible: bool,
     ) -> None:
-        self._layers, self._other_layers = layers, other_layers
+        self._layers = layers
         self._needs_input_gradient, self._is_divisible = needs_input_gradient, is_divisible
         self._builtin_stages, self._builtin_count = match_builtin_layers(layers)
         tensors = _list_tensors(layers[: self._builtin_count])  # A stage overwrites its gradients.

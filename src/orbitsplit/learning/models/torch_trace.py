@@ -188,7 +188,6 @@ class ModelTrace:
 
     def __init__(self, model: nn.Module, input_shape: tuple[int, ...]) -> None:
         self._passes: dict[bool, list[_Pass]] = {}  # by whether the model is training
-        self._names = [name for name, _ in model.named_modules() if name]
         first_names = {id(module): name for name, module in model.named_modules()}
         self._first_names = {  # A module can be registered twice.
             name: first_names[id(module)]
