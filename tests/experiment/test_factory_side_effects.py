@@ -14,9 +14,9 @@ from tests.experiment.studies import (
     write_files,
     write_study,
 )
+from tests.user_code.factory_loading import load_factory
 
 from orbitsplit import InputError
-from orbitsplit.user_code.factories import load_factory
 
 EXTENSION = {"resume": True, "overrides": {"stop.max_versions": 3}}
 TABLE = "class Table:\n    gain = 2\n"

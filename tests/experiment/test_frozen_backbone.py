@@ -8,11 +8,11 @@ import pytest
 import safetensors.torch
 import torch
 from tests.experiment.interruptions import SCENARIO_PATH, read_versions, run_until_killed
+from tests.user_code.factory_loading import load_factory
 
 from orbitsplit import JobError, load_scenario, run_job, run_sweep
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.records.partial_versions import format_partial_version, hash_blob
-from orbitsplit.user_code.factories import load_factory
 
 MODEL_SOURCE = """
 from torch.nn import *

@@ -6,6 +6,7 @@ import safetensors.torch
 import torch
 from tests.learning.central import train_centrally
 from tests.learning.test_user_models import DEFINITIONS, assert_same_state, train_in_pytorch
+from tests.user_code.factory_loading import load_factory
 from torch.nn import functional
 
 from orbitsplit.errors import InputError, JobError
@@ -13,7 +14,6 @@ from orbitsplit.learning.executor.stage import TiledStage
 from orbitsplit.learning.layout import format_tensors, parse_tensors
 from orbitsplit.learning.models import torch_reference
 from orbitsplit.learning.training.sampler import BatchSampler
-from orbitsplit.user_code.factories import load_factory
 
 LAYERS = """
 from torch.ao.quantization import FakeQuantize, MinMaxObserver

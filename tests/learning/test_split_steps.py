@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 import torch
+from tests.user_code.factory_loading import load_factory
 from torch.nn import functional
 
 from orbitsplit.learning import kernels
@@ -18,7 +19,6 @@ from orbitsplit.learning.models.torch_model import create_builtin_module
 from orbitsplit.learning.training import fused
 from orbitsplit.learning.training.rounds import BufferLayout, RelayRound, SensorRounds
 from orbitsplit.learning.training.sampler import BatchSampler
-from orbitsplit.user_code.factories import load_factory
 
 OPTIMIZERS = {
     "sgd": {},

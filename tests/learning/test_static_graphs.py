@@ -24,6 +24,7 @@ from tests.learning.test_generated_models import (
     take_autograd_step,
     take_step,
 )
+from tests.user_code.factory_loading import load_factory
 from torch import nn
 
 from orbitsplit.errors import JobError
@@ -34,7 +35,6 @@ from orbitsplit.learning.models import torch_saved_tensors
 from orbitsplit.learning.models.portability import pickle_model
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
-from orbitsplit.user_code.factories import load_factory
 
 pytestmark = [
     pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled"),

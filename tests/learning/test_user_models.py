@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import safetensors.torch
 import torch
+from tests.user_code.factory_loading import load_factory
 from torch import nn
 from torch.nn import functional
 
@@ -15,7 +16,6 @@ from orbitsplit.learning.executor.program import INPUT_GRADIENT
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.models import torch_reference, torch_stage
 from orbitsplit.learning.training.sampler import BatchSampler
-from orbitsplit.user_code.factories import load_factory
 
 DEFINITIONS = """
 import array, collections, itertools, random, types

@@ -10,6 +10,7 @@ import torch
 from tests.learning.test_generated_models import Block, list_reasons, take_step
 from tests.learning.test_user_models import assert_same_state, train_in_pytorch
 from tests.learning.written_models import LAYERS
+from tests.user_code.factory_loading import load_factory
 from torch import nn
 from torch.autograd.graph import saved_tensors_hooks
 from torch.nn import functional
@@ -17,7 +18,6 @@ from torch.nn import functional
 from orbitsplit.learning import learner as learner_module
 from orbitsplit.learning.models.stages import Division
 from orbitsplit.learning.models.torch_model import TracedModel
-from orbitsplit.user_code.factories import load_factory
 
 DYNAMIC_NAMES = {
     *("ShapeCache", "EvaluationCache", "ClippedWeights", "MeanTeacher"),

@@ -3,6 +3,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from tests.user_code.factory_loading import load_factory
 
 from orbitsplit.errors import InputError
 from orbitsplit.scenario import (
@@ -12,7 +13,6 @@ from orbitsplit.scenario import (
     list_input_files,
     load_scenario,
 )
-from orbitsplit.user_code.factories import load_factory
 
 
 def test_empty_file_gives_the_defaults(write_file):

@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from tests.experiment.studies import write_files
+from tests.user_code.factory_loading import load_factory
 
-from orbitsplit.user_code.factories import Factory, load_factory
+from orbitsplit.user_code.factories import Factory
 from orbitsplit.user_code.module_copies import ModuleCopies
 
 # The body of `create`, and the file that defines `VALUE`

@@ -135,11 +135,6 @@ def find_factory(section: Section, key_prefix: str) -> Factory | None:
     return Factory(f"{key_prefix}factory", specification, arguments) if specification else None
 
 
-def load_factory(specification: str) -> Callable[..., Any]:
-    """Import `"module:function"` or `"file.py:function"`. This executes the user's code."""
-    return _get_function(_load_modules(specification, ""), specification)
-
-
 def _get_function(modules: ModuleCopies, specification: str) -> Callable[..., Any]:
     source, _, name = specification.rpartition(":")
     function: Callable[..., Any] | None = getattr(modules.load_main(), name, None)
