@@ -30,7 +30,7 @@ from orbitsplit.records.files import (
 )
 from orbitsplit.records.log import has_intact_frames
 from orbitsplit.records.ownership import list_entries
-from orbitsplit.records.run import COMPLETE_STATUSES, Run
+from orbitsplit.records.run import Run, read_complete_summary
 from orbitsplit.records.watermark import read_final_watermark
 from orbitsplit.threads import map_file_names
 
@@ -191,10 +191,7 @@ class RecordChecker:
     @cached_property
     def _summary(self) -> dict[str, int]:
         """That of a complete job, or else nothing."""
-        with contextlib.suppress(InputError):
-            if (summary := self._run.summary) and summary.get("status") in COMPLETE_STATUSES:
-                return summary
-        return {}
+        return read_complete_summary(self._run)
 
     @cached_property
     def _synced_byte_counts(self) -> dict[str, int]:

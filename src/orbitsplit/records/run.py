@@ -167,7 +167,7 @@ class Run:
     @property
     def final_version(self) -> int | None:
         """The version that the job's results describe; while it trains, the last one evaluated."""
-        if "drain_version_count" in (summary := self._read_complete_summary()):  # since format 2
+        if "drain_version_count" in (summary := read_complete_summary(self)):  # since format 2
             return int(summary["version_count"])
         rows = self.iterate_metrics(("version", "is_drain"))
         versions = [row["version"] for row in rows if not row["is_drain"]]
@@ -181,7 +181,7 @@ class Run:
     def iterate_metrics(self, columns: Collection[str] | None = None) -> Iterator[dict[str, Any]]:
         """Yield the rows of `metrics`, with at least those of `columns` that the file has."""
         try:
-            number = self._read_complete_summary().get("version_count", -1)
+            number = read_complete_summary(self).get("version_count", -1)
             if (lines := self._read_metric_lines()) and lines.count(b"\n") <= number:
                 raise ValueError(f"it is truncated before version {number}, the job's final one")
             stream = io.TextIOWrapper(io.BytesIO(lines), "utf-8")
@@ -203,13 +203,6 @@ class Run:
             return b""
         data = path.read_bytes().partition(b"\0")[0]  # zeroed by a power loss
         return data.rpartition(b"\n")[0]
-
-    def _read_complete_summary(self) -> dict[str, Any]:
-        """Return nothing unless the job is complete. A power loss can have truncated the file."""
-        with contextlib.suppress(InputError):
-            if (summary := self.summary) and summary.get("status") in COMPLETE_STATUSES:
-                return summary
-        return {}
 
     @cached_property
     def manifests(self) -> list[dict[str, Any]]:
@@ -466,6 +459,14 @@ def list_defined_job_directories(sweep_directory: Path) -> list[Path]:
     if not isinstance(jobs := _read_json(path).get("jobs"), dict):
         raise InputError(f"{path}: jobs must be an object, not {jobs!r}")
     return [sweep_directory / JOB_DIRECTORY / name for name in sorted(jobs)]
+
+
+def read_complete_summary(run: Run) -> dict[str, Any]:
+    """Return {} unless the job is complete. A power loss can have truncated the file."""
+    with contextlib.suppress(InputError):
+        if (summary := run.summary) and summary.get("status") in COMPLETE_STATUSES:
+            return summary
+    return {}
 
 
 def _read_json(path: Path) -> dict[str, Any]:
