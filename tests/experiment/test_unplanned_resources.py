@@ -186,12 +186,17 @@ def test_fork_server_holds_one_channels_last_copy_for_all_workers(tmp_path):
     assert dataset.count_private_bytes() == 3 * arrays["train_images"].nbytes
 
 
-def test_large_dataset_leaves_the_cache_before_the_next_is_read(monkeypatch, tmp_path):
+@pytest.mark.parametrize("next_step", ["dataset", "report"])
+def test_large_dataset_leaves_the_cache_before_the_next_step(monkeypatch, tmp_path, next_step):
     monkeypatch.setattr(datasets, "read_memory_allowance", lambda: Allowance(MIB, "memory.max"))
     first = weakref.ref(build_dataset_world(tmp_path, 0, 160).dataset)
     gc.collect()
     assert first() is not None
-    build_dataset_world(tmp_path, 1, 160)
+    if next_step == "dataset":
+        build_dataset_world(tmp_path, 1, 160)
+    else:
+        task = Task(kind="report", directory="", cache_directory="", hang_timeout_s=60)
+        preload_inputs(task, Resources(998, 32, 1 << 36))
     gc.collect()
     assert first() is None
 

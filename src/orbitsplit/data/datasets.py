@@ -187,7 +187,7 @@ def count_class_clips(labels: Labels, class_count: int) -> NDArray[np.int64]:
 
 @lru_cache(maxsize=2)
 def _load_synthetic(settings: SyntheticCalls, scaling: Scaling) -> Dataset:
-    _release_large_datasets()
+    release_large_datasets()
     return _build_dataset(generate_calls(settings), scaling, is_strict=True)
 
 
@@ -196,7 +196,7 @@ def _load_arrays(
     path: Path, file_identity: object, scaling: Scaling, rules: ReaderRules, subject: str
 ) -> Dataset:
     """`file_identity` is part of the cache key only. Its stamp rules out a change during the read."""
-    _release_large_datasets()
+    release_large_datasets()
     try:
         with use_reader_rules(rules):
             optional = (*VALIDATION_ARRAYS, *DESCRIPTIVE_ARRAYS)
@@ -206,7 +206,7 @@ def _load_arrays(
         raise InputError(f"{subject}: {error}") from error
 
 
-def _release_large_datasets() -> None:
+def release_large_datasets() -> None:
     byte_count = sum(dataset.count_private_bytes() for dataset in _loaded_datasets)
     if byte_count > MAX_CACHED_MEMORY_FRACTION * read_memory_allowance().amount:
         _load_synthetic.cache_clear()

@@ -18,7 +18,7 @@ from orbitsplit.backends.standing_hosts import StandingSettings, run_standing_ho
 from orbitsplit.backends.workers.priority import start_core_rotation
 from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
-from orbitsplit.data.datasets import load_dataset
+from orbitsplit.data.datasets import load_dataset, release_large_datasets
 from orbitsplit.errors import (
     ChangedJobError,
     InfeasibleError,
@@ -59,6 +59,7 @@ from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.experiment.size_prediction import predict_job_size
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
+from orbitsplit.learning.memory import release_free_memory
 from orbitsplit.records.file_digests import hash_input, list_link_targets
 from orbitsplit.records.layout import PLAN_FILE
 from orbitsplit.records.machine import record_machine
@@ -88,6 +89,9 @@ def preload_inputs(task: Task, machine: Resources) -> TaskResult | None:
     """
     for name in PRELOADED_MODULES.get(task.kind, ()):
         importlib.import_module(name)
+    if task.kind == "report":  # It is a command's last task, and reads no data set.
+        release_large_datasets()
+        release_free_memory()
     if task.kind not in ("inputs", "check", "plan", "job", "pool"):
         return None
     with contextlib.suppress(Exception):  # The task itself raises the error again.
