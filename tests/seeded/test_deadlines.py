@@ -66,6 +66,7 @@ SEEDS = {
     "lost_candidates_heartbeat_restores_the_long_timeout": 19009637,
     "next_gateway_lacks_the_unfinished_version": 5_070_000_154,
     "later_version_restarts_a_download_in_a_short_pass": 5_070_000_834,
+    "headers_make_the_next_pass_too_short": 5_080_001_042,
     "repeated_prefetch_request_delays_an_urgent_upload": 5_070_000_310,
     "lost_prefetch_request_is_repeated_to_every_gateway": 5_070_000_765,
     "moved_sensor_delays_the_training_after_a_restart": 5_070_000_940,

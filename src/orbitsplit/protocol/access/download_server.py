@@ -99,7 +99,9 @@ class DownloadServer:
     ) -> None:
         context, forwarded = self._context, (version.info.number, gateway)
         if contact := self._downlink.get_pass(gateway, node, rise_us):
-            duration_us = compute_transmission_us(version.byte_count, contact.kbit_s)
+            # The second header's worth is for the request and an outcome.
+            byte_count = version.byte_count + 2 * PART_HEADER_BYTE_COUNT
+            duration_us = compute_transmission_us(byte_count, contact.kbit_s)
             is_short = rise_us + duration_us + context.timing.tick_us > contact.end_us
             if is_short and forwarded != self._forwarded:
                 context.count_branch("unfinished_version_forwarded")
