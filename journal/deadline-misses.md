@@ -1,5 +1,7 @@
 # The deadlines that are still missed
 
+[Overdue rounds](overdue-rounds.md) has the latest campaign. Its rules fixed 11021299, 19007830, 19009637, 19010079 and geometry 190436, which are open below.
+
 ## The final protocol
 
 Of the 20,000 trials from 19,000,000, three miss P4 and five violate F1. Release 8374605 has two misses of P4 there, with a `verify` that excuses more.
