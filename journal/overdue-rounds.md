@@ -33,7 +33,7 @@ They were added in two groups, and measured together. The first 1,000 seeds had 
 | Rule | Bug | Seeds that showed it |
 |---|---|---|
 | An overdue training waits for no optional sensor. | [Moved and slow sensors](bugs/overdue-training-waits-for-optional-sensors.md) | About half of the 39 |
-| An urgent upload waits for no single gateway, query or other upload. | [Urgent uploads](bugs/urgent-upload-spends-slack.md) | About a quarter |
+| An urgent upload waits for no single gateway, query or other upload. | [Urgent uploads](bugs/urgent-upload-spends-slack.md) | About 7 |
 | Nor for a poll. | [Polls](bugs/overdue-upload-waits-for-a-poll.md) | None: their fleets are too small to be polled |
 | A heartbeat names the next one, and the timeout follows from that. | [The failure timeout](bugs/failure-timeout-outlasts-the-deadline.md) | None, but two pinned cases |
 | An unfinished download's version follows its relay. | [Restarted downloads](bugs/later-version-restarts-a-download.md) | 2 of the 4 without a fault |
@@ -44,7 +44,7 @@ They replace no earlier special case, and add about 190 lines. Each earlier one 
 
 ## Wrong guesses
 
-- Every satellite forwarded each misdirected version query, and each search carried one. That cleared no more seeds than the present rule, and changed the fault-free `field.toml`: 1,798 merges for 1,799.
+- Every satellite forwarded each misdirected version query, and each search carried one. That cleared no more of the pinned seeds than the present rule, and changed the fault-free `field.toml`: 1,798 merges for 1,799.
 - A restarted relay sent its upload before its boot query. That delayed the adoption of a version, so both now go together.
 - Splitting an urgent upload caused a new miss (5070000149), until one upload had priority.
 - The short timeout first ignored the configured delay of late messages. With half of all messages W/2 late, seven jobs commit 3.4 versions in 1,000 s with or without that allowance, against 3.8 before. Whether that is noise was not determined.
@@ -54,10 +54,10 @@ They replace no earlier special case, and add about 190 lines. Each earlier one 
 | Cause | Seeds | Why |
 |---|---|---|
 | A gateway returns with under about 2 s to spare. | 8089839, 5070000519, 5070000707 | Asking takes a round trip to the aggregator, where the cycle allows one slot each way. If the last hop repeated the whole version until the gateway returned, only a slot would be left, which [no protocol can save](deadline-misses.md#what-no-protocol-can-meet). That costs a version's bytes every second of a fault, and was not built. |
-| The aggregator is slowed during the upload or the commit. | `aggregator_is_slowed`, `aggregator_fault_after_gap`, 5070000225 | The deadline leaves only the time of a write, and a takeover needs that too. No protocol with one aggregator can meet it. |
+| The aggregator is slowed during the upload or the commit. | `aggregator_is_slowed`, `aggregator_fault_after_gap`, 5070000225 | The deadline leaves only the time of a write, and a takeover needs that too. A protocol that commits on several satellites at once might meet it. |
 | On links of about 20 bytes a second, requests, headers and outcomes exceed the cycle's 256 bytes. | 1007100221, 5070000786, 5080000838 | Shorter messages would help. They would change every job's bytes, and were not tried. |
 | A relay finishes the download of a version that is already stale. | 5080001194 | Not attempted |
 | Many uploads share a slowed gateway, whose fault ends shortly before the pass. | `uploads_share_longer_slowdown` | The oldest uploads then take the budget in turn, and each one's pass ends first. The gateway would have to reorder running uploads, for which it has no message. |
-| Two slow satellites split a ring of five. | `test_slow_link_limits.py` | At 300 bit/s a commit takes about 640 s of the 5,400 s allowed, so it is not impossible. Terms end before their writes do. Not attempted. |
+| Two slow satellites split a ring of five. | `test_slow_link_limits.py` | At 300 bit/s a commit's bytes need about 640 s of the 5,400 s allowed, so it was not shown to be impossible. Four takeovers follow without a commit. Not attempted. |
 
 `run` now warns, as `plan` does, if two losses could split every quorum. It examines only the first hour.
