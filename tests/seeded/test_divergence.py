@@ -57,3 +57,12 @@ def test_job_diverges_at_the_commit_timeout_if_the_other_relays_stay_unreachable
     with pytest.raises(JobError, match="diverged: all 1 "):
         trial._run_recovery()
     assert trial._simulation.now_us > trial.world.scenario.stop.max_commit_gap_s * SECOND_US
+
+
+def test_commit_timeout_after_one_refusal_is_no_divergence(monkeypatch):
+    """Relay 0 makes no further attempt, and the others are cut off."""
+    trial = start_trial(monkeypatch, lambda relay: True)
+    disconnect_other_relays(trial, NEVER_US)
+    monkeypatch.setattr(Relay, "_schedule_next_attempt", lambda *_: None)
+    with pytest.raises(JobError, match=r"^no version committed .* outage: .* all 1 contributions"):
+        trial._run_recovery()

@@ -86,12 +86,18 @@ class LivenessMonitor:
             since_us = max(since_us, max(ends_us, default=0))
         return max(progress.commit_us if progress.version > 0 else 0, since_us)
 
-    def _has_every_relay_diverged(self) -> bool:
-        refusals_us = self._progress.diverged_relays
-        return len(refusals_us) == self._world.node_table.relay_count and all(
-            len(times_us) == DIVERGED_ATTEMPT_COUNT
-            and times_us[0] >= self._corruption_ends_us.get(relay, 0)
-            for relay, times_us in refusals_us.items()
+    def _has_diverged(self, since_us: int, has_timed_out: bool) -> bool:
+        """Return whether the last attempts of every relay were refused, or of one at the timeout."""
+        first_times_us = {
+            relay: times_us[0]
+            for relay, times_us in self._progress.diverged_relays.items()
+            if len(times_us) == DIVERGED_ATTEMPT_COUNT
+        }
+        if has_timed_out:
+            return max(first_times_us.values(), default=-1) >= self._get_gap_start_us(since_us)
+        return len(first_times_us) == self._world.node_table.relay_count and all(
+            time_us >= self._corruption_ends_us.get(relay, 0)
+            for relay, time_us in first_times_us.items()
         )
 
     def compute_timeout_us(self, since_us: int, is_stopped: bool) -> int:
@@ -107,26 +113,11 @@ class LivenessMonitor:
     def check_commit_gap(self, now_us: int, since_us: int, is_stopped: bool) -> None:
         """Raise JobError on divergence or a timeout. Time before `since_us` does not count."""
         progress = self._progress
-        limit_s = self._world.scenario.stop.max_commit_gap_s
         has_timed_out = now_us >= self.compute_timeout_us(since_us, is_stopped)
-        diverged_count = len(progress.diverged_relays)
-        if (
-            diverged_count
-            and (has_timed_out or self._has_every_relay_diverged())
-            and self._progress.is_round_empty()
-            and not is_stopped
-        ):
-            scenario = self._world.get_phase(progress.version).scenario
-            limit, key = scenario.strategy.max_update_norm, "training.learning_rate"
-            if scenario.privacy.clip_norm:  # No change is then larger than that and its noise.
-                key = "privacy.clip_norm or privacy.noise_multiplier"
-            norms = f"a norm above strategy.max_update_norm = {limit:g}, or " if limit else ""
-            raise JobError(
-                f"training diverged: all {diverged_count} contributions after version "
-                f"{progress.version} had {norms}non-finite or out-of-range values; lower {key}, "
-                "unless a buffer exceeds its range (docs/reference/merge.md)"
-            )
-        if has_timed_out and not (is_stopped and self._progress.is_round_empty()):
+        has_refusals = progress.diverged_relays and progress.is_round_empty() and not is_stopped
+        if has_refusals and self._has_diverged(since_us, has_timed_out):
+            raise JobError(f"training diverged: {self._describe_refusals()}")
+        if has_timed_out and not (is_stopped and progress.is_round_empty()):
             cause = f"the round was waiting for {self.describe_wait(now_us, is_stopped)}"
             end_us = self._world.plan.get_coverage_end_us()
             if end_us is not None and end_us < now_us:
@@ -134,10 +125,25 @@ class LivenessMonitor:
                     f"the contact plan in constellation.path ends at {end_us // 10**6:,} s, "
                     "with the last contact of a relay"
                 )
+            limit_s = self._world.scenario.stop.max_commit_gap_s
             raise JobError(
                 f"no version committed for stop.max_commit_gap_s = {limit_s:g} s after version "
                 f"{max(progress.version, 0)}; {cause}"
+                + (f"; also, {self._describe_refusals()}" if has_refusals else "")
             )
+
+    def _describe_refusals(self) -> str:
+        progress = self._progress
+        scenario = self._world.get_phase(progress.version).scenario
+        limit, key = scenario.strategy.max_update_norm, "training.learning_rate"
+        if scenario.privacy.clip_norm:  # No change is then larger than that and its noise.
+            key = "privacy.clip_norm or privacy.noise_multiplier"
+        norms = f"a norm above strategy.max_update_norm = {limit:g}, or " if limit else ""
+        return (
+            f"all {len(progress.diverged_relays)} contributions after version {progress.version} "
+            f"had {norms}non-finite or out-of-range values; lower {key}, unless a buffer exceeds "
+            "its range (docs/reference/merge.md)"
+        )
 
     def describe_wait(self, now_us: int, is_stopped: bool) -> str:
         """Return what the round is waiting for, as a noun phrase for a status or an error."""
