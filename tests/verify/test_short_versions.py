@@ -1,6 +1,13 @@
 """`buffer` and `all` commit with too few contributions only when a deadline needs it. W = 100 s."""
 
 import pytest
+from tests.protocol.harness import create_trial
+from tests.protocol.test_attempts import SMALL_JOB_SETTINGS
+from tests.seeded.promises import ViolationError, select_rows
+
+from orbitsplit.protocol.aggregation.commit_rules import CommitRule
+from orbitsplit.records import events
+from orbitsplit.scenario import load_scenario
 
 
 @pytest.fixture
@@ -52,3 +59,55 @@ def test_only_a_nearby_quorum_gap_of_a_split_core_needs_a_short_version(short, g
         short.contacts.remove(row)
         short.contacts += [(*row[:3], gap_s[0], row[4]), (*row[:2], gap_s[1], *row[3:])]
     assert short.verify_files().get_check("P2").passed == is_kept
+
+
+def create_synchronous_trial(*faults):
+    """The core refuses or merges relay 2's first result hours before a carrier can report that."""
+    regions = [
+        {"name": "north", "latitude_deg": 45, "longitude_deg": 10, "relay_count": 2},
+        {"name": "south", "latitude_deg": -35, "longitude_deg": 150, "relay_count": 2},
+    ]
+    settings = SMALL_JOB_SETTINGS | {
+        "fleet.regions": regions,
+        "constellation": {"satellite_count": 24, "plane_count": 3, "altitude_km": 1400},
+        "ground.stations": [{"name": "bremen", "latitude_deg": 53.1, "longitude_deg": 8.8}],
+        "links.crosslink_topology": "none",
+        "training.sensor_step_s": 60,
+        "round": {"commit_rule": "all", "commit_deadline": False, "aggregator_site": "ground"},
+        "round.max_staleness_versions": "auto",
+        "stop": {"target_macro_recall": 0, "max_versions": 2, "max_commit_gap_s": 40_000},
+        "faults": list(faults),
+    }
+    return create_trial(load_scenario(None, settings), 8000)
+
+
+def create_corruption(relay):
+    return {"kind": "corrupt_update", "targets": [relay], "scale": 1e12, "duration_s": 3000}
+
+
+DISK_LOSS = {"targets": ["relay-2"], "disk": "empty", "at_s": 6000, "duration_s": 30}
+
+
+def test_refusal_that_its_relay_never_learns_explains_a_short_version():
+    (trial := create_synchronous_trial(create_corruption("relay-2"), DISK_LOSS)).run()
+    history = trial.read_history()
+    assert select_rows(history, events.ContributionLost)
+    assert not select_rows(history, events.ContributionRefused)
+
+
+@pytest.mark.parametrize(
+    ("faults", "merged_count"),
+    [
+        ([DISK_LOSS | {"at_s": 2800}, DISK_LOSS | {"at_s": 2800, "targets": ["relay-3"]}], 2),
+        ([create_corruption("relay-2"), DISK_LOSS], 2),
+        ([create_corruption("relay-0") | {"duration_s": 100}], 3),
+    ],
+    ids=["lost_without_a_defect", "one_defect_for_two_relays", "refused_and_then_merged"],
+)
+def test_version_that_omits_a_valid_result_violates_p2(monkeypatch, faults, merged_count):
+    def is_round_complete(rule):
+        return len(rule._ledger.manifest) >= merged_count
+
+    monkeypatch.setattr(CommitRule, "is_round_complete", is_round_complete)
+    with pytest.raises(ViolationError, match=f"version 1 holds {merged_count} contributions"):
+        create_synchronous_trial(*faults).run()

@@ -68,6 +68,10 @@ class OutcomeTotals:
         refusals = window.get_rows(events.ContributionRefused)
         self.invalid_results = [row for row in refusals if row.reason != "stale"]
         self.refused_starts_us = _find_refused_starts_us(window, self.invalid_results)
+        # A relay can lose its disk before it learns of such a result's refusal.
+        self.defective_results = [
+            sent for key, sent in window.sent_contributions.items() if reasons.has_defect(key, sent)
+        ]
 
     def add_totals(self, later: "OutcomeTotals") -> None:
         self._counts.update(later._counts)
@@ -79,6 +83,7 @@ class OutcomeTotals:
         ] + later._superseded
         self._unsent += later._unsent
         self.invalid_results += later.invalid_results
+        self.defective_results += later.defective_results
         self.refused_starts_us |= later.refused_starts_us
 
     def report_totals(self, records: RunIndex, contacts: ContactTable | None, check: Check) -> None:
@@ -243,6 +248,12 @@ class _ReasonChecker:
         if norm is None or limit is None:
             return "strategy.max_update_norm was absent, or its relay had measured no norm"
         return None if norm > limit else f"its norm {norm:g} is within the limit {limit:g}"
+
+    def has_defect(self, key: PayloadKey, sent: events.ContributionSent) -> bool:
+        """Return whether the payload is the zeros of a non-finite result, or exceeds the norm limit."""
+        is_zero = bool(sent.checksums) and not any(sent.checksums)
+        exceeds_limit = self._find_norm_objection(key, sent.base_version) is None
+        return (is_zero or exceeds_limit) and key not in self._window.merged_versions
 
     def has_sent_later_base(self, row: events.ContributionRow) -> bool:
         bases = self._rising_bases[row.relay]

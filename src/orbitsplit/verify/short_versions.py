@@ -7,7 +7,7 @@ Where a longer gap may follow, the version is only counted.
 Without a deadline, only a rotation, the drain or a refused contribution can leave a version short.
 """
 
-from collections import Counter
+from collections import defaultdict
 
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, compute_transmission_us, to_microseconds
@@ -46,8 +46,9 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
     if duration_s is None or scenario.before_fork:
         duration_s = max(phase.round.duration_s for phase in phases)
     can_be_long = to_microseconds(duration_s) > 3 * window_us
-    refused_ids = {(row.relay, row.base_version) for row in records.work.outcomes.invalid_results}
-    refused_counts = Counter(base_version for _, base_version in refused_ids)
+    refused_relays, outcomes = defaultdict(set), records.work.outcomes  # by base version
+    for row in (*outcomes.invalid_results, *outcomes.defective_results):
+        refused_relays[row.base_version].add(row.relay)
     for number, manifest in records.manifests.items():
         parent, count = records.manifests.get(number - 1), len(manifest.relays)
         close_us = to_microseconds(manifest.time_s)
@@ -57,7 +58,8 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
         open_us = to_microseconds(parent.time_s)
         has_handoff = phases[scenario.find_phase_index(number - 1)].round.handoff
         if not scenario.round.commit_deadline:
-            is_explained = count + refused_counts[number - 1] >= required_count
+            omitted_relays = refused_relays[number - 1].difference(manifest.relays)
+            is_explained = count + len(omitted_relays) >= required_count
             if has_handoff and start_us <= open_us and not is_explained:
                 check.add_finding(
                     f"version {number} holds {count} contributions, but round.commit_rule = "
