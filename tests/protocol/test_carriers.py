@@ -275,6 +275,29 @@ def test_receipt_far_behind_the_plan_starts_another_upload(world, delay_s, is_re
     assert handover.advance_upload(0) == (WINDOW_S * SECOND_US if is_replaced else NEVER_US)
 
 
+def test_late_receipt_of_an_abandoned_carrier_does_not_end_the_upload(world):
+    """Satellite 5 is not the carrier of the current request, and its route is 8W late."""
+    context = create_context(world, world.node_table.relays[0])
+    header = create_header(0, PAYLOAD)
+    upload = SimpleNamespace(
+        header=header, start=len(PAYLOAD), is_stale=False, announce_contribution=lambda _: None
+    )
+    handover = Handover(context, upload, Backoff(context, SECOND_US))
+    timeout_us = handover.advance_upload(0)
+    handover.handle_receipt(5, m.PendingReceipt(b"", 0, len(PAYLOAD), 9 * WINDOW_S * SECOND_US))
+    assert handover.advance_upload(0) == timeout_us < NEVER_US
+
+
+def test_carrier_answers_a_query_again_after_an_outage_has_lost_every_repeat(world):
+    carrier, node = Node(world, 0, SatelliteCarrier), world.node_table.relays[0]
+    offer_status(carrier, 0, 0)
+    replies = carrier.deliver_message(node, m.StatusQuery(None, 0, NEVER_US), m.StatusReply)
+    while replies:
+        carrier.program.handle_undelivered(node, *replies)
+        replies = carrier.run_for(0, m.StatusReply)
+    assert len(carrier.run_for(world.timing.tick_us / SECOND_US, m.StatusReply)) == 1
+
+
 def test_relay_chooses_its_carrier_again_when_a_station_returns(tmp_path, monkeypatch):
     """Without the returned station, it would wait for a later pass."""
     world = build_world(create_ground_scenario(tmp_path))

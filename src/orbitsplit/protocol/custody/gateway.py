@@ -76,17 +76,23 @@ class CarrierGateway:
                 self._store_bundles(node, [m.Bundle(header, 0, b"", True)], 0, header.byte_count)
 
     def handle_undelivered(self, node: int, message: m.LinkMessage) -> None:
-        """Repeat a lost reply. The relay asks again for a download."""
+        """Repeat a lost reply, and a status in each tick of an outage. The relay repeats a download."""
         context = self._context
         loss_count = self._loss_counts[node] = self._loss_counts.get(node, 0) + 1
         if isinstance(message, m.VersionPart):
             self._downlink.cancel_booking(node)
         elif loss_count <= MAX_REPEAT_COUNT and self._has_downlink(node):
             context.send(node, message)
+        elif isinstance(message, m.StatusReply):  # Any reply makes the relay repeat its query.
+            self._queries.setdefault(node, m.StatusQuery(None, 0, 0))
+            context.advance_timer(self._answer_queries, context.now_us + context.timing.tick_us)
 
-    def handle_status(self) -> None:
+    def _answer_queries(self) -> None:
         for node in list(self._queries):
             self._answer_query(node)
+
+    def handle_status(self) -> None:
+        self._answer_queries()
         self._replace_download()
         if self._downlink.waiting:
             self._context.set_timer(self._serve_relays, self._context.now_us)

@@ -87,6 +87,8 @@ class Handover:
             self._limits[satellite] = Limit(0, receipt.arrival_us, self._uplink.end_us)
             self._uplink, self._is_sending, self._timeout_us = None, False, 0
             return
+        if is_late and self._deadline_us:  # The relay has already chosen an earlier carrier.
+            return
         horizon_us = context.now_us + context.environment.get_routes().horizon_us
         self._stored_count = receipt.end
         self._arrival_us = max(self._arrival_us, min(receipt.arrival_us, horizon_us))
