@@ -1,6 +1,6 @@
 """U and D of docs/reference/ground.md, by Dijkstra's algorithm over the contacts, in continuous time.
 
-`verify` rounds each hop up to its grid, so a miss of less than that is reported only here.
+`verify` starts a relay's download on a grid, so a miss of less than W/64 is reported only here.
 """
 
 import bisect

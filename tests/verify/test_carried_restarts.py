@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -114,7 +115,7 @@ def test_stall_is_reported_if_a_hop_barely_fits_its_contact(tmp_path, monkeypatc
     assert any("was ready at" in text for text in findings)
 
 
-@pytest.mark.parametrize("seed", [3010000041, 3510000155])
+@pytest.mark.parametrize("seed", [3010000041, 3500000103, 3510000155])
 def test_checkers_agree_if_a_route_of_several_hops_barely_fits(seed):
     try:
         Trial(seed).run(compares_checkers=True)
@@ -174,18 +175,42 @@ def compute_first_upload_s(records, sinks=()):
     return attempts.bounds.compute_upload_us(1, np.zeros(1))[0] / SECOND_US
 
 
-LONG_JOB = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a long job's grid skips a hop that barely fits"
-)
-
-
-@pytest.mark.parametrize("is_long", [False, pytest.param(True, marks=LONG_JOB)])
+@pytest.mark.parametrize("is_long", [False, True])
 def test_upload_takes_a_second_hop_that_barely_fits(tmp_path, monkeypatch, is_long):
     """Each hop takes about 8 s, and satellite 7 meets the aggregator until 16.5 s."""
     records = run_split_trial(tmp_path, format_crosslink(0, 7, 0, 16.5, 2000))
-    if is_long:  # As in a week of 80 carriers, the table has no room for a finer grid.
-        monkeypatch.setattr(route_table, "MAX_FINE_CELL_COUNT", 0)
+    if is_long:  # Its steps are longer than W/64.
+        monkeypatch.setattr(route_table, "MAX_CELL_COUNT", 1000)
     assert compute_first_upload_s(records) < WINDOW_S
+
+
+@pytest.fixture(scope="module", params=[3500000008, 3500000005], ids=["lossless", "lossy"])
+def bound_excesses(request, tmp_path_factory):
+    """By how many seconds U and D exceed those of `checker/` at 50 times, and W/64."""
+    directory = tmp_path_factory.mktemp("bounds") / "run"
+    Trial(request.param).run(directory)
+    records = RunRecords(load_run(directory))
+    bounds = Attempts(records, records.contacts.select_all()).bounds
+    routes = carried_routes.Routes(check_promises.RunRecords(directory), [], True)
+    times_us = np.linspace(0, records.end_us / 2, 50).round()
+    uploads_s = [routes.compute_upload_s("relay-0", time_s) for time_s in times_us / SECOND_US]
+    downloads_s = [routes.compute_download_s("relay-0", time_s) for time_s in times_us / SECOND_US]
+    return SimpleNamespace(
+        uploads_s=(bounds.compute_upload_us(0, times_us) / SECOND_US - uploads_s).round(4),
+        downloads_s=(bounds.compute_download_us(0, times_us) / SECOND_US - downloads_s).round(4),
+        step_s=routes.step_s,
+    )
+
+
+def test_bounds_agree_with_the_checkers_search(bound_excesses):
+    assert not bound_excesses.uploads_s.any()
+    downloads_s = bound_excesses.downloads_s
+    assert 0 <= downloads_s.min() <= downloads_s.max() <= bound_excesses.step_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a download starts on a grid of W/64")
+def test_download_bound_is_exact(bound_excesses):
+    assert not bound_excesses.downloads_s.any()
 
 
 def test_upload_reaches_the_core_at_its_nearest_replica(tmp_path):

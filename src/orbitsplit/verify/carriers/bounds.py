@@ -10,6 +10,7 @@ Times are floats, and infinite beyond the contacts.
 
 import functools
 import math
+from collections.abc import Callable
 from functools import cached_property
 
 import numpy as np
@@ -20,14 +21,9 @@ from orbitsplit.units import to_microseconds
 from orbitsplit.verify.carriers.core import Core
 from orbitsplit.verify.carriers.relay_hop import RelayHop, find_minimum_from, spread_portions
 from orbitsplit.verify.carriers.remaining_links import LinkLosses, index_router_tiers
-from orbitsplit.verify.carriers.route_table import (
-    RouteTable,
-    create_grid,
-    create_route_grid,
-    expand_counts,
-)
+from orbitsplit.verify.carriers.route_table import RouteTable, create_grid, expand_counts
 from orbitsplit.verify.cycle import ROUND_TRIP_BYTE_COUNT, compute_loss_factor
-from orbitsplit.verify.links import FloatArray, IntArray
+from orbitsplit.verify.links import BoolArray, FloatArray, IntArray
 from orbitsplit.verify.run_records import RunRecords
 
 STATUS_BYTES_PER_RELAY = 50
@@ -127,7 +123,7 @@ class DeliveryBounds:
 
     def _search_table(self, is_upload: bool, portion_count: int) -> RouteTable:
         records, node_table = self._records, self._node_table
-        table = RouteTable(records, create_route_grid(records), self._core, is_upload)
+        table = RouteTable(self._grid, self._core, is_upload)
         for fault in records.faults.faults if self._has_crashes else ():
             for node in filter(node_table.is_router, fault.nodes if fault.kind == "crash" else ()):
                 table.add_crash(node, fault.time_us)
@@ -142,7 +138,7 @@ class DeliveryBounds:
         table.add_links(select_rows(rows, is_lossless), mean_us[is_lossless])
         for node in lossy:
             own = np.flatnonzero(owners == node)
-            time_hops = functools.partial(self._time_hops, is_upload, plain_us[own], mean_us[own])
+            time_hops = functools.partial(self._time_hops, is_upload, plain_us[own])
             table.add_links(select_rows(rows, own), mean_us[own], time_hops)
         for inner in self._core.iterate_inner_links(rows) if is_upload else ():
             table.add_links(inner, np.zeros(len(inner)))  # At a replica, it has reached the core.
@@ -153,14 +149,12 @@ class DeliveryBounds:
         self,
         is_upload: bool,
         plain_us: FloatArray,
-        mean_us: FloatArray,
         node: int,
         links: IntArray,
         times_us: FloatArray,
     ) -> FloatArray:
         sign = 1 if is_upload else -1
-        real_us = self._losses.add_losses(node, is_upload, times_us, plain_us[links], sign)
-        return np.maximum(real_us, mean_us[links])
+        return self._losses.add_losses(node, is_upload, times_us, plain_us[links], sign)
 
     @cached_property
     def _passes(self) -> dict[bool, tuple[Rows, IntArray]]:
@@ -197,14 +191,22 @@ class DeliveryBounds:
                 portion_us = np.maximum(portion_us, own_us / whole_count)
             for part_count in self._list_split_counts(rows, portion_us * loss_factor):
                 parts_us = portion_us / part_count
-                passes, starts_us, ends_us = self._sample_passes(
-                    relay, is_upload, parts_us, loss_factor
+                mean_us = parts_us * loss_factor + self._margin_us
+                time_transfers = functools.partial(
+                    self._time_transfers, relay, is_upload, parts_us + self._margin_us, mean_us
                 )
+                passes, starts_us = self._sample_starts(rows, mean_us)
+                fits, ends_us = time_transfers(passes, starts_us)
+                passes, starts_us = passes[fits], starts_us[fits]
                 if is_upload:
                     costs_us = table.look_up(rows["destination"][passes], ends_us)
                 else:
                     costs_us = -table.look_up(rows["source"][passes], starts_us)
-                hops.append((portion_count, RelayHop(starts_us, ends_us, costs_us, part_count)))
+                hop = RelayHop(starts_us, ends_us, costs_us, part_count)
+                hop.find_immediate_costs_us = functools.partial(
+                    _find_immediate_arrivals_us, rows, table, time_transfers
+                )
+                hops.append((portion_count, hop))
                 if is_upload and part_count == 1 < portion_count and self._has_separate_carriers:
                     is_used = (starts_us == rows["start_us"][passes]) & (
                         costs_us <= _find_next_passes_us(rows)[passes]
@@ -222,24 +224,49 @@ class DeliveryBounds:
         )
         return node_table.has_ground_core and not is_crosslink.any()
 
-    def _sample_passes(
-        self, relay: int, is_upload: bool, transfers_us: FloatArray, loss_factor: float
-    ) -> tuple[IntArray, FloatArray, FloatArray]:
-        """Return the pass, start and end of a transfer from each step of a pass, and its last start."""
-        rows, (step_us, step_count) = self._select_passes(relay, is_upload), self._grid
-        mean_us = transfers_us * loss_factor + self._margin_us
+    def _sample_starts(self, rows: Rows, mean_us: FloatArray) -> tuple[IntArray, FloatArray]:
+        """Return the pass and the time of each step of a pass, and of its last start."""
+        step_us, step_count = self._grid
         last_us = np.minimum(rows["end_us"] - mean_us, step_count * step_us)
         counts = np.where(
             last_us < rows["start_us"], 0, (last_us - rows["start_us"]) // step_us + 2
         )
         passes, offsets = expand_counts(counts.astype(np.int64))
         starts_us = rows["start_us"][passes] + offsets * float(step_us)
-        starts_us = np.minimum(starts_us, np.floor(last_us)[passes])
-        node, plain_us = self._node_table.get_relay_node(relay), transfers_us + self._margin_us
+        return passes, np.minimum(starts_us, np.floor(last_us)[passes])
+
+    def _time_transfers(
+        self,
+        relay: int,
+        is_upload: bool,
+        plain_us: FloatArray,
+        mean_us: FloatArray,
+        passes: IntArray,
+        starts_us: FloatArray,
+    ) -> tuple[BoolArray, FloatArray]:
+        """Return which of the transfers from `starts_us` fit their `passes`, and the ends of those."""
+        rows, node = self._select_passes(relay, is_upload), self._node_table.get_relay_node(relay)
         real_us = self._losses.add_losses(node, is_upload, starts_us, plain_us[passes], 1)
         ends_us = starts_us + np.maximum(real_us, mean_us[passes])
         fits = ends_us <= rows["end_us"][passes]
-        return passes[fits], starts_us[fits], ends_us[fits]
+        return fits, ends_us[fits]
+
+
+def _find_immediate_arrivals_us(
+    uplinks: Rows,
+    table: RouteTable,
+    time_transfers: Callable[[IntArray, FloatArray], tuple[BoolArray, FloatArray]],
+    ready_us: FloatArray,
+) -> FloatArray:
+    """Return the arrivals at the core of uploads that start at `ready_us`, over any open uplink."""
+    order, arrivals_us = np.argsort(ready_us), np.full(len(ready_us), np.inf)
+    lows, highs = np.searchsorted(ready_us[order], [uplinks["start_us"], uplinks["end_us"]])
+    passes, offsets = expand_counts(highs - lows)
+    indices = order[lows[passes] + offsets]
+    fits, ends_us = time_transfers(passes, ready_us[indices])
+    costs_us = table.look_up(uplinks["destination"][passes[fits]], ends_us)
+    np.minimum.at(arrivals_us, indices[fits], costs_us)
+    return arrivals_us
 
 
 def _find_next_passes_us(uplinks: Rows) -> FloatArray:

@@ -250,7 +250,7 @@ class Disturbances:
     @functools.cached_property
     def _idle_table(self) -> RouteTable:
         """When a short message would reach the core if no link failed."""
-        table = RouteTable(self._records, create_grid(self._records), self._core, is_upload=True)
+        table = RouteTable(create_grid(self._records), self._core, is_upload=True)
         rows = select_crosslinks(self._links.planned, self._records.node_table)
         table.add_links(rows, np.zeros(len(rows)))
         table.search_routes()

@@ -1,6 +1,7 @@
 """A relay's own hop: the transfers that its passes can carry, and what each leads to."""
 
 import heapq
+from collections.abc import Callable
 from functools import cached_property
 
 import numpy as np
@@ -23,11 +24,15 @@ class RelayHop:
             column[order] for column in (starts_us, ends_us, costs_us)
         )
         self._part_count = part_count
+        # It returns the costs of single transfers that start exactly at given times.
+        self.find_immediate_costs_us: Callable[[FloatArray], FloatArray] | None = None
 
     def find_arrivals_us(self, ready_us: FloatArray) -> FloatArray:
         """Return the lowest cost that no part has to exceed, if they are sent from `ready_us` on."""
         if self._part_count == 1:
-            return find_minimum_from(self._starts_us, self._costs_us, ready_us)
+            sampled_us = find_minimum_from(self._starts_us, self._costs_us, ready_us)
+            find_costs_us = self.find_immediate_costs_us
+            return np.minimum(sampled_us, find_costs_us(ready_us)) if find_costs_us else sampled_us
         costs_us = np.unique(np.append(self._costs_us, np.inf))
         lows, highs = np.zeros(len(ready_us), np.int64), np.full(len(ready_us), len(costs_us) - 1)
         while len(open_indices := np.flatnonzero(lows < highs)):
