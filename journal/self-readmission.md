@@ -33,6 +33,11 @@ The chosen rule applies only after a restart, and only while the plan is partiti
 | 60 s | 227 to 1,254 s | 227 to 248 s |
 | 120 s | 252 to 4,188 s, and one failed job | 252 to 346 s |
 
+## Restarts of the outer replicas
+
+If [one replica of each pair restarts](bugs/two-restarts-stopped-a-split-core.md), neither meets three others, and the three that still vote never meet at one time.
+So a replica with a vote takes the same kind of term for them, and its change names every later incarnation that it has heard of. No message was added.
+
 ## Measurements and cost
 
 With meetings of 240 s in turn, a restart of the centre costs a commit gap of about 940 s, and a second restart during the readmission up to 1,450 s. The verdict reports those gaps under P4, and a lost disk's late repair under P3.

@@ -14,7 +14,7 @@ The rule is now: an allowance stays only if the promises have it, or if no proto
 | The voters were guessed ([bug](bugs/guessed-voters.md)) | Add incarnations to `replicas_changed`; a new row. | A new row. The fault schedule and the status use the former, and need it only for a complete change. |
 | Other policies, slow attempts and two settings removed F2's bound ([bug](bugs/starved-relays-excused.md)) | `partial`; a violation. | A violation: starvation is the failure that F2 names. The cost is that a `first_come` baseline can exit with 1. |
 | A fault anywhere restarted rule 5 ([bug](bugs/faults-off-the-way-back.md)) | Recompute D without each fault; require a route through the link. | The second. The first needs a table for each of thousands of failed contacts. |
-| The routes' grid ([bug](bugs/route-grid-skips-contact.md)) | An exact search, like `checker/`'s; a finer grid. | A finer grid. The exact search runs for each wait, and a week has 16,000 or more. |
+| The routes' grid ([bug](bugs/route-grid-skips-contact.md)) | An exact search, like `checker/`'s; a finer grid. | First a finer grid, because the exact search runs for each wait, and a week has 16,000 or more. Then [profiles](#routes-without-a-grid). |
 
 ## Kept, because no protocol could do without them
 
@@ -32,9 +32,21 @@ So the verdict gives such a relay eight attempts instead of four, and then repor
 
 Rule 5's bound is loose with small buffers and slow stations (the median wait uses 5 to 7%), because it charges each hop a transfer of every relay, and counts buffer space. Both are the promise's words.
 
+## Routes without a grid
+
+A slot of 1 s for a week of 80 carriers is 48 million cells in each table, against a limit of 2 million, so a long job kept a coarse grid.
+Each router now has a *profile*: ranges of departure times, each with one delay to the core. Bellman-Ford passes on only the new ranges, so one search serves every wait, in microseconds.
+Last departures alone, without the delay of a range, would not describe a chain of open crosslinks, over which the arrival moves with the departure.
+
+| Measurement | Grid | Profiles |
+|---|---|---|
+| The largest excess of U over `checker/`'s, at 60 times in each of 12 seeds | 566 s; over 100 s in 4 seeds | 0 in 11 seeds. In one with losses, -1.4 to 2.7 s, because the two count a loss near a hop's ends differently. |
+| The same for D | 143 s | Under W/64 |
+| CPU time of all bounds, in 12 hours of 80 carriers with 5% loss: rings, and crosslinks by range. One run each. | 1.9 s, 12.5 s | 1.5 s, 8.7 s |
+
 ## Still open
 
 - U is charged [no hop between replicas](bugs/upload-bound-charged-the-cores-hops.md), but it still waits for a link to an aggregator that the plan has separated from its quorum.
-- In a long job of many carriers, the grid is coarser than a slot. A slot of 1 s for a week of 80 carriers is 48 million cells in each table, against the limit of 2 million. An exact alternative is to keep, beside the grid, the last departure time and the arrival of each contact, and to propagate only those. It has not been built.
+- A relay's download, and each part of a transfer that spans passes, still starts on a grid of W/64. An exact start needs the inverse of a profile, which crashes make non-monotonic.
 - A setting for late crosslink messages still excuses a handoff that starts no term, because no log has the late messages. The term must still begin in time.
 - `checker/` does not judge F1's times.

@@ -14,9 +14,8 @@ It rounded each hop up to W/64, and started a relay's transfer only on that grid
 
 ## Fix
 
-A relay's transfer can also start at the last moment at which it fits. The routes' grid is a slot, as far as a table of 2 million cells permits, and W/64 at worst.
-So a long job of a large fleet can still skip a hop between carriers that fits by less than its step.
+A relay's transfer can also start at the last moment at which it fits. The routes between routers are [searched in continuous time](../verdict-allowances.md#routes-without-a-grid), and an upload starts when it is ready.
 
 ## Test
 
-`test_checkers_agree_if_a_route_of_several_hops_barely_fits`
+`test_checkers_agree_if_a_route_of_several_hops_barely_fits` and `test_bounds_agree_with_the_checkers_search`

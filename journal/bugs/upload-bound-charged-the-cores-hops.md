@@ -17,7 +17,7 @@ U ends when a payload reaches the core, but both checkers charged every hop up t
 In U, a hop between two replicas takes no time while its link is open. So a replica counts as the core exactly when replicas connect it to the aggregator, and neither checker needs the core's components over time.
 D keeps those hops, because a version is issued at the aggregator. Both checkers accept less.
 
-On 200 seeds of split constellations, the same two had a violation before and after. On 90 seeds the checkers disagree once: in that seed, `verify`'s [grid](route-grid-skips-contact.md) skips a second late outcome's route.
+On 200 seeds of split constellations, the same two had a violation before and after. On 90 seeds the checkers disagreed once: in that seed, `verify`'s former [grid](route-grid-skips-contact.md) skipped a second late outcome's route.
 
 ## Test
 

@@ -115,6 +115,17 @@ def test_readmission_survives_a_further_restart(tmp_path, satellite, delay_s):
     run_star_job(tmp_path, faults)
 
 
+@pytest.mark.parametrize("disk", ["intact", "empty"])
+@pytest.mark.parametrize("meeting_s", [WINDOW_S // 2, MEETING_S])
+def test_common_replica_readmits_one_replica_of_each_pair(tmp_path, meeting_s, disk):
+    """Satellites 0, 2 and 4 keep their votes, but are never connected at one time."""
+    faults = [create_restart(RESTART_S, disk, 1), create_restart(RESTART_S + 200, disk, 3)]
+    trial = run_star_job(tmp_path, faults, meeting_s)
+    (voters,) = select_rows(trial.events, events.VotersChanged)[-1].voter_sets
+    assert [satellite for satellite, incarnation in voters if incarnation] == [1, 3]
+    assert measure_longest_gap_s(trial) < 8 * MEETING_S
+
+
 def test_replica_that_a_quorum_can_readmit_takes_no_term(tmp_path):
     trial = run_star_job(tmp_path, [create_restart(RESTART_S, satellite=1)])
     assert not trial.world.branch_counts["readmission_started"]

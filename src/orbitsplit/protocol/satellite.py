@@ -159,7 +159,7 @@ class Satellite:
                 self._holder.handle_message(source, message)
             case _:
                 self._dispatch_replication(source, message)
-        if self._context.incarnation:
+        if self._election.incarnations:
             self._readmission.observe_message(source, message)
 
     def _dispatch_replication(self, source: int, message: m.SatelliteMessage) -> None:

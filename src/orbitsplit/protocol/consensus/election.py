@@ -139,7 +139,8 @@ class Election:
         self._campaign: Campaign | None = None
         self._highest_term = replica.current_term
         self._retired_at: Position | None = None
-        self._incarnations: dict[int, int] = {}  # by satellite, the latest that has voted
+        # By restarted satellite, the latest that has voted, or that is this one.
+        self.incarnations = {context.node: context.incarnation} if context.incarnation else {}
         self._next_test_us = 0
         self._last_nomination: Nomination | None = None
         # Votes that cross a slow satellite arrive late, until a campaign changes the record.
@@ -204,7 +205,8 @@ class Election:
 
     def handle_vote(self, source: int, vote: Vote) -> None:
         self._highest_term = max(self._highest_term, vote.current_term)
-        self._incarnations[source] = max(self._incarnations.get(source, 0), vote.incarnation)
+        if vote.incarnation > self.incarnations.get(source, 0):
+            self.incarnations[source] = vote.incarnation
         campaign = self._campaign
         if campaign is None or source in campaign.ignored:
             return
@@ -279,6 +281,9 @@ class Election:
             campaign.is_elected = True
             self._collect_blobs(campaign)
 
+    def has_restarted(self, member: Member) -> bool:
+        return self.incarnations.get(member.satellite, 0) > member.incarnation
+
     def _must_await_readmission(self, campaign: Campaign) -> bool:
         """Return whether a replica has restarted, and the plan does not connect the pre-vote's quorum.
 
@@ -286,11 +291,9 @@ class Election:
         be won, and would only end that replica's own (`readmission.py`).
         """
         context, record = self._context, campaign.record
-        has_restarted_voter = any(
-            self._incarnations.get(satellite, 0) > incarnation
-            for satellite, incarnation in record.list_voters()
-        )
-        if not (has_restarted_voter and is_core_partitioned(context)):
+        if not (
+            any(map(self.has_restarted, record.list_voters())) and is_core_partitioned(context)
+        ):
             return False
         component = context.environment.plan.find_component(context.node, context.now_us)
         return not record.has_quorum(

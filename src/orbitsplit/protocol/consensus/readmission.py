@@ -5,6 +5,8 @@ may never connect those at one time, while each of them meets this satellite. So
 which it has no vote, and completes each step over as many meetings as that needs: it collects a
 quorum of votes, fetches the highest record, and writes the change of replicas.
 
+If the restarted replicas meet too few others, a replica that still has its vote does this for them.
+
 Those are the steps and quorums of any takeover, so it has caught up before it votes. The term
 decides nothing else, and any later one ends it.
 """
@@ -50,9 +52,7 @@ class Readmission:
         if campaign is None:
             if not isinstance(message, m.Prepare | m.Vote):
                 return
-            record = self._replica.record
-            is_excluded = record is None or self._has_earlier_incarnation(record)
-            if is_excluded and context.now_us >= self._retry_us and is_core_partitioned(context):
+            if context.now_us >= self._retry_us and is_core_partitioned(context):
                 self._start_if_needed(source, message)
         elif isinstance(message, m.BlobPart):
             campaign.progress_us = context.now_us
@@ -69,34 +69,42 @@ class Readmission:
                 record_vote(context, campaign, source, message)
             self._continue_term(campaign)
 
-    def _start_if_needed(self, source: int, message: m.SatelliteMessage) -> None:
+    def _start_if_needed(self, source: int, message: m.Prepare | m.Vote) -> None:
         """A pre-vote shows that its sender has no aggregator. Its own vote names the replicas."""
-        if isinstance(message, m.Prepare) and message.is_pre_vote and message.term != NO_TERM:
-            self._network.send(source, m.Prepare(NO_TERM, True, False), "urgent")
-        elif (
-            isinstance(message, m.Vote)
-            and message.record
-            and self._has_earlier_incarnation(message.record)
-            and self._meets_quorum_first(message.record)
-        ):
+        record = self._replica.record
+        if isinstance(message, m.Prepare):
+            is_excluded = record is None or self._has_earlier_incarnation(record)
+            if is_excluded and message.is_pre_vote and message.term != NO_TERM:
+                self._network.send(source, m.Prepare(NO_TERM, True, False), "urgent")
+            return
+        record = max(filter(None, (message.record, record)), key=Record.get_position, default=None)
+        if record and self._can_readmit(record, message) and self._meets_quorum_first(record):
             self._context.count_branch("readmission_started")
             term = self._election.reserve_term(max(self._highest_term, message.current_term))
             # Only a real vote has the whole record, so any of those must replace this one.
-            record = replace(message.record, term=NO_TERM, sequence=0)
+            record = replace(record, term=NO_TERM, sequence=0)
             prepare = m.Prepare(term, False, False)
             self._campaign = Campaign(prepare, "readmission", None, record, [], frozenset())
             self._started_us = self._context.now_us
             self._poll_replicas()
+
+    def _can_readmit(self, record: Record, vote: m.Vote) -> bool:
+        """A voter acts for others only once its own pre-vote shows that it has no aggregator."""
+        voters = record.list_voters()
+        is_candidate = vote.is_pre_vote and self._replica.member in voters
+        return self._has_earlier_incarnation(record) or (
+            is_candidate and any(map(self._election.has_restarted, voters))
+        )
 
     def _has_earlier_incarnation(self, record: Record) -> bool:
         own = self._replica.member
         return any(item.satellite == own.satellite and item != own for item in record.list_voters())
 
     def _meets_quorum_first(self, record: Record) -> bool:
-        """Return whether this satellite meets a quorum of the others before the plan connects one."""
+        """Return whether this satellite meets a quorum without a restart before the plan connects one."""
         context, met = self._context, set[Member]()
         plan, window_us = context.environment.plan, context.timing.pass_window_us
-        others = [item for item in record.list_voters() if item.satellite != context.node]
+        others = [item for item in record.list_voters() if not self._election.has_restarted(item)]
         step_us = (
             plan.core_schedule.step_us
             if plan.core_schedule
@@ -131,17 +139,16 @@ class Readmission:
         elif campaign.is_elected:
             self._query_blobs(campaign)
         else:
-            voters = set(campaign.get_highest_record().list_voters())
-            silent = {item.satellite for item in voters} - {
+            voters = campaign.get_highest_record().list_voters()
+            has_restarted = self._election.has_restarted
+            silent = {item.satellite for item in voters if not has_restarted(item)} - {
                 item.satellite for item in campaign.voters
             }
             self._network.multicast(silent & self._find_connected(), campaign.prepare, "urgent")
 
     def _find_connected(self) -> set[int]:
         context = self._context
-        return context.environment.plan.find_component(context.node, context.now_us) - {
-            context.node
-        }
+        return context.environment.plan.find_component(context.node, context.now_us)
 
     def _continue_term(self, campaign: Campaign) -> None:
         if self._replicator:
@@ -179,9 +186,9 @@ class Readmission:
         self, replicator: Replicator, previous: Record, blobs: dict[bytes, bytes]
     ) -> None:
         """Begin the change of replicas after `previous`, or end it, or end the term."""
-        own = self._replica.member
         members = tuple(
-            own if item.satellite == own.satellite else item for item in previous.members
+            Member(satellite, max(incarnation, self._election.incarnations.get(satellite, 0)))
+            for satellite, incarnation in previous.members
         )
         old_members = previous.members if members != previous.members else ()
         if old_members or previous.old_members:
