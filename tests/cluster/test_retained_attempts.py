@@ -238,6 +238,40 @@ def test_job_continues_from_a_checkpoint_that_only_its_worker_has(study, cluster
     wait_until(lambda: not cluster.list_scratch_paths())
 
 
+def test_job_continues_from_the_files_of_the_worker_that_retains_it(study, cluster):
+    cluster.workers.remove(study.abandon_checkpoint(is_worker_killed=True))
+    study.gate.allow_versions(0)
+    (study.job_directory / "status.json").unlink()
+    launcher = study.start_launcher()
+    wait_for_version(study.job_directory, 3)
+    assert find_busy_workers(cluster) == [cluster.workers[-1]]
+    [directory] = list_job_directories(cluster, cluster.workers[-1])
+    [retained] = [path for path in cluster.list_scratch_paths() if "retained" in path.name]
+    assert (directory / "versions/000002.json").samefile(retained / "versions/000002.json")
+    study.gate.allow_versions()
+    study.check_completion(launcher)
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "expected_text"),
+    [
+        (signal.SIGSTOP, "has sent no heartbeat for 5 s"),
+        (signal.SIGKILL, "was lost: it has left the cluster, or is silent"),
+    ],
+)
+def test_output_says_why_a_job_continues_elsewhere(
+    study, cluster, tmp_path, signal_number, expected_text
+):
+    study.gate.allow_versions(1)
+    with (log_path := tmp_path / "launcher.log").open("w") as log:
+        launcher = study.start_launcher(stdout=log, stderr=log)
+    wait_for_version(study.job_directory, 1)
+    kill_tree(find_busy_workers(cluster)[0].pid, signal_number)
+    study.gate.allow_versions()
+    study.check_completion(launcher)
+    assert expected_text in log_path.read_text()
+
+
 @pytest.mark.parametrize(
     ("command", "edited_name"),
     [

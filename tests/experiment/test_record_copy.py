@@ -23,9 +23,10 @@ from orbitsplit.experiment.cluster.range_digests import RangeDigests
 from orbitsplit.experiment.cluster.record_copy import RecordCopy
 from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
 from orbitsplit.experiment.cluster.tasks import JobRequest
-from orbitsplit.experiment.cluster.transfers import _list_start_files
+from orbitsplit.experiment.cluster.transfers import _list_copied_files
 from orbitsplit.experiment.continuation.checkpoint_copy import (
     count_copied_versions,
+    link_checkpoint,
     read_saved_state,
     restore_checkpoint_copy,
 )
@@ -33,7 +34,7 @@ from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.job import checkpoint_retention
 from orbitsplit.experiment.remote_result import install_result
 from orbitsplit.experiment.saved_verdict import save_verdict
-from orbitsplit.records import files
+from orbitsplit.records import files, layout
 from orbitsplit.records.checksums import RecordChecker
 
 SETTINGS = ["stop.max_versions=20"]
@@ -267,13 +268,50 @@ def test_damaged_copy_restores_an_earlier_checkpoint(
     receive_checkpoint(RecordCopy(directory), sources / "late")
     flip_bit(next(directory.glob(f"checkpoints/copy/{pattern}")), 200)
     worker = shutil.copytree(directory, tmp_path / "worker")
-    sent_names = _list_start_files(directory, has_start_points=True)
+    sent_names = _list_copied_files(directory, has_start_points=True)
     for path in list(filter(Path.is_file, worker.glob("checkpoints/**/*"))):
         if str(path.relative_to(worker)) not in sent_names:
             path.unlink()
     restore_checkpoint_copy(worker)
     assert len(list(worker.glob("versions/*.json"))) == 9
     assert_same_record(resume_job(worker).path, sources / "expected")
+
+
+def test_worker_continues_from_its_own_files(sources, directory, tmp_path):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "early")
+    retained = shutil.copytree(sources / "late", tmp_path / "retained")
+    expected_files, name = read_files(retained), layout.find_last_checkpoint(retained)
+    (tmp_path / "worker").mkdir()
+    worker = create_launcher_directory(directory, tmp_path / "worker")
+    assert link_checkpoint(sources / "early", worker, name) == ""
+    assert link_checkpoint(retained, worker, name) == name
+    restore_checkpoint_copy(worker)
+    finish_job(worker)
+    assert (worker / "versions/000018.json").samefile(retained / "versions/000018.json")
+    assert read_files(retained) == expected_files
+    receive_result(copy, worker)
+    assert install_result(directory)
+    assert_same_record(directory, sources / "expected")
+
+
+def test_worker_links_no_damaged_checkpoint(sources, directory, tmp_path):
+    retained = shutil.copytree(sources / "late", tmp_path / "retained")
+    flip_bit(retained / "versions/000015.safetensors")
+    assert link_checkpoint(retained, directory, layout.find_last_checkpoint(retained)) == ""
+    assert not (directory / "checkpoints").exists()
+
+
+def test_restarted_job_reads_no_file_of_the_copy(sources, directory):
+    receive_checkpoint(former := RecordCopy(directory), sources / "early")
+    copy = RecordCopy(directory, former)
+    receive_checkpoint(copy, sources / "late", "second")
+    assert copy._digests.miss_count == copy._disks.digests.miss_count == 0
+
+
+def test_ended_attempt_builds_no_archive(sources, directory):
+    source = LocalSource(sources / "late")
+    assert RecordCopy(directory).receive_checkpoint(source, lambda: None, is_last=True)
+    assert not list(directory.glob("checkpoints/copy/disks/*"))
 
 
 def create_remote_job(directory, source_directory, delete_files):

@@ -55,8 +55,8 @@ def list_checkpoint(directory: Path, message: bytes) -> bytes:
         names = checkpoint_copy.list_copied_names(kept)
         if lost_names := _list_lost_names(directory, names, request.held):
             kept, tree_name = checkpoint_copy.omit_files(kept, lost_names), uuid.uuid4().hex
-    if saved_name and tree_name != request.tree_name:  # The same checkpoint repairs the copy too.
-        saved_name = f"{int(saved_name) - 1:0{len(saved_name)}d}"
+    if tree_name != request.tree_name:  # The same checkpoint repairs the copy too.
+        saved_name = checkpoint_copy.get_preceding_name(saved_name)
     update = checkpoint_copy.read_update(
         directory, kept, saved_name, divide_content, has_start_points=True
     )

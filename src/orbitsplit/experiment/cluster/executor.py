@@ -48,6 +48,7 @@ class ClusterExecutor:
         self._local = local
         self._local_tasks: dict[Task, Task] = {}  # as started, to as requested
         self._jobs: list[RemoteJob] = []
+        self._lost_jobs: dict[str, RemoteJob] = {}  # by directory, until they start again
         self._attempts: dict[str, Attempt] = {}
         self._packed_jobs: deque[tuple[Task, RemoteJob]] = deque()  # with their `unpack` tasks
         self._unpacking_jobs: dict[Task, RemoteJob] = {}  # by their `unpack` task
@@ -137,6 +138,8 @@ class ClusterExecutor:
                 self._packed_jobs.append((unpack_task, job))
             else:
                 results.append(job.result or job.loss)
+                if not job.result:
+                    self._lost_jobs[job.task.directory] = job
         if self._spanning and (self._jobs or any(task.kind == "job" for task in self._local_tasks)):
             self._spanning.update_pools(self._jobs)
         self._start_unpacking()
@@ -229,7 +232,8 @@ class ClusterExecutor:
             create_job_key(task),
         )
         worker = self._wait_for_worker(task)
-        self._jobs.append(job := RemoteJob(request, self._calls, self._attempts, pools))
+        former = self._lost_jobs.pop(task.directory, None)
+        self._jobs.append(job := RemoteJob(request, self._calls, self._attempts, pools, former))
         self._start_attempt(job, worker)
 
     def _supervise_job(self, job: RemoteJob) -> None:
@@ -314,7 +318,7 @@ class ClusterExecutor:
         return msgspec.structs.replace(result, task=self._local_tasks.pop(result.task))
 
     def _choose_worker(self, task: Task, is_urgent: bool = False) -> str | None:
-        """Return the least busy worker that answers and has room for `task`.
+        """Return the worker that has the job's checkpoint, or else the least busy one, if it has room.
 
         The last jobs wait for the workers that would end them first.
         """
@@ -336,15 +340,22 @@ class ClusterExecutor:
         pending_count = 0 if is_urgent else task.pending_count
         selected = self._speeds.select_workers(job_times_s, pending_count, time.monotonic())
         any_task = msgspec.structs.replace(task, directory="", pending_count=0)  # for the cache
+
+        def has_room(worker: str) -> bool:
+            jobs = (any_task, *running[worker])
+            return not running[worker] or (
+                can_fit_jobs(jobs, machines[worker]) and self._workers.has_disk_space(worker, jobs)
+            )
+
+        holder = self._retained.find_holder(Path(task.directory))
+        if holder in running and has_room(holder):
+            return holder
+        if self._workers.expects_workers():  # It would take the room of another worker's own job.
+            return None
         if self._speeds.has_ended_job():
             machines = adjust_machines(machines, task, pending_count)
-        for worker in self._sort_workers({worker: len(running[worker]) for worker in selected}):
-            jobs = (any_task, *running[worker])
-            if not running[worker] or (
-                can_fit_jobs(jobs, machines[worker]) and self._workers.has_disk_space(worker, jobs)
-            ):
-                return worker
-        return None
+        job_counts = {worker: len(running[worker]) for worker in selected}
+        return next(filter(has_room, self._sort_workers(job_counts)), None)
 
     def _sort_workers(self, job_counts: dict[str, int]) -> list[str]:
         def rank_worker(worker: str) -> tuple[object, ...]:

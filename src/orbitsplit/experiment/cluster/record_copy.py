@@ -73,7 +73,8 @@ class Source(Protocol):
 
 
 class RecordCopy:
-    def __init__(self, run_directory: Path) -> None:
+    def __init__(self, run_directory: Path, former: "RecordCopy | None" = None) -> None:
+        """The caches of `former`, from before the job's restart, save reading the copy again."""
         self._run_directory = run_directory
         self._directory = run_directory / layout.CHECKPOINT_COPY_DIRECTORY
         self.name = layout.find_last_checkpoint(run_directory)
@@ -83,8 +84,9 @@ class RecordCopy:
         # The attempt whose files the tree is known to have, and the digests' `miss_count` then.
         self._comparison = ("", 0)
         self._checksum_time_ns = 0  # at which the tree's list last changed
-        self._digests = RangeDigests()
-        self._disks = ArchiveDisks(self._directory / DISK_DIRECTORY)
+        self._digests: RangeDigests = former._digests if former else RangeDigests()
+        disk_directory = self._directory / DISK_DIRECTORY
+        self._disks: ArchiveDisks = former._disks if former else ArchiveDisks(disk_directory)
 
     def receive_checkpoint(
         self, source: Source, collect_side_files: Callable[[], None], is_last: bool = False
@@ -134,7 +136,8 @@ class RecordCopy:
                     self._digests.add_link(f"{tree}/{name}", f"{tree}/{name}")
             self._comparison = source.attempt_id, miss_count
             self._checksum_time_ns = (tree / layout.CHECKSUM_FILE).stat().st_ctime_ns
-        self._disks.update_files(tree, listing.archive_ranges, source.lock_directory)
+        if not is_last:  # The job's next attempt waits for this call.
+            self._disks.update_files(tree, listing.archive_ranges, source.lock_directory)
         return True
 
     def stage_result(self, source: Source) -> None:

@@ -89,8 +89,9 @@ class RemoteJob:
         calls: WorkerCalls,
         attempts: dict[str, Attempt],
         pools: PoolGroup | None,
+        former: "RemoteJob | None" = None,
     ) -> None:
-        """`attempts` lists those of all jobs by id, while their threads run."""
+        """`attempts` lists those of all jobs by id, while their threads run. `former` was lost."""
         from orbitsplit.experiment.cluster.record_copy import RecordCopy  # It imports NumPy.
 
         self.task = request.task
@@ -107,7 +108,7 @@ class RemoteJob:
         self._attempts: list[Attempt] = []
         self._directory = Path(request.task.directory)
         self._lock = threading.RLock()  # of the directory
-        self._copy = RecordCopy(self._directory)
+        self._copy: RecordCopy = RecordCopy(self._directory, former._copy if former else None)
         self._downloader: Attempt | None = None  # the only one that may write to the copy
         self._absent_paths: set[str] = set()  # that have ended a transfer since the last checkpoint
         self._uploads: dict[str, Upload] = {}  # by worker, until an attempt takes one
@@ -191,9 +192,7 @@ class RemoteJob:
     def delete_uploads(self) -> None:
         """Have the workers delete the records that no attempt has taken, or is about to take."""
         for worker in self._uploads.keys() - {attempt.worker for attempt in self.list_attempts()}:
-            if upload := self._uploads.pop(worker, None):
-                arguments = (self.request.session_id, upload.name)
-                self._calls.start_call(worker, tasks.delete_upload, *arguments)
+            self._delete_upload(worker)
 
     def collect_checkpoints(self, sources: Sequence[RetainedAttempt]) -> threading.Thread:
         """Stop `sources` and store their last checkpoints, in an attempt that computes nothing."""
@@ -271,9 +270,29 @@ class RemoteJob:
             self._collect_outboxes(channel, self.task.is_in_sweep or not self.pools)
             result = TaskResult(task=self.task, outcome="completed")
             self._receive_result(attempt, channel, source.attempt_id, result)
-        else:
+        elif source.worker != attempt.worker or not self._link_source(channel, source.attempt_id):
             self._copy_checkpoint(attempt, channel, source.attempt_id)
         return has_result
+
+    def _link_source(self, channel: Channel, attempt_id: str) -> bool:
+        """Return whether the worker continues from its own files. The copy then catches up later."""
+        first_name = max(self._copy.name, self._get_linked_name(channel.worker))
+        upload = Upload(self._directory, self.request.session_id)
+        upload.linked_name = channel.call_task(
+            tasks.link_upload, self.request.session_id, upload.name, attempt_id, first_name
+        )
+        if upload.linked_name:
+            self._delete_upload(channel.worker)
+            self._uploads[channel.worker] = upload
+        return bool(self._get_linked_name(channel.worker))
+
+    def _get_linked_name(self, worker: str) -> str:
+        return upload.linked_name if (upload := self._uploads.get(worker)) else ""
+
+    def _delete_upload(self, worker: str) -> None:
+        if upload := self._uploads.pop(worker, None):
+            arguments = (self.request.session_id, upload.name)
+            self._calls.start_call(worker, tasks.delete_upload, *arguments)
 
     def _stop_source(self, channel: Channel, attempt_id: str) -> bool:
         """Collect its artifacts and the names of its inputs. Return whether it has a result."""
@@ -307,7 +326,10 @@ class RemoteJob:
         with self._lock:
             if attempt.is_ended or self.result:
                 raise OSError("the attempt was cancelled")
+            if "" < self._get_linked_name(worker) < self._copy.name:  # Another source was later.
+                self._delete_upload(worker)
             resume = self.task.resume or (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
+            resume |= bool(self._get_linked_name(worker))
             with report_storage_error():
                 names = tasks.PROGRESS_FILE_NAMES if resume else (MACHINE_FILE,)
                 present_names = [name for name in names if (self._directory / name).exists()]

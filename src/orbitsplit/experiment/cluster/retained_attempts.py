@@ -9,6 +9,8 @@ from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
 from orbitsplit.experiment.cluster.job_key import JobKey, is_superseded
 from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.records.layout import find_last_checkpoint
+from orbitsplit.records.run_id import read_run_id
 
 
 class RetainedAttempt(NamedTuple):
@@ -47,6 +49,17 @@ class RetainedAttempts:
             key=lambda attempt: (attempt.state.is_complete, attempt.state.checkpoint_name)
         )
         return attempts[::-1]
+
+    def find_holder(self, run_directory: Path) -> str | None:
+        """Return a worker that has listed the job's latest checkpoint, and so needs no upload."""
+        attempts = self._list_reachable(run_id) if (run_id := read_run_id(run_directory)) else []
+        names = {
+            attempt.state.checkpoint_name: attempt.worker
+            for attempt in attempts
+            if attempt.state.checkpoint_name and attempt.attempt_id not in self._rejected_ids
+        }
+        is_current = names and max(names) >= find_last_checkpoint(run_directory)
+        return names[max(names)] if is_current else None
 
     def reject_attempt(self, attempt_id: str) -> None:
         """Collect it no more, because its result could not be installed. Its files stay."""

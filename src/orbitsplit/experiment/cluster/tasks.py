@@ -34,7 +34,7 @@ from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess,
 from orbitsplit.backends.cluster.tls import TlsSettings, convert_dask_security
 from orbitsplit.backends.instruction_sets import limit_instruction_set
 from orbitsplit.backends.processes import read_cpu_name
-from orbitsplit.errors import is_caused_by_full_disk
+from orbitsplit.errors import JobError, is_caused_by_full_disk
 from orbitsplit.experiment.capacity import Resources, measure_machine
 from orbitsplit.experiment.cluster import attempt_files, attempt_store
 from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
@@ -329,11 +329,27 @@ def release_attempt(attempt_id: str, synced_name: str | None = None) -> bool:
     return True
 
 
-def prepare_upload(session_id: str, name: str, encoded_directories: bytes) -> bool:
+def link_upload(session_id: str, name: str, attempt_id: str, first_name: str) -> str:
+    """Begin an upload with `link_checkpoint` of a stopped attempt. After an error, return no text."""
+    from orbitsplit.experiment.continuation.checkpoint_copy import link_checkpoint
+
+    directory = wait_for_session(session_id).directory / name
+    try:
+        source = attempt_store.find_attempt(_get_scratch_directory(), attempt_id)
+        return link_checkpoint(source, directory, first_name) if source else ""
+    except (OSError, JobError):
+        shutil.rmtree(directory, ignore_errors=True)
+        return ""
+
+
+def prepare_upload(session_id: str, name: str, encoded_directories: bytes, is_linked: bool) -> bool:
     """Create the upload's directory with those inside it. Return whether it existed."""
     is_existing = (directory := wait_for_session(session_id).directory / name).exists()
+    if is_linked and not is_existing:
+        raise FileNotFoundError("its session has restarted")
     for path in directory.glob(f"{CHECKPOINT_COPY_DIRECTORY}/*{CHECKPOINT_COPY_SUFFIX}"):
-        path.unlink()  # A repair of the copy replaces its state under the same name.
+        if not is_linked:
+            path.unlink()  # A repair of the copy replaces its state under the same name.
     with _decline_on_full_disk():
         for parent in ("", *msgspec.msgpack.decode(encoded_directories, type=list[str])):
             (directory / parent).mkdir(parents=bool(parent), exist_ok=True)

@@ -106,6 +106,7 @@ class Upload:
 
     def __init__(self, run_directory: Path, session_id: str) -> None:
         self.name = f"upload-{uuid.uuid4().hex}"  # in the session's directory
+        self.linked_name = ""  # of a checkpoint that the worker has taken from its own files
         self._directory = run_directory
         self._session_id = session_id
         self._byte_counts: dict[str, int] = {}  # of the files whose sent bytes never change
@@ -125,10 +126,12 @@ class Upload:
 
     def _send_files(self, channel: Channel, has_start_points: bool) -> None:
         with report_storage_error():
-            leaves = _list_start_files(self._directory, has_start_points)
+            leaves = _list_own_files(self._directory)
+            if not self.linked_name:
+                leaves |= _list_copied_files(self._directory, has_start_points)
         directories = [name for name, count in leaves.items() if count is None]
         arguments = (self._session_id, self.name, msgspec.msgpack.encode(directories))
-        if not channel.call_task(tasks.prepare_upload, *arguments):
+        if not channel.call_task(tasks.prepare_upload, *arguments, bool(self.linked_name)):
             self._byte_counts = {}
         sent = self._byte_counts
         counts = {
@@ -157,20 +160,26 @@ class Upload:
         )
 
 
-def _list_start_files(directory: Path, has_start_points: bool) -> dict[str, int | None]:
-    """Return the length of each file that an attempt starts from, and None for an empty directory."""
+def _list_own_files(directory: Path) -> dict[str, int | None]:
+    """Return the length of each of the job's own records, and None for an empty directory."""
+    names = {name for name in list_entries(directory).own if not name.startswith(".")}
+    names -= {*tasks.PROGRESS_FILE_NAMES, layout.CHECKPOINT_COPY_DIRECTORY}
+    return dict(list_leaves(directory, names))
+
+
+def _list_copied_files(directory: Path, has_start_points: bool) -> dict[str, int | None]:
+    """Like `_list_own_files`, for the files of the checkpoint's copy that a restore needs."""
     # These import NumPy.
     from orbitsplit.experiment.cluster.record_copy import DISK_DIRECTORY
     from orbitsplit.experiment.continuation.checkpoint_copy import read_saved_state
 
-    names = {name for name in list_entries(directory).own if not name.startswith(".")}
-    names -= {*tasks.PROGRESS_FILE_NAMES, layout.CHECKPOINT_COPY_DIRECTORY}
-    leaves = dict(list_leaves(directory, names))
+    leaves: dict[str, int | None] = {}
     found, copy = read_saved_state(directory), layout.CHECKPOINT_COPY_DIRECTORY
     if not found or has_start_points:
-        paths = set((directory / copy).glob(f"*/{layout.CHECKPOINT_DIRECTORY}" if found else "*"))
-        paths.discard(directory / copy / DISK_DIRECTORY)
-        leaves.update(list_leaves(directory, [str(path.relative_to(directory)) for path in paths]))
+        for path in (directory / copy).glob(f"*/{layout.CHECKPOINT_DIRECTORY}" if found else "*"):
+            with contextlib.suppress(FileNotFoundError):  # They are optional.
+                if path.name != DISK_DIRECTORY:
+                    leaves.update(list_leaves(directory, [str(path.relative_to(directory))]))
     if found:
         state_path, saved = found
         counts: dict[str, int | None] = dict.fromkeys([state_path.name, *saved.increment_names])

@@ -28,6 +28,7 @@ STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered, if a
 POLL_INTERVAL_S = 1.0
 START_POLL_INTERVAL_S = 0.05
 LATE_TIMEOUT_S = 5.0  # without a heartbeat, after which a worker's jobs get second copies
+RETURN_TIMEOUT_S = 15.0  # for the other lost workers, after the last one that has returned
 MAX_CLOCK_STEP_S = 0.5  # a longer gap between two updates is the launcher's own pause
 EXCLUSION_TIME_S = 60.0  # of a worker whose disk is full, which another user may then have freed
 ENDED_RUNS_KEY = "orbitsplit-ended-runs"  # in the scheduler's metadata, which outlives a launcher
@@ -50,6 +51,7 @@ class WorkerTable:
         self._heard_s: dict[str, float] = {}  # by `_clock_s`
         self._polled_s = self._clock_s = 0.0
         self._answered_s = math.inf  # when the first worker did
+        self._returned_s = -math.inf  # when a worker last answered from a machine that was known
         self._updated_s = time.monotonic()
         self._client_id = client.get_client_id()
         self._started_calls: list[Any] = []  # the futures of `start_call`
@@ -103,6 +105,8 @@ class WorkerTable:
             elif profile := _read_probe(self._client, worker, probe):
                 if profile.former_entries and worker not in self.profiles:
                     _report_former_entries(worker, profile)
+                if any(known.location == profile.location for known in self.profiles.values()):
+                    self._returned_s = now_s
                 machines[worker], self.profiles[worker] = profile.size, profile
                 self.listed_attempts.extend((worker, state) for state in profile.attempts)
                 self._answered_s = min(self._answered_s, now_s)
@@ -151,9 +155,17 @@ class WorkerTable:
     def list_lost_workers(self) -> list[str]:
         """Return the last address of each machine that has left or is silent, and has not returned."""
         last_workers = {profile.location: worker for worker, profile in self.profiles.items()}
-        live_locations = {self.profiles[worker].location for worker in self.list_timely_workers()}
-        absent = (last_workers[location] for location in last_workers.keys() - live_locations)
+        absent = (last_workers[location] for location in self._list_absent_locations())
         return sorted({*absent, *filter(self.is_late, self.machines)})
+
+    def expects_workers(self) -> bool:
+        """Return whether lost workers are returning, as after a partition, and some are still absent."""
+        is_recent = time.monotonic() < self._returned_s + RETURN_TIMEOUT_S
+        return is_recent and bool(self._list_absent_locations())
+
+    def _list_absent_locations(self) -> set[tuple[str, bytes]]:
+        live_locations = {self.profiles[worker].location for worker in self.list_timely_workers()}
+        return {profile.location for profile in self.profiles.values()} - live_locations
 
     def open_session(self, worker: str | None) -> None:
         """It keeps an adaptive cluster from retiring `worker`. With None, it keeps or starts one."""
@@ -193,8 +205,8 @@ class WorkerTable:
         started_s = self._disconnected_s or time.monotonic()
         deadline_s = started_s + self.timeout_s
         self.update_workers(0)
-        while not (workers := self.list_timely_workers()) or self._probes:
-            if time.monotonic() > (
+        while not (workers := self.list_timely_workers()) or self._probes or self.expects_workers():
+            if not self.expects_workers() and time.monotonic() > (
                 self._answered_s + straggler_timeout_s if workers else deadline_s
             ):
                 break
@@ -205,7 +217,7 @@ class WorkerTable:
                 self.open_session(None)
                 self._warn_of_wait(self._disconnected_s or started_s)
             self.write_heartbeat()
-            time.sleep(START_POLL_INTERVAL_S if self._probes else POLL_INTERVAL_S)
+            time.sleep(START_POLL_INTERVAL_S if self._probes or workers else POLL_INTERVAL_S)
             self.update_workers(0)
         if not workers:
             raise ClusterTimeoutError(

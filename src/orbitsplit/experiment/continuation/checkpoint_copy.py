@@ -159,6 +159,26 @@ def pack_checkpoint(
     )
 
 
+def link_checkpoint(source: Path, run_directory: Path, first_name: str) -> str:
+    """Give `run_directory` a copy of the last intact checkpoint in `source`, and return its name.
+
+    Return no text if that precedes `first_name`. `source` is an ended attempt on the same disk.
+    """
+    update = read_update(source, {}, get_preceding_name(first_name), lambda *_: None, True)
+    if update is None:
+        return ""
+    tree = run_directory / layout.CHECKPOINT_COPY_DIRECTORY / uuid.uuid4().hex
+    _copy_records(source, tree, list_copied_names(update.byte_counts), update.byte_counts)
+    saved = SavedState([], update.state, update.byte_counts, tree_name=tree.name)
+    write_atomically(tree.with_name(update.name + layout.CHECKPOINT_COPY_SUFFIX), saved.encode())
+    return update.name
+
+
+def get_preceding_name(name: str) -> str:
+    """Return the `saved_name` after which checkpoint `name` is the first."""
+    return name and f"{int(name) - 1:0{len(name)}d}"
+
+
 def read_update(
     directory: Path,
     byte_counts: Mapping[str, int],
