@@ -154,3 +154,4 @@ def test_joined_directories_are_writable_by_the_group_of_the_output(
         os.umask(former_mask)
     modes = {path.stat().st_mode & 0o777 for path in study.glob("out/*/**/")}
     assert modes == {expected_mode}
+    assert (study / "out/.orbitsplit-lock").stat().st_mode & 0o777 == expected_mode & 0o666

@@ -49,7 +49,7 @@ from orbitsplit.records.ownership import (
     remove_entries,
     remove_own_entries,
 )
-from orbitsplit.records.permissions import copy_file
+from orbitsplit.records.permissions import copy_file, permit_group_writes
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.files import is_utf8_text
 
@@ -98,6 +98,7 @@ def lock_directory(directory: Path, is_shared: bool = False) -> Iterator[None]:
                 continue
             if status.st_nlink <= 1:
                 _held_locks[path] = status.st_ino
+                permit_group_writes(path)
                 try:
                     yield
                 finally:

@@ -48,14 +48,20 @@ def create_file(path: Path, access: Access) -> BinaryIO:
 
 
 def create_shared_directory(path: Path) -> None:
-    """Create `path` unless it exists. A group that may read it and write its parent may write it."""
-    is_new = not path.is_dir()
-    path.mkdir(exist_ok=True)
-    with contextlib.suppress(OSError):  # Another user was first, or the file system has no modes.
+    """Create `path`, with `permit_group_writes`, unless it exists."""
+    if not path.is_dir():
+        path.mkdir(exist_ok=True)
+        permit_group_writes(path)
+
+
+def permit_group_writes(path: Path) -> None:
+    """Let a group write `path` if it may read it, and replace it. A umask of 022 forbids that."""
+    with contextlib.suppress(OSError):  # It is another user's, or the file system has no modes.
         parent, status = path.parent.stat(), path.stat()
         is_shared = parent.st_mode & (stat.S_IWGRP | stat.S_ISVTX) == stat.S_IWGRP
-        is_readable = status.st_gid == parent.st_gid and status.st_mode & stat.S_IRGRP
-        if is_new and is_shared and is_readable and not _has_acl(path.parent):
+        is_read_only = status.st_mode & (stat.S_IRGRP | stat.S_IWGRP) == stat.S_IRGRP
+        is_shared &= status.st_gid == parent.st_gid
+        if is_shared and is_read_only and not _has_acl(path.parent):
             path.chmod(status.st_mode | stat.S_IWGRP)
 
 
