@@ -46,6 +46,26 @@ def raise_full_disk(*arguments):
 remote_result.accept_staged_records = raise_full_disk
 """
 
+# The launcher's disk flips a bit of each archive, and another result waits until this one is staged.
+FLIPPED_ARCHIVES = """
+import os, sys
+if "sweep" in sys.orig_argv:
+    from orbitsplit.experiment.cluster import record_copy
+
+    def stage_result(self, source, stage_result=record_copy.RecordCopy.stage_result):
+        for path in self._directory.glob("disks/*"):
+            status, content = path.stat(), bytearray(path.read_bytes())
+            content[9000] ^= 1
+            path.write_bytes(content)
+            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+            self._disks.digests.add_link(str(path), str(path))
+        record_copy._waiting_copies.add(None)
+        stage_result(self, source)
+        record_copy._waiting_copies.clear()
+
+    record_copy.RecordCopy.stage_result = stage_result
+"""
+
 
 class Study:
     """One job with seed 1, under `sweep` or `run`."""
@@ -217,6 +237,21 @@ def test_result_of_a_factory_counts_only_if_its_inputs_are_unchanged(
     assert "0.5" in {
         path.read_text() for path in study.job_directory.glob("**/artifacts/**/log.txt")
     }
+
+
+def test_worker_keeps_a_result_until_its_archives_are_read_back(study, cluster, tmp_path):
+    study.overrides = ["stop.max_versions=40", "runtime.checkpoint_interval_s=0.2"]
+    study.gate.allow_versions(1)
+    environment = cluster.environment | patch_environment(tmp_path / "patch", FLIPPED_ARCHIVES)
+    launcher = study.start_launcher(env=environment)
+    disk_directory = study.job_directory / "checkpoints/copy/disks"
+    study.gate.advance_until(lambda: list(disk_directory.glob("*")), range(5, 35), WAIT_TIMEOUT_S)
+    study.gate.allow_versions()
+    study.check_completion(launcher)
+    subprocess.run(
+        ["sha256sum", "-c", "--quiet", "checksums.sha256"], cwd=study.job_directory, check=True
+    )
+    wait_until(lambda: not study.list_results())
 
 
 def test_result_stays_if_the_launcher_cannot_store_it(study, cluster, tmp_path):

@@ -250,14 +250,26 @@ def test_results_that_wait_delay_only_for_the_unique_records(sources, directory,
     assert_same_files(directory, sources / "finished")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backlog omits the archives")
 def test_results_that_wait_replace_a_flipped_bit_of_an_archive(sources, directory, monkeypatch):
     receive_checkpoint(copy := RecordCopy(directory), sources / "late")
     flip_bits_on_device(copy, directory, "disks/*")
     monkeypatch.setattr(record_copy, "_waiting_copies", {object()})
     receive_result(copy, sources / "finished")
-    install_result(directory)
+    assert install_result(directory)
+    monkeypatch.setattr(record_copy, "_waiting_copies", set())
+    copy.repair_result(LocalSource(sources / "finished"))
     assert_same_files(directory, sources / "finished")
+
+
+def test_repair_leaves_a_file_that_has_changed_since_the_result(sources, directory, monkeypatch):
+    receive_checkpoint(copy := RecordCopy(directory), sources / "late")
+    monkeypatch.setattr(record_copy, "_waiting_copies", {object()})
+    receive_result(copy, sources / "finished")
+    install_result(directory)
+    (path := directory / min(copy.unread_files)).write_bytes(b"another attempt's")
+    monkeypatch.setattr(record_copy, "_waiting_copies", set())
+    copy.repair_result(source := LocalSource(sources / "finished"))
+    assert (path.read_bytes(), source.byte_counts) == (b"another attempt's", {})
 
 
 @pytest.mark.parametrize("pattern", ["*/versions/000015.safetensors", "*.state"])

@@ -5,6 +5,7 @@ Checks, the unpacking of results and reports run on the launcher's machine.
 
 import contextlib
 import logging
+import sys
 import threading
 import time
 from collections import deque
@@ -52,6 +53,7 @@ class ClusterExecutor:
         self._attempts: dict[str, Attempt] = {}
         self._packed_jobs: deque[tuple[Task, RemoteJob]] = deque()  # with their `unpack` tasks
         self._unpacking_jobs: dict[Task, RemoteJob] = {}  # by their `unpack` task
+        self._repairs: dict[threading.Thread, RemoteJob] = {}  # of installed results
         self._lost_machine_count = 0
         self._workers = WorkerTable(self._client)
         self._calls = WorkerCalls(self._client, self._workers)
@@ -143,6 +145,7 @@ class ClusterExecutor:
         if self._spanning and (self._jobs or any(task.kind == "job" for task in self._local_tasks)):
             self._spanning.update_pools(self._jobs)
         self._start_unpacking()
+        self._release_repaired_results()
         self._workers.write_heartbeat()
         return results
 
@@ -164,6 +167,10 @@ class ClusterExecutor:
         self._local.close()
         if self._client.is_connected():
             self._calls.outboxes.close()
+        while self._repairs and not isinstance(sys.exception(), KeyboardInterrupt):
+            next(iter(self._repairs)).join(POLL_INTERVAL_S)
+            self._workers.update_workers()
+            self._release_repaired_results()
         self._retained.release_superseded()
         self._workers.finish_calls()
         self._workers.links.close()
@@ -295,11 +302,20 @@ class ClusterExecutor:
             self._unpacking_jobs[task] = job
             self._local.start_task(task)
 
+    def _release_repaired_results(self) -> None:
+        for thread in [thread for thread in self._repairs if not thread.is_alive()]:
+            job = self._repairs.pop(thread)
+            self._retained.release_result(job.request.key, job.result_attempt_id)
+
     def _convert_local_result(self, result: TaskResult) -> TaskResult:
         """Return the result of the task that the scheduler started."""
         if job := self._unpacking_jobs.pop(result.task, None):
             if result.outcome == "completed":
-                self._retained.release_result(job.request.key, job.result_attempt_id)
+                if thread := job.start_repair():
+                    self._retained.reject_attempt(job.result_attempt_id)
+                    self._repairs[thread] = job
+                else:
+                    self._retained.release_result(job.request.key, job.result_attempt_id)
                 source = job.result or job.loss
             else:
                 self._retained.reject_attempt(job.result_attempt_id)

@@ -7,6 +7,7 @@ that the saved state covers never changes, so a kill or a defective result leave
 import contextlib
 import os
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -40,9 +41,11 @@ from orbitsplit.experiment.remote_result import RECEIPT_FILE, Receipt
 from orbitsplit.records import layout
 from orbitsplit.records.checksums import append_checksums, read_checksums
 from orbitsplit.records.files import (
+    Stamp,
     flush_file_system,
     get_stamp,
     link_or_copy_file,
+    open_atomically,
     sync_directory,
     sync_paths,
     unshare_files,
@@ -52,6 +55,7 @@ from orbitsplit.records.run import Run
 
 DISK_DIRECTORY = "disks"
 MIN_FLUSHED_FILE_COUNT = 256  # Fewer are synced sooner one by one.
+POLL_INTERVAL_S = 0.1
 
 _reload_lock = threading.Lock()  # One result at a time reads its copy, so the first ones end early.
 _waiting_copies: set["RecordCopy"] = set()  # for that lock
@@ -85,6 +89,7 @@ class RecordCopy:
         self._comparison = ("", 0)
         self._checksum_time_ns = 0  # at which the tree's list last changed
         self._digests: RangeDigests = former._digests if former else RangeDigests()
+        self.unread_files: dict[str, tuple[Stamp, str]] = {}  # of the result, with their digests
         disk_directory = self._directory / DISK_DIRECTORY
         self._disks: ArchiveDisks = former._disks if former else ArchiveDisks(disk_directory)
 
@@ -144,7 +149,7 @@ class RecordCopy:
         """Fill the job's staging directory for `install_result`. The source's attempt has ended."""
         tree = self._directory / self._tree_name
         with _unlock_directory(source):
-            self._reload_digests(tree)
+            unread_paths = self._reload_digests(tree)
         ranges = self._find_ranges(source, tree, self._byte_counts)
         held = {name: (f"{tree}/{name}", item) for name, item in ranges.items()}
         if layout.PARTIAL_CONTACTS_FILE in held:
@@ -184,28 +189,66 @@ class RecordCopy:
             for name in files.keys() - receipt.digests.keys():
                 receipt.digests[name] = get_stamp(os.stat(f"{staging}/{name}")), files[name].digest
             (self._run_directory / RECEIPT_FILE).write_bytes(msgspec.msgpack.encode(receipt))
+        self.unread_files = {
+            name: receipt.digests[name]
+            for name, item in files.items()
+            if item.has_held_range and held[name][0] in unread_paths
+        }
         if len(files) - len(receipt.sources) >= MIN_FLUSHED_FILE_COUNT:
             with _unlock_directory(source):
                 flush_file_system(staging)
 
-    def _reload_digests(self, tree: Path) -> None:
-        """Read the copy from the device, because the worker deletes its files after the result.
+    def repair_result(self, source: Source) -> None:
+        """Read the installed `unread_files` from the device, and fetch each damaged one again."""
+
+        def is_unchanged(name: str) -> bool:
+            """The job may have started again, or its user may have deleted the file."""
+            path = self._run_directory / name
+            return path.exists() and get_stamp(path.stat()) == self.unread_files[name][0]
+
+        def is_damaged(name: str) -> bool:
+            while _waiting_copies:
+                time.sleep(POLL_INTERVAL_S)
+            with _reload_lock:
+                held = RangeDigests().find_range(f"{self._run_directory}/{name}")
+            return (held and held.digest) != self.unread_files[name][1] and is_unchanged(name)
+
+        if not (names := list(filter(is_damaged, self.unread_files))):
+            return
+        reply = source.call_function(attempt_files.list_result, {})
+        differences = msgspec.msgpack.decode(reply, type=dict[str, FileDifference | None])
+        for name in names:
+            if not (item := differences.get(name)) or item.digest != self.unread_files[name][1]:
+                raise OSError(f"{name} is damaged on the worker too")
+            with open_atomically(self._run_directory / name, sync=True) as stream:
+                for batch in source.read_pieces(item.pieces):
+                    stream.writelines(content for _, content in batch)
+                if not is_unchanged(name):
+                    raise OSError(f"{name} has changed during its repair")
+
+    def _reload_digests(self, tree: Path) -> set[str]:
+        """Read the copy from the device. Return the paths that are left for `repair_result`.
 
         Checkpoints and archives repeat the other records, so they are read only while no result waits.
         """
+
+        def should_read(path: str) -> bool:
+            is_unique = path.startswith(prefix) and not path.startswith(checkpoint_prefix)
+            if _waiting_copies and not is_unique:
+                unread_paths.add(path)
+            return path not in unread_paths
+
         prefix, checkpoint_prefix = f"{tree}/", f"{tree}/{layout.CHECKPOINT_DIRECTORY}/"
-        if not self._tree_name:
-            return
-        _waiting_copies.add(self)
-        with _reload_lock:
-            _waiting_copies.discard(self)
-            self._digests.reload_entries(
-                lambda path: (
-                    path.startswith(prefix)
-                    and not (_waiting_copies and path.startswith(checkpoint_prefix))
+        unread_paths: set[str] = set()
+        if self._tree_name:
+            _waiting_copies.add(self)
+            with _reload_lock:
+                _waiting_copies.discard(self)
+                self._digests.reload_entries(
+                    lambda path: path.startswith(prefix) and should_read(path)
                 )
-            )
-            self._disks.digests.reload_entries(lambda _: not _waiting_copies)
+                self._disks.digests.reload_entries(should_read)
+        return unread_paths
 
     def _is_compared(self, source: Source) -> bool:
         """Return whether the tree has the source's files, as far as the digests have noticed."""

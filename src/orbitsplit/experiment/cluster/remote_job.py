@@ -1,6 +1,7 @@
 """A job that runs whole on a worker, in one or more copies, of which the first to end counts."""
 
 import contextlib
+import logging
 import threading
 import time
 import uuid
@@ -44,6 +45,8 @@ from orbitsplit.user_code.task_workspace import read_plan
 EMPTY_POOL_LIST = msgspec.json.encode(PoolList())
 REPEAT_DELAY_S = 0.5
 DEPARTURE_CAUSE = "was lost: it has left the cluster, or is silent"
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -97,6 +100,7 @@ class RemoteJob:
         self.task = request.task
         self.result: TaskResult | None = None
         self.result_attempt_id = ""  # whose files are in the job's staging directory, if any are
+        self._result_worker = ""
         self.former_attempts: Sequence[RetainedAttempt] = ()  # whose workers still have their files
         self.released_ids: set[str] = set()  # of those that have been deleted since
         self.source_ids: set[str] = set()  # of the retained attempts that it has tried to collect
@@ -203,6 +207,24 @@ class RemoteJob:
 
         self._attempts.append(attempt := Attempt("", sources=sources))
         (thread := threading.Thread(target=collect_sources, daemon=True)).start()
+        return thread
+
+    def start_repair(self) -> threading.Thread | None:
+        """Check the installed files that a backlog has left unread. The worker must keep its own."""
+
+        def repair_result() -> None:
+            worker = self._result_worker
+            channel = self._open_channel(worker, lambda: not self._calls.is_lost(worker, self.task))
+            try:
+                self._copy.repair_result(
+                    Download(channel, self.result_attempt_id, contextlib.nullcontext)
+                )
+            except tasks.WORKER_LOSS_ERRORS as error:
+                _logger.warning("%s: a damaged file cannot be replaced: %s", self._directory, error)
+
+        if not self._copy.unread_files:
+            return None
+        (thread := threading.Thread(target=repair_result, daemon=True)).start()
         return thread
 
     def handle_lost_worker(self, attempt: Attempt, cause: str) -> None:
@@ -403,6 +425,7 @@ class RemoteJob:
             try:
                 self._copy.stage_result(download)
                 with download.lock_directory():
+                    self._result_worker = channel.worker
                     self._finish_job(attempt, result, attempt_id)
             except InterruptedError:  # A file was deleted, or one of two attempts will be ended.
                 time.sleep(REPEAT_DELAY_S)

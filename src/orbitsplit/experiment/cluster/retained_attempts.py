@@ -62,7 +62,7 @@ class RetainedAttempts:
         return names[max(names)] if is_current else None
 
     def reject_attempt(self, attempt_id: str) -> None:
-        """Collect it no more, because its result could not be installed. Its files stay."""
+        """Collect it no more, because its result is installed or cannot be. Its files stay."""
         self._rejected_ids.add(attempt_id)
 
     def remove_attempts(self, key: JobKey, attempt_ids: Iterable[str]) -> None:
