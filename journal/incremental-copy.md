@@ -42,8 +42,8 @@ A bit that the launcher's device flips changes no time. So the result was instal
 |---|---|---|
 | Read all of it at the result | 72 GB, 290 s | The tail may take 70 s. |
 | Read it ahead of the job's forecast end | None, but it competes with the last moves | Not built. A flip in the last five minutes is still installed. |
-| Install first, and delete the worker's files after a later read | The same 290 s before the exit | Not built. It also needs a repair of an installed job. |
-| **Read the versions, sums and logs always, and the archives and checkpoints while no other result waits** | 30 GB, 120 s | Chosen. No record that exists once can be lost. |
+| Install first, and delete the worker's files after a later read | The same 290 s before the exit | Added later, for what the next option omits: 42 GB, or 170 s, beside the report. Results and the report do not wait for it, but the exit does. An interruption skips it. |
+| **Read the versions, sums and logs always, and the archives and checkpoints while no other result waits** | 30 GB, 120 s | Chosen. No record that exists once can be lost, but alone it installed a flipped bit of an archive. |
 
 Those figures are computed. The chosen one keeps within 70 s if the results arrive over about 90 s or more, with the report and the results' own writes. In the second full-size run, half of the machines ended 220 s before the last.
 One result reads at a time, so that the first ones are installed meanwhile. It drops each file from the page cache first, and a read error counts as an absent file.

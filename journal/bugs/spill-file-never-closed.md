@@ -6,7 +6,7 @@ Reading the code, for a lead that the file grows with a very long `runtime.check
 
 ## Symptom
 
-None in a measured job. The lead itself was wrong: each span of versions has a checkpoint, whatever the interval.
+None in a measured job. Each span of versions has a checkpoint, whatever the interval, but that [proved too rare](spilled-bodies-filled-tmpdir.md).
 
 ## Cause
 
