@@ -124,6 +124,26 @@ def test_delivery_over_lost_adoptions_is_an_omission(create_builder):
     assert any("no relay had version 1" in finding for finding in check.unconfirmed)
 
 
+@pytest.mark.parametrize(
+    ("name", "start_s", "is_excused"),
+    [
+        ("history/relay-0.log", 0, True),
+        ("history/relay-0.log", 798, False),
+        ("history/sensors-0.log", 0, False),
+        ("links/satellite-0.log", 0, False),
+        ("links/availability.log", 0, False),
+    ],
+)
+def test_gap_of_one_log_excuses_only_its_own_rows(create_builder, name, start_s, is_excused):
+    builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
+    remove_rows(builder, events.RelayRow, 0, 799)
+    builder.events.append(events.LogsInterrupted(799 * SECOND_US, start_s * SECOND_US, True, name))
+    check = builder.verify_files().get_check("P4")
+    findings = check.unconfirmed if is_excused else check.violations
+    assert any("no relay had version 1" in finding for finding in findings)
+    assert any(name in omission for omission in check.omissions)
+
+
 def test_lost_term_is_an_omission(resumed):
     del resumed.events[1:3]
     resumed.add_transmission(1, 2, 390, 391, 10)

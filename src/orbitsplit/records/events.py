@@ -426,3 +426,4 @@ class LogsInterrupted(Row, tag=63):
 
     synced_us: int
     has_rebooted: bool  # or a log shows in another way that written rows were lost
+    log_name: str = ""  # If set, that log alone has lost synced rows, from `synced_us` on.

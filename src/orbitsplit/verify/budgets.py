@@ -170,7 +170,7 @@ def check_budgets(records: RunRecords, check: Check) -> dict[str, float]:
     if count == 0 and records.latest_version > 0:
         check.add_finding(
             "links/ records no transmission, although versions were committed",
-            records.interruptions.has_gap(0, 0),
+            records.interruptions.has_gap(0, 0, LINK_LOG_PATTERN),
         )
     logged_count = (records.run.summary or {}).get("transmission_count")  # None before format 4
     if records.is_finished and isinstance(logged_count, int) and count < logged_count:

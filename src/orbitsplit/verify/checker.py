@@ -17,6 +17,7 @@ from orbitsplit.records.layout import (
     AVAILABILITY_LOG,
     CHECKPOINT_COPY_DIRECTORY,
     CHECKPOINT_COPY_SUFFIX,
+    LINK_DIRECTORY,
     RUN_FILE,
     VERSION_DIRECTORY,
 )
@@ -33,7 +34,7 @@ from orbitsplit.verify.copies import check_copies
 from orbitsplit.verify.depletions import check_charges, check_depletions
 from orbitsplit.verify.handoffs import check_handoffs
 from orbitsplit.verify.inclusion_waits import check_inclusion_waits
-from orbitsplit.verify.intervals import merge_intervals
+from orbitsplit.verify.intervals import Interval, merge_intervals
 from orbitsplit.verify.local_tensors import check_local_tensors
 from orbitsplit.verify.merges import check_merges
 from orbitsplit.verify.messages import format_time
@@ -147,25 +148,48 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
 
 
 def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:
-    """Name the unsynced periods, if a reboot or an absent row shows that they may have a gap."""
+    """Name the unsynced periods, if a reboot or an absent row shows that they may have a gap.
+
+    Also name the logs that have lost synced rows.
+    """
     interruptions = records.interruptions
-    if not interruptions.has_rebooted and not any(check.unconfirmed_count for check in checks):
-        return
-    periods = ", ".join(
-        f"from {format_time(start_us)}"
-        + ("" if end_us == NEVER_US else f" to {format_time(end_us)}")
-        for start_us, end_us in merge_intervals(interruptions.periods)
-    )
+    periods = ", ".join(map(_describe_period, merge_intervals(interruptions.periods)))
+    has_unconfirmed = any(check.unconfirmed_count for check in checks)
+    has_common_gap = interruptions.has_rebooted or (has_unconfirmed and bool(periods))
     for check in checks:
-        if check.promise == "P3" and not check.unconfirmed_count:  # The disks are synced.
+        losses = [
+            f"the rows that {row.log_name} lost {_describe_period((row.synced_us, row.time_us))}"
+            for row in interruptions.log_gaps
+            if check.unconfirmed_count or check.promise in _list_dependent_promises(row.log_name)
+        ]
+        losses[1:] = [f"those of {len(losses) - 1:,} other logs"] if losses[1:] else []
+        if has_common_gap and (
+            check.promise != "P3" or check.unconfirmed_count
+        ):  # Disks are synced.
+            losses.insert(0, f"the unsynced rows that an interruption lost {periods}")
+        if not losses:
             continue
-        omission = f"the unsynced rows that an interruption lost {periods}"
+        omission = " and ".join(losses)
         if check.unconfirmed_count:
             omission += (
                 f" ({check.unconfirmed_count:,} findings depend on them, "
                 f"the first: {check.unconfirmed[0]})"
             )
         check.omissions.append(omission)
+
+
+def _describe_period(period: Interval) -> str:
+    start_us, end_us = period
+    return f"from {format_time(start_us)}" + (
+        "" if end_us == NEVER_US else f" to {format_time(end_us)}"
+    )
+
+
+def _list_dependent_promises(log_name: str) -> tuple[str, ...]:
+    if log_name == AVAILABILITY_LOG:
+        return "P4", "F2"
+    is_link_log = log_name.startswith(LINK_DIRECTORY)
+    return ("P3", "P4", "F1", "F2") if is_link_log else ("P1", "P2", "P4", "P5", "F2", "F3")
 
 
 def verify_sweep(

@@ -14,6 +14,7 @@ import numpy as np
 
 from orbitsplit.fleet.power import CHARGE_PERIOD_US
 from orbitsplit.records import events
+from orbitsplit.records.layout import HISTORY_LOG_PATTERN
 from orbitsplit.units import NEVER_US, WATT_HOUR_J
 from orbitsplit.verify.charges import compute_round_j, iterate_charges, list_clip_counts
 from orbitsplit.verify.energy import list_battery_wh
@@ -29,7 +30,7 @@ _RELATIVE_TOLERANCE = 1e-9  # for the rounding of sums in another order
 
 def check_depletions(records: RunRecords, *checks: Check) -> None:
     for message, time_us in (*_find_false_depletions(records), *_find_false_discharges(records)):
-        periods = records.interruptions.history_periods
+        periods = records.interruptions.list_history_gaps(HISTORY_LOG_PATTERN)
         for check in checks:
             check.add_finding(message, any(first_us <= time_us for first_us, _ in periods))
 
@@ -92,7 +93,7 @@ def _find_false_discharges(records: RunRecords) -> Iterator[tuple[str, int]]:
     limits_j = _compute_max_required_j(records) + _RELATIVE_TOLERANCE * capacities_j
     limits_j += spending.max_refunds_j
     # The fleet does not run before a cold start, so nothing logs a recharge.
-    gaps_us = [(row.synced_us, row.time_us) for row in records.get_rows(events.LogsInterrupted)]
+    gaps_us = [period for period in records.interruptions.periods if period[1] < NEVER_US]
     is_discharged = np.zeros(len(limits_j), np.bool_)
     for period, _, _, charges_j in iterate_charges(records, spending, records.stop_us):
         for row in sorted(changes.get(period, ()), key=attrgetter("time_us")):

@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbitsplit.records import events
+from orbitsplit.records.layout import EVENT_LOG, LINK_LOG_PATTERN
 from orbitsplit.units import NEVER_US, to_seconds
 from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.intervals import Interval, merge_intervals, unite_intervals
@@ -40,7 +41,7 @@ def check_handoffs(records: RunRecords, check: Check) -> None:
     if not terms and records.latest_version > 0:
         check.add_finding(
             "events.log records no term, although versions were committed",
-            records.interruptions.has_gap(0, 0),
+            records.interruptions.has_gap(0, 0, EVENT_LOG),
         )
     if records.node_table.has_ground_core:
         check.applies = False
@@ -175,7 +176,7 @@ def _check_offers(records: RunRecords, check: Check) -> int:
                 f"without a fault, the handoff of {format_time(offer.time_us)} from "
                 f"satellite-{offer.satellite} to satellite-{offer.successor} {outcome} "
                 f"at {format_time(end_us)}",
-                records.interruptions.has_gap(offer.time_us, end_us),
+                records.interruptions.has_gap(offer.time_us, end_us, EVENT_LOG),
             )
     return failed_count
 
@@ -218,7 +219,7 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
             check.add_finding(
                 f"{subject}, but no handoff transmission had reached it "
                 f"since {format_time(offer_us)}",
-                records.interruptions.has_gap(offer_us, term.time_us),
+                records.interruptions.has_gap(offer_us, term.time_us, LINK_LOG_PATTERN),
             )
 
 

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from orbitsplit.records.events import RelayAdopted
+from orbitsplit.records.layout import LINK_LOG_PATTERN
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.intervals import Interval, merge_intervals
 from orbitsplit.verify.links import FloatArray
@@ -71,5 +72,5 @@ def list_link_log_gaps(records: RunIndex) -> list[Interval]:
     window_us, faults = records.pass_window_us, records.faults
     periods = [(fault.time_us, fault.time_us) for fault in faults.faults if fault.fault_index < 0]
     periods += [(records.find_halt_us(time_us), time_us) for time_us in faults.cold_starts_us]
-    periods += records.interruptions.periods
+    periods += records.interruptions.periods + records.interruptions.list_log_gaps(LINK_LOG_PATTERN)
     return merge_intervals((first - window_us, last + window_us) for first, last in periods)

@@ -12,6 +12,7 @@ from functools import partial
 from operator import itemgetter
 
 from orbitsplit.records import events
+from orbitsplit.records.layout import RELAY_LOG_PATTERN
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.availability import describe_unlogged_findings
 from orbitsplit.verify.contact_table import ContactTable
@@ -259,7 +260,7 @@ class _RuleChecker:
                 self._unlogged_findings.append(_describe_miss(assumed, message))
                 return assumed
         # Only the part of the wait outside the unsynced periods is known to lack the row.
-        log_gaps = self._records.interruptions.history_periods
+        log_gaps = self._records.interruptions.list_history_gaps(RELAY_LOG_PATTERN)
         has_log_gap = bool(log_gaps) and not is_missed(find_deadline(create_proven(log_gaps)))
         self._check.add_finding(_describe_miss(deadline, message), has_log_gap)
         if not has_log_gap:

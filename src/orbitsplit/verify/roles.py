@@ -18,7 +18,8 @@ _get_time_us = attrgetter("time_us")
 class Roles:
     """`terms`, `replica_sets` and `voter_rows` must be in time order.
 
-    `read_transmissions` yields at least those in a closed range of times.
+    `read_transmissions` yields at least those in a closed range of times. `has_link_gap` returns
+    whether a link log has lost synced rows of one.
     """
 
     def __init__(
@@ -27,13 +28,14 @@ class Roles:
         replica_sets: Sequence[ReplicasChanged],
         voter_rows: Sequence[VotersChanged],
         read_transmissions: Callable[[int, int], Iterable[Transmissions]],
+        has_link_gap: Callable[[int, int], bool],
         contacts: ContactTable | None,
         node_table: NodeTable,
         pass_window_us: int,
     ) -> None:
         self._terms = terms
         self._replica_sets, self._voter_rows = replica_sets, voter_rows
-        self._read_transmissions = read_transmissions
+        self._read_transmissions, self._has_link_gap = read_transmissions, has_link_gap
         self._contacts, self._node_table = contacts, node_table
         self._window_us = pass_window_us
 
@@ -91,7 +93,7 @@ class Roles:
         if self._node_table.is_relay(own.destination).any():
             return True
         start_us -= self._window_us
-        return any(
+        return self._has_link_gap(start_us, end_us) or any(
             np.any(
                 links.is_round_traffic
                 & ((links.source == satellite) | (links.destination == satellite))

@@ -10,7 +10,7 @@ from orbitsplit.records.availability_digest import (
     AVAILABILITY_DIGEST_KEY,
     compute_availability_digest,
 )
-from orbitsplit.records.layout import CONTACTS_FILE
+from orbitsplit.records.layout import CONTACTS_FILE, LINK_LOG_PATTERN
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.audit import Guess
 from orbitsplit.verify.availability import Availability
@@ -103,6 +103,7 @@ class RunRecords(RunIndex):
             self.get_rows(events.ReplicasChanged),
             self.get_rows(events.VotersChanged),
             lambda *period: map(read_transmissions, self.plan.list_windows(*period)),
+            functools.partial(self.interruptions.has_log_gap, LINK_LOG_PATTERN),
             self.contacts,
             self.node_table,
             self.pass_window_us,

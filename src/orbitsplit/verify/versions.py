@@ -74,7 +74,7 @@ def _check_reader_rows(records: RunRecords, check: Check) -> None:
             continue
         check.add_finding(
             f"version {number} is in versions/, but {READER_LOG} has no row of it",
-            records.interruptions.has_gap(close_us, end_us),
+            records.interruptions.has_gap(close_us, end_us, READER_LOG),
         )
 
 

@@ -29,7 +29,7 @@ class RuleResults:
         if self.may_lack_quorum(due):
             self.check.omissions.append(describe_unknown_voters(f"rule {rule}: {message}"))
             return
-        has_log_gap = self._records.interruptions.has_gap(int(start_us), int(end_us))
+        has_log_gap = self._records.interruptions.has_gap(int(start_us), int(end_us), "*")
         self.check.add_finding(f"rule {rule}: {message}", has_log_gap)
         if not has_log_gap:
             self._results[rule] = "violated"
