@@ -95,12 +95,14 @@ def test_sweep_restores_short_logs(tmp_path):
 def test_cold_start_records_that_logs_have_lost_rows(tmp_path):
     directory = unpack_directory(2, "finished", tmp_path / "run")
     manifests = load_run(directory).manifests
+    names = {f"links/{path.name}" for path in directory.glob("links/*.log") if path.stat().st_size}
     truncate_logs(directory, "links/*.log")
     run = resume_run(directory, {"stop.max_versions": 8})
     assert run.summary["replay_failure"]
     assert run.manifests[: len(manifests)] == manifests
-    row = [row for row in run.read_events() if isinstance(row, LogsInterrupted)][-1]
-    assert (row.synced_us, row.has_rebooted) == (0, True)
+    rows = [row for row in run.read_events() if isinstance(row, LogsInterrupted) and row.log_name]
+    assert {row.log_name for row in rows} == names
+    assert all(row.has_rebooted and row.synced_us < row.time_us for row in rows)
     assert any(check.omissions for check in run.verdict.checks)
 
 

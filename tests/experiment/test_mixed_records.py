@@ -1,6 +1,5 @@
 """A resume of records that are of different times or jobs gives the job's own result, or the cause."""
 
-import contextlib
 import os
 import shutil
 
@@ -28,7 +27,7 @@ from orbitsplit.protocol.stored import format_blob_key
 from orbitsplit.records.checksums import RecordChecker, read_checksums
 from orbitsplit.records.events import ReaderAdopted, SensorAvailability
 from orbitsplit.records.files import hash_file
-from orbitsplit.records.log import encode_frame, read_frames
+from orbitsplit.records.log import encode_frame, read_frames, read_rows
 from orbitsplit.records.watermark import UNKNOWN_BOOT_ID, read_watermark
 from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.verify import verify_run
@@ -36,6 +35,7 @@ from orbitsplit.verify import verify_run
 OVERRIDES = {"model.conv_channels": [4, 8], "model.local": ["3"], "faults": []}
 # Another job's, in which no relay could ever train. It is longer than this job's log.
 FOREIGN_LOG = encode_frame([SensorAvailability(0, 10**9, [], [], [], [])]) * 1000
+DAMAGED_PATTERNS = ["links/satellite-*", "links/availability*", "history/sensors-*"]
 
 
 def resume_job(directory, overrides=()):
@@ -350,11 +350,10 @@ def test_extension_whose_replay_fails_needs_no_clock(stages, tmp_path, damage):
 
 def test_extension_that_fails_keeps_the_former_summary(stages, tmp_path):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    damage_file(max(directory.glob("links/satellite-*"), key=os.path.getsize), "read_error")
+    (directory / "versions/000008.safetensors/obstacle").mkdir(parents=True)  # Its write fails.
     for max_versions in (8, 9):
-        request_cold_start(directory)
-        with contextlib.suppress(InputError, JobError, OSError):
-            resume_job(directory, {"stop.max_versions": max_versions})
+        summary = resume_job(directory, {"stop.max_versions": max_versions}).summary
+        assert summary["status"] == "failed" and "000008.safetensors" in summary["reason"]
         expected = (stages / "complete/summary.json").read_bytes()
         assert (directory / "former-summary.json").read_bytes() == expected
 
@@ -367,13 +366,22 @@ def extend_without_checksums(directory, is_cold_start):
     assert resume_job(directory, {"stop.max_versions": 8}).summary["status"] == "finished"
     checksums = read_checksums(directory)
     assert checksums == {name: hash_file(directory / name) for name in checksums}
+    logs = {str(path.relative_to(directory)) for path in directory.glob("**/*.log")}
+    assert logs and logs <= checksums.keys()
     return checksums.keys()
 
 
-def test_replay_lists_the_files_whose_checksums_were_lost(stages, tmp_path):
+def list_unwritten_files(stages, is_cold_start):
+    """Return the files of the complete job that its extension does not write again."""
+    prefixes = ("run.json", "versions/", "audit/") if is_cold_start else "run.json"
+    return {name for name in read_checksums(stages / "complete") if name.startswith(prefixes)}
+
+
+@pytest.mark.parametrize("is_cold_start", [False, True])
+def test_extension_lists_the_files_whose_checksums_were_lost(stages, tmp_path, is_cold_start):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    extend_without_checksums(directory, is_cold_start=False)
-    assert RecordChecker(directory).list_defects() == {"run.json"}  # No attempt writes it again.
+    extend_without_checksums(directory, is_cold_start)
+    assert RecordChecker(directory).list_defects() == list_unwritten_files(stages, is_cold_start)
 
 
 @pytest.mark.parametrize(
@@ -388,10 +396,10 @@ def test_damaged_file_whose_line_was_lost_gets_no_checksum(stages, tmp_path, nam
     )
     names = extend_without_checksums(directory, is_cold_start)
     assert name not in names and "audit/000008.safetensors" in names
-    assert name in RecordChecker(directory).list_defects()
+    assert RecordChecker(directory).list_defects() == list_unwritten_files(stages, is_cold_start)
 
 
-@pytest.mark.parametrize("pattern", ["links/satellite-*", "history/sensors-*"])
+@pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
 def test_extension_whose_replay_fails_completes_a_run_with_a_damaged_log(stages, tmp_path, pattern):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
     damage_file(path := max(directory.glob(pattern), key=os.path.getsize), "flip")
@@ -402,3 +410,49 @@ def test_extension_whose_replay_fails_completes_a_run_with_a_damaged_log(stages,
     assert run.verdict.passed and any(check.omissions for check in run.verdict.checks)
     [kept_path] = directory.glob(f"damaged-logs/*/{path.relative_to(directory)}")
     assert kept_path.read_bytes() == content
+
+
+@pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
+def test_damaged_log_excuses_no_row_that_another_log_lacks(stages, tmp_path, pattern):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    rows = [row for row in read_rows(directory / "history/reader.log") if row.version != 4]
+    (directory / "history/reader.log").write_bytes(encode_frame(rows))
+    damage_file(max(directory.glob(pattern), key=os.path.getsize), "flip")
+    request_cold_start(directory)
+    check = resume_job(directory, {"stop.max_versions": 8}).verdict.get_check("P1")
+    assert "version 4 is in versions/, but history/reader.log has no row of it" in check.violations
+
+
+def test_cold_start_keeps_the_intact_frames_of_a_damaged_availability_log(stages, tmp_path):
+    path = shutil.copytree(stages / "complete", tmp_path / "run") / "links/availability.log"
+    ends = [end for batch in read_frames(path) for end in batch.ends]
+    expected = path.read_bytes()[: ends[0]]
+    flip_bit(path, ends[1] - 1)
+    prepare_cold_start(tmp_path / "run")
+    assert expected and path.read_bytes() == expected
+
+
+def test_foreign_availability_log_gives_no_clean_verdict_after_a_cold_start(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    (directory / "links/availability.log").write_bytes(FOREIGN_LOG)
+    request_cold_start(directory)
+    check = resume_job(directory, {"stop.max_versions": 8}).verdict.get_check("P4")
+    assert any("links/availability.log lost from 0 s" in text for text in check.omissions)
+
+
+@pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
+def test_cold_start_continues_past_an_unreadable_log(stages, tmp_path, monkeypatch, pattern):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    damage_file(path := max(directory.glob(pattern), key=os.path.getsize), "read_error")
+    (directory / "summary.json").unlink()
+    with monkeypatch.context() as patch:  # Unlike a bad sector, this link also fails a sync.
+        patch.setattr("orbitsplit.experiment.job.durability.sync_paths", lambda paths: None)
+        prepare_cold_start(directory)
+    assert path.read_bytes() == b""
+    [kept_path] = directory.glob(f"damaged-logs/*/{path.parent.name}/*")
+    assert kept_path.is_symlink() and kept_path.name == path.name
+    shutil.rmtree(directory / "before-replay", ignore_errors=True)
+    request_cold_start(directory)
+    run = resume_job(directory, {"stop.max_versions": 8})
+    assert run.final_version == 8 and run.verdict.passed, run.verdict.format_text()
+    assert any(path.name in text for text in run.verdict.get_check("P4").omissions)

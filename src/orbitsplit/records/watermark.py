@@ -5,6 +5,7 @@ was interrupted, and any part of a log beyond the recorded byte count may be mis
 `final-watermark.json` replaces it when the job ends, so that a later loss of rows is found too.
 """
 
+import contextlib
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -12,8 +13,13 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.records.events import LogsInterrupted
-from orbitsplit.records.layout import FINAL_WATERMARK_FILE, WATERMARK_FILE, find_record_root
-from orbitsplit.records.log import measure_whole_frames
+from orbitsplit.records.layout import (
+    EVENT_LOG,
+    FINAL_WATERMARK_FILE,
+    WATERMARK_FILE,
+    find_record_root,
+)
+from orbitsplit.records.log import measure_whole_frames, read_frames
 
 UNKNOWN_BOOT_ID = "unknown"  # It differs from every real one, so absent rows count as lost.
 
@@ -28,6 +34,7 @@ class Watermark(msgspec.Struct):
     # Of the written lengths, until a resume has compared the logs with them.
     length_record_id: str = ""
     resume_us: int = 0  # of the clock, in a final watermark from format 6 on
+    gap_starts_us: dict[str, int] = {}  # by the name of each log that has lost synced rows
 
     def has_frame_ends(self) -> bool:
         """Before format 4, a byte count could divide a frame that was still being written."""
@@ -41,8 +48,13 @@ class Watermark(msgspec.Struct):
             if actual_byte_counts.get(name, -1) < byte_count
         ]
 
-    def create_interruption(self, resume_us: int) -> LogsInterrupted:
-        return LogsInterrupted(resume_us, self.time_us, self.boot_id != read_boot_id())
+    def list_interruptions(self, resume_us: int) -> list[LogsInterrupted]:
+        """Return the row that applies to all logs, and then one for each of `gap_starts_us`."""
+        gaps = sorted(self.gap_starts_us.items())
+        return [
+            LogsInterrupted(resume_us, self.time_us, self.boot_id != read_boot_id()),
+            *(LogsInterrupted(resume_us, start_us, True, name) for name, start_us in gaps),
+        ]
 
 
 def read_watermark(run_directory: Path) -> Watermark | None:
@@ -82,21 +94,35 @@ def find_short_logs(run_directory: Path) -> list[str]:
 def fit_watermark(run_directory: Path, watermark: Watermark) -> Watermark:
     """Return `watermark`, or a lower one if a log is short, as in a copy of a live run.
 
-    A replay writes the absent rows again. After a cold start, they count as lost to a power loss.
+    A replay writes the absent rows again. After a cold start, each such log has a gap.
     """
     actual_byte_counts = measure_recorded_logs(run_directory, watermark)
     if not (names := watermark.list_short_logs(actual_byte_counts)):
         return watermark
-    byte_counts = dict(watermark.byte_counts)
+    byte_counts, gap_starts_us = dict(watermark.byte_counts), dict(watermark.gap_starts_us)
     for name in names:
+        path = find_record_root(run_directory, name) / name
+        gap_starts_us[name] = find_gap_start_us(path)
         if name in actual_byte_counts:
-            path = find_record_root(run_directory, name) / name
             byte_counts[name] = measure_whole_frames(path, 0)
         else:
             del byte_counts[name]
     return msgspec.structs.replace(
-        watermark, time_us=0, boot_id=UNKNOWN_BOOT_ID, byte_counts=byte_counts
+        watermark,
+        time_us=0 if EVENT_LOG in names else watermark.time_us,  # Every check needs the events.
+        boot_id=UNKNOWN_BOOT_ID,
+        byte_counts=byte_counts,
+        gap_starts_us=gap_starts_us,
     )
+
+
+def find_gap_start_us(path: Path) -> int:
+    """Return the earliest time in the last of the log's leading valid frames, or else 0."""
+    start_us = 0
+    with contextlib.suppress(OSError):
+        for batch in read_frames(path, synced_byte_count=0):
+            start_us = min((row.time_us for row in batch.frames[-1]), default=start_us)
+    return start_us
 
 
 def read_boot_id() -> str:

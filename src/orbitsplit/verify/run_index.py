@@ -142,7 +142,7 @@ class RunIndex:
 
         self.interruptions = Interruptions(
             self.get_rows(events.LogsInterrupted)
-            + ([watermark.create_interruption(NEVER_US)] if watermark else []),
+            + (watermark.list_interruptions(NEVER_US) if watermark else []),
             self._iterate_client_rows,
             self.iterate_rows,
         )

@@ -5,18 +5,20 @@ A replay writes all of them again. A cold start continues them as they are, so t
 
 import collections
 import contextlib
+import errno
 import glob
+import mmap
+import secrets
 import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.job.durability import lower_watermark, replace_log
+from orbitsplit.experiment.job.durability import mark_logs_synced, record_log_gap
 from orbitsplit.records import layout
-from orbitsplit.records.checksums import hash_bytes
-from orbitsplit.records.clock import find_clock, read_clock
-from orbitsplit.records.files import read_file, sync_paths, write_atomically
+from orbitsplit.records.clock import detach_clock, find_clock, read_clock
+from orbitsplit.records.files import add_path_to_errors, open_atomically, sync_paths
 from orbitsplit.records.log import (
     chain_rows,
     has_intact_frames,
@@ -32,37 +34,69 @@ def discard_foreign_availability(run_directory: Path, requires_length: bool) -> 
     """Empty the availability log unless it has the bytes that the job wrote. Nothing else confirms it.
 
     A shorter one cannot be compared. It stays unless `requires_length` and no power loss explains it.
+    A damaged one is left to `cut_damaged_logs`, because its leading frames can prove a violation.
     """
-    clock, content = find_clock(run_directory), b""
-    with contextlib.suppress(OSError):  # No checkpoint or cold start can use it then.
-        content = (run_directory / layout.AVAILABILITY_LOG).read_bytes()
-        content = content[: clock.availability_byte_count]
+    clock, name = find_clock(run_directory), layout.AVAILABILITY_LOG
+    content, is_damaged = _read_log(
+        run_directory / name, _read_synced_counts(run_directory).get(name, 0)
+    )
+    content = content[: clock.availability_byte_count]
     if len(content) == clock.availability_byte_count:
         is_foreign = zlib.crc32(content) != clock.availability_checksum
     else:
         watermark = read_watermark(run_directory)
         is_foreign = requires_length and not (watermark and watermark.boot_id != read_boot_id())
-    if is_foreign and content:
-        replace_log(run_directory, layout.AVAILABILITY_LOG, b"")
+    if is_foreign and not is_damaged:
+        mark_logs_synced(run_directory, clock.resume_us)
+        _truncate_log(run_directory, name, b"", keeps_original=False)
 
 
 def cut_damaged_logs(run_directory: Path) -> None:
-    """End each log before its first damaged synced frame, and keep a copy of the whole.
+    """End each log before its first read error or damaged synced frame, and keep the original.
 
-    A cold start cannot write those rows again, so they count as lost, like those of a short log.
-    It needs all of the events.
+    A cold start cannot write those rows again, so that log has a gap. It needs all of the events.
     """
-    watermark = read_watermark(run_directory)
-    byte_counts = watermark.byte_counts if watermark else {}
-    for name in byte_counts.keys() - {layout.EVENT_LOG}:
-        content = read_file(path := run_directory / name)
-        if not has_intact_frames(content[: byte_counts[name]], 0):
-            copy = run_directory / layout.DAMAGED_LOG_DIRECTORY / hash_bytes(content)[:8] / name
-            copy.parent.mkdir(parents=True, exist_ok=True)
-            write_atomically(copy, content, sync=True)
-            sync_paths(copy.parents[1:4])
-            write_atomically(path, content[: measure_valid_frames(content)], sync=True)
-    lower_watermark(run_directory)
+    byte_counts = _read_synced_counts(run_directory)
+    for pattern in (layout.HISTORY_LOG_PATTERN, layout.LINK_LOG_PATTERN):
+        for name in glob.glob(pattern, root_dir=run_directory):
+            content, is_damaged = _read_log(run_directory / name, byte_counts.get(name, 0))
+            if is_damaged:
+                prefix = content[: measure_valid_frames(content)]
+                _truncate_log(run_directory, name, prefix, keeps_original=True)
+
+
+def _read_synced_counts(run_directory: Path) -> dict[str, int]:
+    watermark = read_watermark(run_directory) or read_final_watermark(run_directory)
+    return watermark.byte_counts if watermark else {}
+
+
+def _read_log(path: Path, synced_byte_count: int) -> tuple[bytes, bool]:
+    """Return the bytes before any read error, and whether there was one or a damaged synced frame."""
+    content = bytearray()
+    try:
+        with add_path_to_errors(path), path.open("rb", buffering=0) as stream:
+            while page := stream.read(mmap.PAGESIZE):
+                content += page
+    except OSError as error:
+        if error.errno not in (errno.EIO, errno.ENOENT):
+            raise
+        return bytes(content), error.errno == errno.EIO
+    return bytes(content), not has_intact_frames(bytes(content[:synced_byte_count]), 0)
+
+
+def _truncate_log(run_directory: Path, name: str, prefix: bytes, keeps_original: bool) -> None:
+    """After a kill at any step, the log is still damaged, or shorter than its watermark."""
+    (path := run_directory / name).parent.mkdir(exist_ok=True)
+    with open_atomically(path, sync=True) as stream:
+        stream.write(prefix)
+        if keeps_original:  # A copy would lack the bytes beyond a read error.
+            target = run_directory / layout.DAMAGED_LOG_DIRECTORY / secrets.token_hex(4) / name
+            target.parent.mkdir(parents=True)
+            path.rename(target)
+            sync_paths(target.parents[:4])
+    record_log_gap(run_directory, name)
+    if name == layout.AVAILABILITY_LOG:
+        detach_clock(run_directory)
 
 
 def check_cold_start(run_directory: Path) -> None:
@@ -114,6 +148,6 @@ def _iterate_conflicts(run_directory: Path) -> Iterator[str]:
 
 
 def _has_later_row(path: Path, start: int, time_us: int) -> bool:
-    with contextlib.suppress(InputError):  # The job ends the log at a power loss's damage.
+    with contextlib.suppress(InputError, OSError):  # The cold start ends the log at its damage.
         return any(row.time_us > time_us for row in chain_rows(read_frame_range(path, start)))
     return False

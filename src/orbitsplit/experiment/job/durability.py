@@ -36,6 +36,7 @@ from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.watermark import (
     UNKNOWN_BOOT_ID,
     Watermark,
+    find_gap_start_us,
     fit_watermark,
     read_boot_id,
     read_final_watermark,
@@ -70,7 +71,7 @@ class LogSyncer:
         self._watermark = Watermark(start_us, read_boot_id(), {}, FORMAT_VERSION)
         self._seen_log_names: set[str] = set()
         if inherited := read_watermark(run_directory):
-            interruption = inherited.create_interruption(start_us)
+            interruption, *log_gaps = inherited.list_interruptions(start_us)
             for name in self.measure_logs():
                 byte_count, path = inherited.byte_counts.get(name, 0), run_directory / name
                 length = measure_whole_frames(path, byte_count if inherited.has_frame_ends() else 0)
@@ -79,7 +80,7 @@ class LogSyncer:
                 interruption.has_rebooted |= path.stat().st_size < length
             if start_us:
                 with LogWriter(run_directory / EVENT_LOG) as event_log:
-                    event_log.write([interruption])
+                    event_log.write([interruption, *log_gaps])
         self._watermark.length_record_id = reset_written_lengths(run_directory)
         self._sync_logs(start_us)
         (run_directory / FINAL_WATERMARK_FILE).unlink(missing_ok=True)
@@ -232,6 +233,14 @@ def replace_log(run_directory: Path, name: str, content: bytes) -> None:
         watermark.byte_counts.pop(name, None)
         _write_watermark(run_directory, watermark)
     write_atomically(run_directory / name, content, sync=True)
+
+
+def record_log_gap(run_directory: Path, name: str) -> None:
+    """Record that the log `name` has lost the synced rows that followed its present end."""
+    if watermark := read_watermark(run_directory):
+        watermark.byte_counts[name] = (run_directory / name).stat().st_size
+        watermark.gap_starts_us[name] = find_gap_start_us(run_directory / name)
+        _write_watermark(run_directory, watermark)
 
 
 def _write_watermark(run_directory: Path, watermark: Watermark) -> None:
