@@ -1,5 +1,8 @@
 """What another machine's rounds have read and written is stored, even if that machine is lost."""
 
+import contextlib
+from types import SimpleNamespace
+
 import pytest
 from tests.cluster.loopback import (
     WAIT_TIMEOUT_S,
@@ -9,9 +12,14 @@ from tests.cluster.loopback import (
     wait_for_version,
     wait_until,
 )
+from tests.experiment.interruptions import SCENARIO_PATH
 from tests.experiment.studies import list_input_names, read_artifact_words, write_study
 
 from orbitsplit import load_run
+from orbitsplit.backends.cluster.machines import ClusterSpawner
+from orbitsplit.errors import MachinesLostError
+from orbitsplit.scenario import load_scenario
+from orbitsplit.simulation.world import build_world
 from orbitsplit.user_code import artifacts, remote_changes
 from orbitsplit.user_code.snapshot import Snapshot
 from orbitsplit.user_code.workspace import Workspace, WorkspacePlan, use_workspace
@@ -105,6 +113,25 @@ def test_files_of_a_spread_job_outlast_a_machine(cluster, tmp_path, patch):
     if launcher.wait(WAIT_TIMEOUT_S):
         pytest.fail("the job has failed")
     assert_stored_files(load_run(study / "out"), tmp_path, 5)
+
+
+@pytest.mark.parametrize(("lost_host", "is_restarted"), [(10, False), (11, True)])
+def test_only_the_loss_of_an_uploading_relays_host_restarts_the_job(
+    create_workspace, tmp_path, lost_host, is_restarted
+):
+    """Relay 0 and satellite 0 have the same index, and different hosts."""
+    spawner = object.__new__(ClusterSpawner)
+    spawner._world = build_world(load_scenario(SCENARIO_PATH), tmp_path)
+    relay_node = spawner._world.node_table.get_relay_node(0)
+    spawner.placement = SimpleNamespace(node_hosts={0: 10, relay_node: 11})
+    spawner._submissions, spawner._fenced_hosts = set(), set()
+    spawner._agents = SimpleNamespace(
+        collect_changes=lambda: spawner._fenced_hosts.add(lost_host), lost_count=1
+    )
+    progress = SimpleNamespace(relay_progress_us={0: 1}, relay_activities={0: "submitting"})
+    expectation = pytest.raises(MachinesLostError) if is_restarted else contextlib.nullcontext()
+    with use_workspace(create_workspace("root")), expectation:
+        spawner.collect_round_files(progress)
 
 
 @pytest.fixture

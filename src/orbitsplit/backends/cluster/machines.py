@@ -143,7 +143,10 @@ class ClusterSpawner:
         self._submissions = {
             item for item in times_us if progress.relay_activities[item[0]] == "submitting"
         }
-        if hosts := {self.placement.node_hosts[relay] for relay, _ in self._submissions - former}:
+        nodes = (
+            self._world.node_table.get_relay_node(relay) for relay, _ in self._submissions - former
+        )
+        if hosts := {self.placement.node_hosts[node] for node in nodes}:
             self._agents.collect_changes()
         if hosts & self._fenced_hosts:
             raise MachinesLostError(self._agents.lost_count)
