@@ -216,19 +216,27 @@ def test_run_that_is_moved_during_its_job_gets_its_files_at_the_resume(
         run_study(study, "../run")
     if is_locked:
         is_holding, is_waiting, sleep = threading.Event(), threading.Event(), time.sleep
+        overlaps, save_artifacts = [], artifacts.save_artifacts
 
         def hold_workspace(path):
             if (state := artifacts.read_state(path)) and state.destination == f"{tmp_path}/run":
                 is_holding.set()
                 is_waiting.wait()
+                is_holding.clear()
             raise FileNotFoundError(path)
+
+        def record_overlap(*arguments):
+            overlaps.append(is_holding.is_set())
+            return save_artifacts(*arguments)
 
         with ThreadPoolExecutor() as threads:
             threads.submit(remove_orphans, artifacts.WORKSPACE_KIND, hold_workspace)
             is_holding.wait()
             monkeypatch.setattr(time, "sleep", lambda delay_s: is_waiting.set() or sleep(delay_s))
+            monkeypatch.setattr(artifacts, "save_artifacts", record_overlap)
             artifacts.remove_orphaned_workspaces(tmp_path / "moved")
             is_waiting.set()
+        assert overlaps and not any(overlaps)
         assert list_artifacts(tmp_path / "moved", "versions.log")
     run = run_study(study, "../moved", resume=True)
     assert [path.parents[1].name for path in list_artifacts(run, "versions.log")] == ["1", "2"]
