@@ -150,3 +150,29 @@ def test_jobs_start_only_while_their_peaks_fit_the_disk(
     rows = resume_sweep(tmp_path / "sweep", tables=tables).rows
     assert [row["status"] for row in rows] == ["finished"] * 4
     assert max(running_counts) == expected_count
+
+
+def test_sweep_is_refused_if_its_last_job_could_not_start(tmp_path, monkeypatch):
+    def accept_check(self, job, result, accept_any_check=SweepChecks._accept_check):
+        size = DiskSize(1000, 11_000)
+        accept_any_check(self, job, msgspec.structs.replace(result, disk_size=size))
+
+    monkeypatch.setattr(SweepChecks, "_accept_check", accept_check)
+    limit_free_space(monkeypatch, 1000 + 11_000 - 1)
+    with pytest.raises(InputError, match="of disk"):
+        resume_sweep(tmp_path / "sweep", tables=CENTRAL_JOBS)
+
+
+def test_extension_that_no_longer_fits_leaves_its_job_complete(tmp_path, monkeypatch):
+    """Another program fills the disk after the sweep's check."""
+
+    def check_first_jobs(self, check_any_jobs=SweepChecks.check_first_jobs):
+        check_any_jobs(self)
+        limit_free_space(monkeypatch, 1000)
+
+    resume_sweep(directory := tmp_path / "sweep", {"stop.max_versions": 2}, CENTRAL_JOBS)
+    expected = {path: path.read_bytes() for path in directory.glob("jobs/*/summary.json")}
+    monkeypatch.setattr(SweepChecks, "check_first_jobs", check_first_jobs)
+    rows = resume_sweep(directory, {"stop.max_versions": 4}, CENTRAL_JOBS).rows
+    assert ["of disk" in (row["reason"] or "") for row in rows] == [True, True]
+    assert len(expected) == 2 and expected == {path: path.read_bytes() for path in expected}

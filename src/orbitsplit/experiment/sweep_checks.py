@@ -54,6 +54,7 @@ class SweepChecks:
         self._disk_byte_counts: dict[str, int] = {}  # that each checked job has yet to write
         self._temporary_byte_counts: dict[str, int] = {}  # that it also needs while it runs
         self._disk_budget = math.inf  # in bytes, for both
+        self._start_byte_counts: dict[str, int] = {}  # that its own `check_job_disk` can require
         for job in jobs:
             job.is_checked = False
 
@@ -118,9 +119,21 @@ class SweepChecks:
             raise DiskFullError(f"{str(error).rstrip('.')}. {LATE_REFUSAL}") from error
 
     def has_disk_space(self, job: ScheduledJob) -> bool:
-        """Return whether the peak of `job` fits beside the results and the running jobs' peaks."""
+        """Return whether the peak of `job` fits beside the results and the running jobs' peaks.
+
+        An extension that cannot start alone gets a `refusal`, so that its job stays complete.
+        """
         started = [other for other in self._jobs if other.state != "pending"]
         running = [other for other in started if other.state == "running"]
+        if self._is_local and job.continuation.action == "extend" and not job.refusal:
+            try:
+                check_disk_space(
+                    job.directory, _sum_counts(self._start_byte_counts, [job]), "its files"
+                )
+            except InputError as error:
+                if running:
+                    return False
+                job.refusal = str(error)
         byte_count = _sum_counts(self._disk_byte_counts, [job, *started])
         byte_count += _sum_counts(self._temporary_byte_counts, [job, *running])
         return not running or byte_count <= self._disk_budget
@@ -140,17 +153,27 @@ class SweepChecks:
         disk_size = job.disk_size = result.disk_size
         self._disk_byte_counts[job.name] = max(disk_size.final_byte_count - stored_byte_count, 0)
         # A replay keeps the former disks and logs until the new ones replace them.
+        replay_count = sum(count_stored_bytes(job.directory / name) for name in REPLAYED_ENTRIES)
+        peak_count = disk_size.peak_byte_count
         self._temporary_byte_counts[job.name] = (
-            disk_size.peak_byte_count
-            - disk_size.final_byte_count
-            + sum(count_stored_bytes(job.directory / name) for name in REPLAYED_ENTRIES)
+            peak_count - disk_size.final_byte_count + replay_count
         )
+        self._start_byte_counts[job.name] = max(peak_count - stored_byte_count, replay_count)
 
     def _check_disk_space(self) -> None:
-        """The results must fit. `has_disk_space` leaves room for the running jobs' other files."""
+        """The results must fit, and any job must be able to start last. `has_disk_space` admits more."""
         jobs = [job for job in self._jobs if job.is_checked and job.state == "pending"]
         ended = [job for job in self._jobs if job.state in ("verifying", "ended")]
         byte_count = _sum_counts(self._disk_byte_counts, jobs)
+        if self._is_local and not any(job.state == "running" for job in self._jobs):
+            byte_count += max(
+                (
+                    self._start_byte_counts[job.name] - self._disk_byte_counts[job.name]
+                    for job in jobs
+                    if job.name in self._start_byte_counts
+                ),
+                default=0,
+            )
         free_count = check_disk_space(self._output_directory, byte_count, f"{len(jobs):,} jobs")
         self._disk_budget = free_count + _sum_counts(self._disk_byte_counts, ended)
 
