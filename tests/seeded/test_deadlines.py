@@ -99,6 +99,18 @@ def test_upload_on_a_slow_link_precedes_its_gateways_crash():
     Trial(1_007_100_221).run()
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known miss without a fault")
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(5_080_000_838, id="requests_and_outcomes_exceed_the_cycles_bytes"),
+        pytest.param(5_080_001_194, id="download_of_a_stale_version_is_finished"),
+    ],
+)
+def test_transfers_that_take_most_of_a_pass_miss_no_deadline(seed):
+    Trial(seed).run()
+
+
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="each sleep costs the whole timeout")
 def test_long_step_timeout_with_sleeping_sensors_misses_no_deadline():
     Trial(4_045_020_148).run()
