@@ -37,5 +37,6 @@ def test_job_saves_at_commits_and_at_least_once_an_interval(
     )
     for clock.now_s in range(91):
         results.versions, saver._pending = range(clock.now_s // commit_interval_s), None
-        saver.save_if_due(Mock(is_stop_pending=lambda: False), has_unplanned_faults=False)
+        simulation = Mock(is_stop_pending=lambda: False, backend=Mock(spilled_byte_count=0))
+        saver.save_if_due(simulation, has_unplanned_faults=False)
     assert times_s == expected_times_s
