@@ -456,3 +456,11 @@ def test_cold_start_continues_past_an_unreadable_log(stages, tmp_path, monkeypat
     run = resume_job(directory, {"stop.max_versions": 8})
     assert run.final_version == 8 and run.verdict.passed, run.verdict.format_text()
     assert any(path.name in text for text in run.verdict.get_check("P4").omissions)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the replay shows that it fails")
+def test_extension_whose_replay_fails_leaves_a_run_with_an_older_clock_complete(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    shutil.copy(stages / "early/clock.json", directory)
+    request_cold_start(directory)
+    assert resume_job(directory, {"stop.max_versions": 8}).summary["status"] == "finished"
