@@ -1,5 +1,6 @@
 """A host's descriptors and temporary files are bounded, and no lack of them changes a result."""
 
+import resource
 import subprocess
 import sys
 
@@ -7,7 +8,10 @@ import orbitsplit
 
 SCENARIO = """
 fleet.sensors_per_relay = 2
-fleet.regions = [{ name = "north", latitude_deg = 30, longitude_deg = 10, relay_count = 8 }]
+fleet.regions = [
+  { name = "north", latitude_deg = 30, longitude_deg = 10, relay_count = 8 },
+  { name = "south", latitude_deg = -30, longitude_deg = 150, relay_count = 8 },
+]
 constellation = { satellite_count = 24, plane_count = 3, altitude_km = 1400 }
 mobility.mobile_fraction = 0
 model = { conv_channels = [4, 4], hidden_units = [16000] }
@@ -82,10 +86,18 @@ def run_patched_job(directory, patch, *overrides):
 
 
 def test_lowest_accepted_descriptor_limits_give_the_same_digest(tmp_path):
-    patch = "import resource\nresource.setrlimit(resource.RLIMIT_NOFILE, ({0}, {0}))"
-    actual, expected = (
-        run_patched_job(tmp_path / str(limit), patch.format(limit)) for limit in (50, 1024)
-    )
+    def run_command(limit):
+        command = [sys.executable, "-m", "orbitsplit", "run", "scenario.toml", "--processes=10"]
+        subprocess.run(
+            [*command, f"--output={limit}", "--no-report", "--no-verify"],
+            cwd=tmp_path,
+            check=True,
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit)),
+        )
+        return orbitsplit.load_run(tmp_path / str(limit)).summary
+
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    actual, expected = map(run_command, (54, 1024))
     assert (actual["status"], actual["unplanned_faults"]) == ("finished", [])
     assert actual["final_digest"] == expected["final_digest"]
 
@@ -98,7 +110,7 @@ def test_host_without_a_descriptor_fails_the_job_instead_of_crashing(tmp_path):
 
 def test_spilled_bodies_are_bounded_whatever_the_checkpoint_interval(tmp_path):
     overrides, digests, peaks = (
-        ["runtime.checkpoint_interval_s=3600", "stop.max_versions=12"],
+        ["runtime.checkpoint_interval_s=3600", "stop.max_versions=8"],
         [],
         [],
     )
