@@ -112,3 +112,9 @@ where any change of the times draws other victims. Of 150 split seeds from 36310
 |---|---|
 | A late round closes at once only if half of the relays had contact in the interval's first W | It repaired none of the three seeds that the early close had changed for the worse, and changed the random kills of 3000000018 so that a relay was in no version. Removed. |
 | A carrier queues only the next step's bundles on a link, and sends first the payload of which most has left | It fixed 3120010312, in which three uploads share a slow station link and all end late. But 3147002001, with a staleness limit of 1, then starved a relay, so it is not in the code. It should follow a rule by which rounds wait for a relay that is always stale. |
+
+## Lost replies and late receipts
+
+[A repeated status](bugs/outage-lost-a-status-reply.md) and [an ignored receipt](bugs/late-receipt-replaced-a-better-route.md) each fixed the job that showed the miss.
+Of 206 new seeds, in equal shares from 3061, 3161, 3561 and 3661 million on, the same one missed rule 5 before and after (3061000050, which has kills and was not traced). That is too few to show a rate.
+After the change, `checker/` agreed with `verify`'s [exact routes](verdict-allowances.md#routes-without-a-grid) on all of them.
