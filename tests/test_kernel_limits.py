@@ -73,6 +73,28 @@ def test_available_memory_respects_cgroups(tmp_path, files, expected_byte_count)
 
 
 @pytest.mark.parametrize(
+    ("page_table_mib", "machine_slab_mib", "expected_mib"),
+    [(1, 900, 407), (200, 900, 10), (1, 30, 40)],
+    ids=["dentries", "page_tables", "unreclaimable_slab"],
+)
+def test_only_reclaimable_kernel_memory_counts_as_free_in_cgroup_v1(
+    tmp_path, page_table_mib, machine_slab_mib, expected_mib
+):
+    files = {
+        "proc/meminfo": f"MemAvailable: 9000000 kB\nSReclaimable: {machine_slab_mib << 10} kB",
+        "proc/self/cgroup": "2:memory:/step",
+        "proc/7/status": f"VmPTE: {page_table_mib << 10} kB",
+        "proc/8/status": f"VmPTE: {page_table_mib << 10} kB",
+        "sys/fs/cgroup/memory/step/cgroup.procs": "7\n8\n",
+        "sys/fs/cgroup/memory/memory.limit_in_bytes": str(600 << 20),
+        "sys/fs/cgroup/memory/memory.usage_in_bytes": str(590 << 20),
+        "sys/fs/cgroup/memory/memory.kmem.usage_in_bytes": str(400 << 20),
+    }
+    write_files(tmp_path, files)
+    assert read_memory_allowance(tmp_path).amount == expected_mib << 20
+
+
+@pytest.mark.parametrize(
     ("membership", "files", "expected_count"),
     [
         ("0::/pod/job", {"pod/cpu.max": "250000 100000", "pod/job/cpu.max": "max 100000"}, 3),

@@ -3,7 +3,6 @@
 `root` is the directory that holds `proc` and `sys`.
 """
 
-import contextlib
 import math
 import mmap
 import os
@@ -25,6 +24,10 @@ _MEMORY_FILES = (
 )
 # What the kernel frees before it enforces a limit. Unlike "file", these exclude tmpfs and locked pages.
 _RECLAIMABLE_KEYS = ("inactive_file", "active_file", "slab_reclaimable")
+_KERNEL_BYTES_PER_PROCESS = 1 << 19  # of stacks, mappings and sockets, without the page tables
+_MIN_KERNEL_FRACTION = (
+    0.125  # of the free memory. Less is not worth reading every process's status.
+)
 _shared_task_count = memoryview(mmap.mmap(-1, 8, mmap.MAP_SHARED)).cast("Q")
 
 
@@ -67,13 +70,42 @@ def read_memory_allowance(root: Path = ROOT) -> Allowance:
     for directory in _list_cgroups(root, "memory"):
         for limit_name, usage_name, key_prefix in _MEMORY_FILES:
             if values := _read_integers(directory, limit_name, usage_name):
-                cache_byte_count = sum(
-                    _read_counter(directory / "memory.stat", key_prefix + key)
-                    for key in _RECLAIMABLE_KEYS
-                )
+                keys = [key_prefix + key for key in _RECLAIMABLE_KEYS]
+                cache_byte_count = _read_counter(directory / "memory.stat", *keys)
                 byte_count = max(values[0] - max(values[1] - cache_byte_count, 0), 0)
+                byte_count += _count_v1_slab_bytes(root, directory, byte_count)
                 allowances.append(Allowance(byte_count, f"the cgroup's {limit_name}"))
     return min(allowances)
+
+
+def _count_v1_slab_bytes(root: Path, directory: Path, free_byte_count: int) -> int:
+    """Return a cgroup's reclaimable slab, which v1 reports only within its whole kernel memory."""
+    byte_count = sum(_read_integers(directory, "memory.kmem.usage_in_bytes"))
+    min_byte_count = _MIN_KERNEL_FRACTION * free_byte_count
+    if byte_count <= min_byte_count:
+        return 0
+    pids = [
+        pid
+        for path, _, _ in os.walk(directory)
+        for pid in _read_integers(Path(path), "cgroup.procs")
+    ]
+    byte_count -= len(pids) * _KERNEL_BYTES_PER_PROCESS
+    for pid in pids:
+        if byte_count <= min_byte_count:
+            return 0
+        byte_count -= _read_counter(root / f"proc/{pid}/status", "VmPTE:") * 1024
+    return max(min(byte_count, _read_counter(root / "proc/meminfo", "SReclaimable:") * 1024), 0)
+
+
+def read_resident_bytes(pid: str) -> int:
+    """Return a process's anonymous and shared memory, or 0 after its exit."""
+    return 1024 * _read_counter(ROOT / f"proc/{pid}/status", "RssAnon:", "RssShmem:")
+
+
+def read_proportional_bytes(pid: str) -> int:
+    """Like `read_resident_bytes`, but from Linux 5.3 on, each page is divided among its processes."""
+    path = ROOT / f"proc/{pid}/smaps_rollup"
+    return 1024 * _read_counter(path, "Pss_Anon:", "Pss_Shmem:") or read_resident_bytes(pid)
 
 
 def read_process_allowance(root: Path = ROOT) -> Allowance:
@@ -91,12 +123,11 @@ def read_process_allowance(root: Path = ROOT) -> Allowance:
 
 
 def _count_user_threads(root: Path) -> int:
-    thread_count = 0
-    for path in (root / "proc").glob("[0-9]*/status"):
-        with contextlib.suppress(OSError):  # The process has exited.
-            if _read_counter(path, "Uid:") == os.getuid():
-                thread_count += _read_counter(path, "Threads:")
-    return thread_count
+    return sum(
+        _read_counter(path, "Threads:")
+        for path in (root / "proc").glob("[0-9]*/status")
+        if _read_counter(path, "Uid:") == os.getuid()
+    )
 
 
 def _list_cgroups(root: Path, controller: str) -> Iterator[Path]:
@@ -118,9 +149,13 @@ def _read_integers(directory: Path, *names: str) -> list[int]:
         return []
 
 
-def _read_counter(path: Path, key: str) -> int:
-    lines = path.read_text(errors="replace").splitlines() if path.exists() else []
-    return next((int(fields[1]) for fields in map(str.split, lines) if fields[:1] == [key]), 0)
+def _read_counter(path: Path, *keys: str) -> int:
+    """Return the sum of the values of `keys`, or 0 if the file is absent or its process has exited."""
+    try:
+        lines = path.read_text(errors="replace").splitlines()
+    except OSError:
+        return 0
+    return sum(int(fields[1]) for fields in map(str.split, lines) if fields and fields[0] in keys)
 
 
 def open_standard_streams() -> None:

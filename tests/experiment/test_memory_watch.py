@@ -4,6 +4,8 @@ The fork server reads a simulated allowance, which a function of its tasks and p
 """
 
 import json
+import subprocess
+import sys
 
 import pytest
 from tests.experiment.studies import TINY_SCENARIO
@@ -31,7 +33,7 @@ if "orbitsplit.experiment.fork_server" in sys.orig_argv:
         pids = [json.loads((path / "status.json").read_text())["coordinator_pid"] for path in directories]
         job_count = sum(os.path.exists(f"/proc/{{pid}}") for pid in pids)
         version_count = max((len(list(path.glob("versions/*.json"))) for path in directories), default=0)
-        process_count = len(memory_watch._list_resident_bytes())
+        process_count = len(memory_watch._list_process_ids())
         return Allowance(0 if {condition} else 1 << 40, "memory.max")
 
     def retry_read():
@@ -144,3 +146,47 @@ def test_nothing_more_starts_near_the_limit(monkeypatch, tmp_path):
             assert executor.has_capacity(second) == expected
     finally:
         executor.close()
+
+
+SHORTAGE_SOURCE = """
+import mmap, os, sys
+from orbitsplit.experiment import memory_watch
+from orbitsplit.experiment.capacity import Resources
+from orbitsplit.system_limits import Allowance
+
+with open(sys.argv[1], "w+b") as file:
+    file.truncate(300 << 20)
+    memory = {expression}
+memory[::mmap.PAGESIZE]
+read_end, write_end = os.pipe()
+for _ in range(8):
+    if not os.fork():
+        os.close(write_end)
+        os._exit(len(os.read(read_end, 1)))
+memory_watch.read_memory_allowance = lambda: Allowance(0, "memory.max")
+print(memory_watch.MemoryWatch(Resources(998, 2, 1 << 30)).find_shortage(True) is not None)
+"""
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_stopped"),
+    [
+        ("mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)", False),
+        ("b'x' * (60 << 20)", False),
+        ("b'x' * (300 << 20)", True),
+        ("mmap.mmap(-1, 300 << 20)", True),
+    ],
+    ids=["mapped_file", "inherited_pages", "anonymous", "shared"],
+)
+def test_own_memory_excludes_the_page_cache_and_counts_each_page_once(
+    tmp_path, expression, is_stopped
+):
+    if "fileno" in expression and " tmpfs " in subprocess.getoutput(f"df -T {tmp_path}"):
+        pytest.skip("the pages of a file in tmpfs are not reclaimable")
+    command = [
+        sys.executable,
+        "-c",
+        SHORTAGE_SOURCE.format(expression=expression),
+        tmp_path / "data",
+    ]
+    assert subprocess.check_output(command, text=True, timeout=60) == f"{is_stopped}\n"

@@ -1,7 +1,7 @@
 """Notices that the tasks of a fork server are about to exhaust the memory, before the kernel does."""
 
 import contextlib
-import mmap
+import itertools
 import os
 import signal
 import time
@@ -10,7 +10,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.experiment.capacity import USABLE_MEMORY_FRACTION, Resources
-from orbitsplit.system_limits import read_memory_allowance
+from orbitsplit.system_limits import (
+    read_memory_allowance,
+    read_proportional_bytes,
+    read_resident_bytes,
+)
 from orbitsplit.units import format_bytes
 
 # A task is stopped when less memory is left. That covers the allocations between two samples.
@@ -78,23 +82,25 @@ class MemoryWatch:
         self._due_s = time.monotonic() + min(max(interval_s, MIN_INTERVAL_S), MAX_INTERVAL_S)
         if spare_byte_count >= 0:
             return None
-        resident_byte_counts = _list_resident_bytes()
-        if sum(resident_byte_counts) < MIN_OWN_FRACTION * machine.memory_byte_count:
-            self._due_s += MAX_INTERVAL_S
+        pids = _list_process_ids()
+        # The cheap lower bounds come first, because a proportional size takes a page table walk.
+        lower_bounds = itertools.chain(
+            map(read_resident_bytes, pids), itertools.accumulate(map(read_proportional_bytes, pids))
+        )
+        if all(bound < MIN_OWN_FRACTION * machine.memory_byte_count for bound in lower_bounds):
+            self._due_s = time.monotonic() + MAX_INTERVAL_S
             return None
         reason = (
             f"out of memory: {allowance.limit_name} left {format_bytes(allowance.amount)} of "
             f"{format_bytes(machine.memory_byte_count / USABLE_MEMORY_FRACTION)}"
         )
-        return Shortage(reason, len(resident_byte_counts) - 1)
+        return Shortage(reason, len(pids) - 1)
 
 
-def _list_resident_bytes() -> list[int]:
-    """Return the resident sets of this process and its descendants."""
-    pids, byte_counts = [str(os.getpid())], []
+def _list_process_ids() -> list[str]:
+    """Return those of this process and its descendants."""
+    pids = [str(os.getpid())]
     for pid in pids:
         with contextlib.suppress(OSError):  # It has exited.
-            page_count = int(Path(f"/proc/{pid}/statm").read_bytes().split()[1])
-            byte_counts.append(page_count * mmap.PAGESIZE)
             pids += Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    return byte_counts
+    return pids
