@@ -36,16 +36,21 @@ def preview_small_scenario(overrides=None, simulated_s=None):
 
 def test_a_buffer_commits_more_and_smaller_versions_in_the_same_time():
     limits = {"stop.max_time_s": 4800, "stop.max_versions": 10_000}
-    timer = preview_small_scenario(limits)
+    timer = preview_small_scenario(limits, 4800)
     buffer = preview_small_scenario(
         limits | {"round.commit_rule": "buffer", "round.buffer_size": 1}, 4800
     )
+    assert timer["costs"]["version_count"] == timer["simulation"]["version_count"] == 9
     assert buffer["shortest_round_s"] == pytest.approx(buffer["training_s"] / 2)
-    assert buffer["costs"]["version_count"] == pytest.approx(
-        buffer["simulation"]["version_count"], rel=0.25
-    )
-    for key in ("sensor_tier_per_version", "relay_uplink_per_version"):
-        assert 2 * buffer["bytes"][key] == pytest.approx(timer["bytes"][key], rel=0.15)
+    # Each relay's forecast cycle has 15 s of polls and round trips. The protocol's has fewer.
+    version_count = buffer["costs"]["version_count"]
+    assert version_count == pytest.approx(9600 / (buffer["training_s"] + 15), abs=1)
+    assert 0.75 < version_count / buffer["simulation"]["version_count"] <= 1
+    # The totals include the work of the round that the time limit leaves open.
+    complete = preview_small_scenario()["bytes"]
+    for key, open_count in (("sensor_tier_per_version", 2), ("relay_uplink_per_version", 0)):
+        assert timer["bytes"][key] == round(complete[key] * 10 / 9)
+        assert buffer["bytes"][key] == round(complete[key] / 2 * (1 + open_count / version_count))
     assert "by the commit rule buffer" in format_preview(buffer)
 
 

@@ -119,4 +119,8 @@ def test_plan_uses_each_sensors_steps(load_tiny, assign_steps):
         unequal["bytes"]["sensor_tier_per_version"]
         == sizes["sensor_tier_per_version"] + added_count
     )
+    # In the two versions, the last relay trains once with 2,000 steps, and not twice with 2.
+    relay_byte_count = sizes["sensor_tier_per_version"] // 6
+    added_count = 8 * 1998 * (sizes["step_uplink"] + sizes["step_downlink"])
+    assert 2 * extreme["bytes"]["sensor_tier_per_version"] == 11 * relay_byte_count + added_count
     assert extreme["three_window_promise"]["feasible"]
