@@ -49,9 +49,9 @@ def test_replay_needs_space_for_a_second_copy(
         create_backup(directory)
     limit_free_space(monkeypatch, byte_count // 2)
     with pytest.raises(InputError, match="of disk"):
-        check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
+        check_job_disk(world, forecast_certain_workload(world), directory, is_resumed=True)
     limit_free_space(monkeypatch, 2 * byte_count)
-    check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
+    check_job_disk(world, forecast_certain_workload(world), directory, is_resumed=True)
 
 
 @pytest.mark.parametrize("name", ["interrupted-disks", "superseded", "notes"])
@@ -66,7 +66,7 @@ def test_other_files_do_not_lower_the_required_space(
     with (directory / name / "padding").open("wb") as stream:
         stream.truncate(10**11)
     with pytest.raises(InputError, match="of disk"):
-        check_job_disk(world, measure_job_size(world), directory, is_resumed=True)
+        check_job_disk(world, forecast_certain_workload(world), directory, is_resumed=True)
 
 
 def test_spread_job_needs_space_for_the_disks_that_it_collects(
@@ -101,6 +101,8 @@ def test_job_on_a_worker_needs_space_to_sort_its_archives(
     limit_free_space(
         monkeypatch, estimate_disk_bytes(world, size, forecast_certain_workload(world))[1]
     )
-    check_job_disk(world, size, tmp_path, is_resumed=False)
+    check_job_disk(world, forecast_certain_workload(world), tmp_path, is_resumed=False)
     with pytest.raises(InputError, match="of disk"):
-        check_job_disk(world, size, tmp_path, is_resumed=False, is_on_worker=True)
+        check_job_disk(
+            world, forecast_certain_workload(world), tmp_path, is_resumed=False, is_on_worker=True
+        )

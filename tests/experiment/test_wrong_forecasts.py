@@ -5,10 +5,9 @@ from pathlib import Path
 import pytest
 
 from orbitsplit import load_run, load_scenario, plan_job, run_job
-from orbitsplit.errors import InputError
+from orbitsplit.errors import InfeasibleError, InputError
 from orbitsplit.experiment import job_limits
 from orbitsplit.experiment.preview import forecast
-from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.preview.job import preview_scenario
 from orbitsplit.records import events
 from orbitsplit.scenario import Scenario
@@ -80,6 +79,9 @@ def test_job_with_an_always_stale_region_is_refused(tmp_path):
     }
     with pytest.raises(InputError, match="excludes region 'smokies'"):
         run_finished_job(Scenario(), tmp_path / "refused", settings)
+    # `run_job` raises InputError for every refusal. A sweep continues only after this subclass.
+    with pytest.raises(InfeasibleError, match="excludes region 'smokies'"):
+        job_limits.check_new_job(build_world(load_scenario(None, settings), tmp_path))
     run = run_finished_job(Scenario(), tmp_path / "run", settings | NON_STRICT_SETTINGS)
     assert find_merged_relays(run) == set(range(4)) and {4, 5} <= find_refused_relays(run)
 
@@ -201,7 +203,9 @@ def test_run_checks_the_peak_that_plan_states(tmp_path, monkeypatch):
         job_limits, "check_disk_space", lambda _, count, __: byte_counts.append(count)
     )
     world = build_world(scenario, tmp_path)
-    job_limits.check_job_disk(world, measure_job_size(world), tmp_path, is_resumed=False)
+    job_limits.check_job_disk(
+        world, forecast.forecast_certain_workload(world), tmp_path, is_resumed=False
+    )
     assert byte_counts == [preview_scenario(scenario)["costs"]["peak_disk_byte_count"]]
 
 

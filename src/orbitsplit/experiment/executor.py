@@ -46,7 +46,7 @@ class JobSize(msgspec.Struct, frozen=True):
     contact_byte_count: int = 0  # of one block of the contact plan
     kept_byte_count: int = 0  # of one round's payloads, which a robust aggregation keeps
     has_carriers: bool = False
-    version_count: int = 0  # at most
+    version_count: int = 0  # that it is certain to commit; in a plan's costs, until its limit
     is_followed: bool = False  # It is verified as it runs.
 
     @property

@@ -151,8 +151,7 @@ def explain_slow_crosslinks(world: World) -> str | None:
     )
 
 
-def estimate_disk_size(world: World, size: JobSize, workload: Workload | None = None) -> DiskSize:
-    workload = workload or forecast_certain_workload(world)
+def estimate_disk_size(world: World, size: JobSize, workload: Workload) -> DiskSize:
     final_count, peak_count = estimate_disk_bytes(world, size, workload)
     # At its end, a job on a worker writes its archives again beside the former ones.
     worker_count = peak_count + estimate_node_disk_bytes(world, size, workload)
@@ -160,9 +159,9 @@ def estimate_disk_size(world: World, size: JobSize, workload: Workload | None = 
 
 
 def check_job_disk(
-    world: World, size: JobSize, directory: Path, is_resumed: bool, is_on_worker: bool = False
+    world: World, workload: Workload, directory: Path, is_resumed: bool, is_on_worker: bool = False
 ) -> None:
-    workload = forecast_certain_workload(world)
+    size = measure_job_size(world, workload)
     disk_size = estimate_disk_size(world, size, workload)
     byte_count = disk_size.worker_byte_count if is_on_worker else disk_size.peak_byte_count
     if is_resumed:
@@ -191,6 +190,8 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
     """Return how many node processes the job may start. Raise InputError if it cannot fit."""
     check_training_duration(world)
     check_accountant(world.scenario.privacy)
+    if not task.encoded_agents:  # The forecast computes hours of the contact plan.
+        check_memory(measure_job_size(world), machine)
     directory = Path(task.directory)
     if not (directory / RUN_FILE).exists():
         if warning := check_new_job(world):
@@ -198,10 +199,11 @@ def fit_job(world: World, task: Task, machine: Resources) -> int:
         crosslinks = world.plan.blocks.get_block(0).crosslinks
         if warning := explain_fragile_quorum(world, crosslinks, BLOCK_US):
             _logger.warning("%s: %s", directory.name, warning)
-    size = measure_job_size(world)
+    workload = forecast_certain_workload(world)
+    size = measure_job_size(world, workload)
     if not task.encoded_agents:  # Otherwise the nodes are on the cluster's machines.
         check_memory(size, machine)
-    check_job_disk(world, size, directory, task.resume, bool(task.source_digest))
+    check_job_disk(world, workload, directory, task.resume, bool(task.source_digest))
     if task.encoded_agents or task.hosts_key:  # The limit is also the number of standing hosts.
         return limit_process_count(task.process_limit)
     return fit_process_count(size, task.process_limit, machine)

@@ -12,7 +12,6 @@ from orbitsplit.backends.forking import fork_child, kill_child
 from orbitsplit.backends.workers.priority import start_core_rotation
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.saved_verdict import save_verdict
-from orbitsplit.experiment.size_prediction import count_max_versions
 from orbitsplit.learning.memory import release_free_memory
 from orbitsplit.records.readers import collect_garbage_rarely
 from orbitsplit.scenario import Scenario
@@ -28,7 +27,10 @@ def can_be_long(scenario: Scenario) -> bool:
     relay_count = sum(region.relay_count for region in scenario.fleet.regions)
     if scenario.fleet.is_onboard():
         relay_count = scenario.constellation.satellite_count
-    round_count = count_max_versions(scenario) * max(relay_count, MIN_COUNTED_RELAY_COUNT)
+    version_count = scenario.stop.max_versions
+    if (max_time_s := scenario.stop.max_time_s) and scenario.round.has_timer():
+        version_count = min(version_count, int(max_time_s / scenario.round.duration_s))
+    round_count = version_count * max(relay_count, MIN_COUNTED_RELAY_COUNT)
     return scenario.training.scheme != "central" and round_count >= MIN_FOLLOWED_ROUND_COUNT
 
 

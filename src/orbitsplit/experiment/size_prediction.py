@@ -8,13 +8,6 @@ from orbitsplit.experiment.executor import JobSize
 from orbitsplit.scenario import Scenario
 
 
-def count_max_versions(scenario: Scenario) -> int:
-    stop = scenario.stop
-    if stop.max_time_s and scenario.round.has_timer():
-        return min(stop.max_versions, int(stop.max_time_s / scenario.round.duration_s))
-    return stop.max_versions
-
-
 def get_dataset_key(scenario: Scenario) -> str:
     """Jobs with one key inherit the same images. Each job loads those of a `data.factory` itself."""
     data = scenario.data

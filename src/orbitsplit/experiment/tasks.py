@@ -54,6 +54,7 @@ from orbitsplit.experiment.job_limits import (
 from orbitsplit.experiment.live_verification import can_be_long, follow_job
 from orbitsplit.experiment.output_directory import write_json
 from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.experiment.preview.forecast import forecast_certain_workload
 from orbitsplit.experiment.remote_result import install_result
 from orbitsplit.experiment.saved_verdict import save_verdict
 from orbitsplit.experiment.size_prediction import predict_job_size
@@ -208,10 +209,11 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             check_training_duration(world)
             if not (task.resume or task.stored_directory):
                 check_new_job(world)
-            size = measure_job_size(world)
-            disk_size = estimate_disk_size(world, size)
+            workload = forecast_certain_workload(world)
+            size = measure_job_size(world, workload)
+            disk_size = estimate_disk_size(world, size, workload)
             if task.stored_directory:
-                check_job_disk(world, size, Path(task.stored_directory), is_resumed=True)
+                check_job_disk(world, workload, Path(task.stored_directory), is_resumed=True)
                 inspection = inspect_job(world, Path(task.stored_directory))
         case "plan":
             from orbitsplit.experiment.preview.job import preview_scenario

@@ -15,11 +15,12 @@ from numpy.typing import NDArray
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.fleet.solar import compute_irradiance_w_m2
 from orbitsplit.scenario import Scenario
-from orbitsplit.units import SECOND_US, WATT_HOUR_J
+from orbitsplit.units import NEVER_US, SECOND_US, WATT_HOUR_J
 
 CHARGE_PERIOD_S = 300
 CHARGE_PERIOD_US = CHARGE_PERIOD_S * SECOND_US
 BLOCK_PERIOD_COUNT = 288  # one day
+FORECAST_PERIOD_COUNT = 366 * BLOCK_PERIOD_COUNT  # A panel that fails for a year always will.
 WATT_HOUR_NJ = WATT_HOUR_J * 1e9
 
 
@@ -114,6 +115,22 @@ class PowerSupply:
                     end = later + 1
                     break
         return end * CHARGE_PERIOD_US
+
+    def forecast_recharge_us(
+        self,
+        sensors: NDArray[np.int64],
+        deficits_nj: FloatArray,
+        required_nj: FloatArray,
+        period: int,
+    ) -> int:
+        """Return when the first of `sensors`, which all lack it, has `required_nj`, or NEVER_US."""
+        fits = required_nj <= self.capacities_nj[sensors]
+        if not (self.has_panels and fits.any()):
+            return NEVER_US
+        charges_nj = self.capacities_nj[sensors] - deficits_nj
+        periods = range(period, period + FORECAST_PERIOD_COUNT)
+        end = self.find_recharge_period(sensors[fits], charges_nj[fits], required_nj[fits], periods)
+        return NEVER_US if end is None else end * CHARGE_PERIOD_US
 
     def find_recharge_period(
         self,

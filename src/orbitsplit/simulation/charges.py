@@ -4,13 +4,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.fleet.geodesy import FloatArray
-from orbitsplit.fleet.power import BLOCK_PERIOD_COUNT, CHARGE_PERIOD_US
+from orbitsplit.fleet.power import CHARGE_PERIOD_US
 from orbitsplit.protocol.training.battery_reports import Reports
 from orbitsplit.protocol.training.round_costs import compute_round_costs, is_short
 from orbitsplit.simulation.world import World
-from orbitsplit.units import NEVER_US, round_up
-
-FORECAST_PERIOD_COUNT = 366 * BLOCK_PERIOD_COUNT  # A panel that fails for a year always will.
+from orbitsplit.units import round_up
 
 
 class ChargeTracker:
@@ -61,13 +59,6 @@ class ChargeTracker:
 
     def forecast_recharge_us(self, sensors: NDArray[np.int64]) -> int:
         """Return when the first of `sensors`, which are all short, can pay for a round, or NEVER_US."""
-        power = self._world.power
-        sensors = sensors[self._required_nj[sensors] <= power.capacities_nj[sensors]]
-        if not (power.has_panels and len(sensors)):
-            return NEVER_US
-        charges_nj = power.capacities_nj[sensors] - self._deficits_nj[sensors]
-        periods = range(self._period, self._period + FORECAST_PERIOD_COUNT)
-        period = power.find_recharge_period(
-            sensors, charges_nj, self._required_nj[sensors], periods
+        return self._world.power.forecast_recharge_us(
+            sensors, self._deficits_nj[sensors], self._required_nj[sensors], self._period
         )
-        return NEVER_US if period is None else period * CHARGE_PERIOD_US

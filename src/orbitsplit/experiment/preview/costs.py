@@ -25,11 +25,11 @@ from orbitsplit.experiment.capacity import (
 )
 from orbitsplit.experiment.executor import JobSize
 from orbitsplit.experiment.live_verification import can_be_long
-from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
-from orbitsplit.experiment.preview.forecast import Forecast, Workload
-from orbitsplit.experiment.size_prediction import count_max_versions, get_dataset_key
+from orbitsplit.experiment.preview.disk_space import count_kept_bytes, estimate_disk_bytes
+from orbitsplit.experiment.preview.forecast import Forecast, Workload, forecast_certain_workload
+from orbitsplit.experiment.size_prediction import get_dataset_key
 from orbitsplit.learning import kernels
-from orbitsplit.protocol.timing import STEP_HEADER_BYTES, count_kept_payload_bytes
+from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.simulation.placement import count_default_processes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import format_bytes, to_seconds
@@ -80,7 +80,8 @@ def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
     }
 
 
-def measure_job_size(world: World) -> JobSize:
+def measure_job_size(world: World, workload: Workload | None = None) -> JobSize:
+    """Without `workload`, the size has no term that grows with the versions."""
     node_table, model = world.node_table, world.learner.describe_model()
     scenario, dataset = world.scenario, world.dataset
     return JobSize(
@@ -104,9 +105,9 @@ def measure_job_size(world: World) -> JobSize:
         * dataset.class_count
         * (1 + dataset.is_multilabel),
         contact_byte_count=world.plan.blocks.get_block(0).byte_count,
-        kept_byte_count=count_kept_payload_bytes(world.learner, node_table.relay_count),
+        kept_byte_count=count_kept_bytes(world),
         has_carriers=node_table.has_carriers,
-        version_count=count_max_versions(scenario),
+        version_count=round(workload.version_count) if workload else 0,
         is_followed=can_be_long(scenario),
     )
 
@@ -124,11 +125,12 @@ def _count_partition_bytes(world: World) -> int:
 def estimate_costs(
     world: World, forecast: Forecast, process_limit: int | None, machine: Resources
 ) -> dict[str, Any]:
-    """Return the costs of a job that runs to its limit."""
-    size, workload = measure_job_size(world), forecast.workload
-    version_count = round(workload.version_count)
+    """Return the costs of a job that runs to its limit, in the processes that `run` would choose."""
+    workload = forecast.workload
+    size, version_count = measure_job_size(world, workload), round(workload.version_count)
+    certain_size = measure_job_size(world, forecast_certain_workload(world, forecast))
     arithmetic_s, protocol_s = _estimate_version_cpu_s(world, size, workload)
-    host_count = fit_process_count(size, process_limit, machine)
+    host_count = fit_process_count(certain_size, process_limit, machine)
     process_count, _, memory_bytes = estimate_job_resources(size, host_count, machine)
     core_count = choose_pool_size(machine.core_count, host_count, size.relay_count).worker_count
     protocol_s *= 1 + (MULTIPROCESS_FACTOR - 1) * math.log(
@@ -136,7 +138,7 @@ def estimate_costs(
     )
     if size.is_central:
         core_count, protocol_s = 1, 0.0
-    concurrent_job_count, added_bytes = estimate_concurrency(size, process_limit, machine)
+    concurrent_job_count, added_bytes = estimate_concurrency(certain_size, process_limit, machine)
     cpu_s, serial_s = arithmetic_s + protocol_s, min(SERIAL_FRACTION, 1) * protocol_s
     version_s = serial_s + (cpu_s - serial_s) / core_count
     start_s = PYTORCH_START_S if size.uses_pytorch else START_S
@@ -162,10 +164,10 @@ def estimate_costs(
 
 
 def list_capacity_warnings(
-    world: World, process_limit: int | None, machine: Resources
+    world: World, forecast: Forecast, process_limit: int | None, machine: Resources
 ) -> list[str]:
     """Return how `run` would depart from its defaults on this machine."""
-    size = measure_job_size(world)
+    size = measure_job_size(world, forecast_certain_workload(world, forecast))
     try:
         check_memory(size, machine)
     except InputError as error:

@@ -84,7 +84,7 @@ def estimate_disk_bytes(
         size.disk_node_count * CHECKPOINT_BYTES_PER_NODE
         + (REPLICA_COUNT * (record_copies - 1) + former_count * (former_copies - 1)) * model_bytes
         + size.relay_count * pending_copies * model_bytes
-        + CHECKPOINT_COPIES_PER_KEPT_PAYLOAD * _count_kept_bytes(world)
+        + CHECKPOINT_COPIES_PER_KEPT_PAYLOAD * count_kept_bytes(world)
     )
     span_count = version_count // compute_span_length(version_count)
     final_bytes += span_count * checkpoint_bytes
@@ -144,7 +144,8 @@ def _count_record_copies(world: World) -> float:
     return 1 + len(learner.merger.initial_state) / learner.version_byte_count + RECORD_SUM_COPIES
 
 
-def _count_kept_bytes(world: World) -> int:
+def count_kept_bytes(world: World) -> int:
+    """Return the bytes of the payloads that a robust aggregation keeps of one round."""
     count = world.scenario.round.get_contribution_count(world.relays.count) or world.relays.count
     return count_kept_payload_bytes(world.learner, count)
 
@@ -156,7 +157,7 @@ def _saturate(amount: float, limit: float) -> float:
 
 def _count_former_replicas(world: World, workload: Workload) -> tuple[float, float]:
     """Return their number, and the copies of the model that each keeps."""
-    is_released = workload.version_count > MIN_ANNOUNCED_VERSION or _count_kept_bytes(world)
+    is_released = workload.version_count > MIN_ANNOUNCED_VERSION or count_kept_bytes(world)
     window_count = workload.duration_us / world.timing.pass_window_us
     other_count = max(world.node_table.satellite_count - REPLICA_COUNT, 1)
     count = _saturate(window_count * REPLICAS_PER_PASS_WINDOW, other_count)
@@ -171,10 +172,10 @@ def _estimate_working_bytes(world: World, size: JobSize, workload: Workload) -> 
     model_bytes = round_up(size.version_byte_count, BLOCK_BYTES)
     former_count, former_copies = _count_former_replicas(world, workload)
     replica_bytes = WORKING_RECORDS_PER_REPLICA * _count_record_copies(world) * model_bytes
-    replica_bytes += WORKING_COPIES_PER_KEPT_PAYLOAD * _count_kept_bytes(world)
+    replica_bytes += WORKING_COPIES_PER_KEPT_PAYLOAD * count_kept_bytes(world)
     # A former replica's file is largest before the release, which every job begins without.
     record_bytes = _count_record_copies(world) * model_bytes
-    max_bytes = MIN_SHRINK_BYTES if _count_kept_bytes(world) else math.inf
+    max_bytes = MIN_SHRINK_BYTES if count_kept_bytes(world) else math.inf
     former_bytes = min(replica_bytes + record_bytes - former_copies * model_bytes, max_bytes)
     byte_count = (
         REPLICA_COUNT * replica_bytes

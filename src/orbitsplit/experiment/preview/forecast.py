@@ -48,6 +48,9 @@ class Workload(NamedTuple):
     def get_version_mean(self, total: float) -> float:
         return total / max(self.version_count, 1)
 
+    def scale_totals(self, factor: float) -> "Workload":
+        return Workload(*(factor * value for value in self))
+
     def count_ticks(self, world: World) -> float:
         return self.duration_us / world.timing.tick_us
 
@@ -98,11 +101,20 @@ def forecast_workload(world: World, version_count: int) -> Workload:
     return _Forecaster(world, version_count, 0, is_ideal=False).run().workload
 
 
-def forecast_certain_workload(world: World) -> Workload:
-    """Return the work that a job does even if it reaches its target at once."""
-    if world.scenario.stop.has_target():
-        return forecast_workload(world, min(world.scenario.stop.max_versions, 2))
-    return forecast_job(world).workload
+def forecast_certain_workload(world: World, forecast: Forecast | None = None) -> Workload:
+    """Return the work that a job does even if it stops as early as its target or plateau allows.
+
+    Only this may refuse a job or reduce its processes. Arrivals and batteries can end the work at
+    any time, so with them nothing is extrapolated. `forecast` saves a call of `forecast_job`.
+    """
+    stop = world.scenario.stop
+    version_count = min(2 if stop.has_target() else math.inf, stop.plateau_versions or math.inf)
+    if version_count < stop.max_versions:
+        forecast = _Forecaster(world, int(version_count), 0, is_ideal=False).run()
+    forecast = forecast or forecast_job(world)
+    if forecast.is_extrapolated and not is_workload_steady(world):
+        return forecast.workload.scale_totals(forecast.horizon_us / forecast.workload.duration_us)
+    return forecast.workload
 
 
 def choose_sample_us(world: World, version_count: int) -> int:
@@ -209,7 +221,7 @@ class _Forecaster:
         factor = min(
             self._end_us / workload.duration_us, self._max_versions / max(workload.version_count, 1)
         )
-        return Workload(*(factor * value for value in workload))
+        return workload.scale_totals(factor)
 
     def _schedule(self, time_us: float, handle: Callable[[_Relay], None], relay: _Relay) -> None:
         if time_us < NEVER_US:
@@ -255,11 +267,17 @@ class _Forecaster:
             )
         relay.is_idle = not training.sensor_count
         if relay.is_idle:
-            self._schedule(training.end_us, self._start_training, relay)
+            if not self._is_exhausted():
+                self._schedule(training.end_us, self._start_training, relay)
             return
         self._usable_until_us = max(self._usable_until_us, training.end_us, training.awake_until_us)
         self._totals[1:] += relay.weight * np.array([1, training.sensor_count, training.step_count])
         self._schedule_upload(relay, training.end_us)
+
+    def _is_exhausted(self) -> bool:
+        return all(item.is_idle for item in self._relays) and self._sensors.is_exhausted(
+            [item.index for item in self._relays], round(self._now_us)
+        )
 
     def _schedule_upload(self, relay: _Relay, ready_us: float) -> None:
         """It joins the queue only in contact, because the region's other relays may have one sooner."""

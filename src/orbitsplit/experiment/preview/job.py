@@ -106,7 +106,7 @@ def preview_scenario(
         preview["privacy"] = compute_budget(scenario.privacy, compute_release_limit(world))
     if simulated_s:
         preview["simulation"] = simulate_protocol(world, simulated_s)
-    capacity_warnings = list_capacity_warnings(world, process_limit, machine)
+    capacity_warnings = list_capacity_warnings(world, forecast, process_limit, machine)
     capacity_warnings += filter(None, [explain_fragile_quorum(world, contacts, horizon_us)])
     preview["costs"]["unknown_reason"] = _explain_unknown_costs(world, forecast)
     return preview | {"warnings": capacity_warnings + _list_warnings(world, preview) + cut_warnings}

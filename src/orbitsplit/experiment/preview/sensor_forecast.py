@@ -42,6 +42,7 @@ class SensorForecast:
         self._durations: dict[int, StepDurations] = {}  # by sensor
         self._offsets = np.searchsorted(world.sensors.home_relay, range(world.relays.count + 1))
         self.period_count = 0  # of the charge periods that are settled
+        self._recharge_us = 0  # Until then, `is_exhausted` has found that no sensor can train.
 
     def start_training(self, relay: int, now_us: int) -> Training:
         world, own = self._world, np.arange(*self._offsets[relay : relay + 2])
@@ -74,6 +75,20 @@ class SensorForecast:
         last_us = int(awake_us[usable].max(initial=0, where=awake_us[usable] < NEVER_US))
         return Training(now_us + duration_us, len(selected), total_count, now_us + last_us)
 
+    def is_exhausted(self, relays: list[int], now_us: int) -> bool:
+        """Return whether no sensor of `relays` can ever afford a round again, which ends a job."""
+        world = self._world
+        if not world.power.has_panels or now_us < self._recharge_us:
+            return self._recharge_us == NEVER_US  # Without panels, no relay retries anyway.
+        sensors = np.concatenate([np.arange(*self._offsets[item : item + 2]) for item in relays])
+        sensors = sensors[world.partition.clip_counts[sensors] > 0]
+        if (self._find_charged_us(sensors, now_us) > now_us).all():
+            required_nj = self._compute_required_nj(sensors, now_us)
+            self._recharge_us = world.power.forecast_recharge_us(
+                sensors, self._deficits_nj[sensors], required_nj, self.period_count
+            )
+        return self._recharge_us == NEVER_US
+
     def _get_durations(self, sensor: int) -> StepDurations:
         if sensor not in self._durations:
             world, traits = self._world, self._world.sensors
@@ -84,19 +99,21 @@ class SensorForecast:
 
     def _find_charged_us(self, sensors: np.ndarray, now_us: int) -> np.ndarray:
         """Return by sensor the earliest time at which it may afford a round, or NEVER_US."""
-        world, power = self._world, self._world.power
+        power = self._world.power
         for period in range(self.period_count, power.get_period(now_us)):
             self._deficits_nj = power.settle_deficits_nj(self._deficits_nj, period)
             self.period_count = period + 1
-        clip_counts = world.partition.clip_counts[sensors]
-        if world.scenario.training.local_epochs and world.partition.times_us is not None:
-            ranges = [world.partition.get_held_range(item, now_us) for item in sensors.tolist()]
-            clip_counts = np.array(list(map(len, ranges)), np.int64)
-        required_nj = self._costs.compute_required_nj(
-            world.scenario.training.count_steps(clip_counts)
-        )
+        required_nj = self._compute_required_nj(sensors, now_us)
         lacks_charge = is_short(
             self._deficits_nj[sensors], power.capacities_nj[sensors], required_nj
         )
         retry_us = (self.period_count + 1) * CHARGE_PERIOD_US if power.has_panels else NEVER_US
         return np.where(lacks_charge, retry_us, now_us)
+
+    def _compute_required_nj(self, sensors: np.ndarray, now_us: int) -> np.ndarray:
+        partition, training = self._world.partition, self._world.scenario.training
+        clip_counts = partition.clip_counts[sensors]
+        if training.local_epochs and partition.times_us is not None:
+            ranges = [partition.get_held_range(item, now_us) for item in sensors.tolist()]
+            clip_counts = np.array(list(map(len, ranges)), np.int64)
+        return np.asarray(self._costs.compute_required_nj(training.count_steps(clip_counts)))
