@@ -164,3 +164,5 @@ The questions for real machines were written down first:
 2. If one worker is destroyed and the launcher is cut off, does the sweep end with forty clean verdicts, and with the digests of undisturbed jobs?
 
 A short trial on three workers first checks the scripts and both faults.
+
+A further trial on four workers asks whether jobs that [continue from their own worker's files](incremental-copy.md) shorten the idle time after such a cut-off on real machines.
