@@ -28,6 +28,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Deadlines: the satellites' side](satellite-deadlines.md)
 - [The ground side's share of missed deadlines](ground-deadlines.md)
 - [The deadlines that are still missed](deadline-misses.md)
+- [Trials without slack, and rounds that are overdue](overdue-rounds.md)
 
 ## Ground stations and carriers
 
@@ -127,6 +128,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Every kind of job on the standing hosts](shared-jobs.md)
 - [A sweep's start, order and end](sweep-schedule.md)
 - [Speed of the commands on inputs that nobody tuned to](command-speed.md)
+- [Each command at ten times the usual size](command-growth.md)
 - [Switches that are off by default](switches.md)
 - [Past figures of speed and size](performance-figures.md)
 
@@ -135,7 +137,9 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [The launcher and the fork server](launcher.md)
 - [Defaults that spoiled learning, and settings without effect](settings.md)
 - [Fitting a job to the machine](machine-limits.md)
+- [One memory estimate, and a watch of the real use](memory-estimate.md)
 - [Calibrating the estimates of `plan`](plan-estimates.md)
+- [One forecast for `plan` and the checks of `run`](plan-forecast.md)
 - [Infeasible points of a sweep](infeasible-points.md)
 - [Reusing a sweep's jobs, and the columns of results.csv](job-reuse.md)
 - [Which version a job's results describe](final-version.md)
@@ -160,6 +164,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Continuing a job is one decision](continuation.md)
 - [Checkpoints on request, and a launcher's heartbeat](termination.md)
 - [Earlier formats: migrate once](migration.md)
+- [Which jobs keep an earlier format's rules of learning](learning-format.md)
 - [What a valid copy is](valid-copies.md)
 - [The clock describes the logs](clock-describes-logs.md)
 - [Checksums that the writers compute](record-checksums.md)

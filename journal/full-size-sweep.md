@@ -163,6 +163,38 @@ The questions for real machines were written down first:
 1. After the fixes of the launcher's saturation, do the launcher and the scheduler stay within 4 GiB and 1 GiB for all of week.toml, and what does a move then cost? One machine cannot run forty such jobs at their real rate.
 2. If one worker is destroyed and the launcher is cut off, does the sweep end with forty clean verdicts, and with the digests of undisturbed jobs?
 
-A short trial on three workers first checks the scripts and both faults.
+A short trial on three workers first checked the scripts and both faults. It hid the stall below.
+
+The whole sweep then ran once at 509c1578, by the same method. One worker was destroyed at 528 s, and an empty one joined at 616 s. The launcher's machine, which has the scheduler, was cut off from all workers from 742 to 804 s.
+It exited with 0 and 40 clean verdicts. A 17th machine ran two of the jobs undisturbed, without Dask: one of the destroyed worker's, and one that had moved. **All their versions and their `metrics.csv` are byte-identical.** The other 38 were not compared.
+
+| | ce4b07bf | f1971969 | 509c1578, with both faults | Target |
+|---|---|---|---|---|
+| The launcher's peak RSS | 20.8 GB | Over 2.4 GiB | **1.26 GiB** | 4 GiB, met |
+| The scheduler's | 4.9 GB | 1.05 GiB | **0.18 GiB** | 1 GiB, met |
+| A worker's peak memory; disk, GB | 18.9 of disk | 10; 7.8 | 10.8; 8.0 | |
+| The output's peak; final size, GB | 89; 72 | 71 at the end | 75.1; 75.1 | The check's 86 covers it |
+| Bytes written for each one kept, with checkpoints' states | 3.4 | 1.7, in part of the run | 1.54 | |
+| Wall time, s; jobs an hour | 4,801; 30.0 | 3,632; 39.6 | 3,465; 41.6 | |
+| The kernels' limit, s: before, after, by their mean rate | 1,450, 1,714, 1,570 | 1,541, 1,608, 1,574 | 1,076, 1,131, 1,103 | |
+| Wall time over that limit | 3.1 | 2.3 | **3.1** | 2, missed |
+| Start: half of the machines, 90%, last, s | 10, 10, 10 | 9, 13, 13 | 18, 18, and 650 for the new one | |
+| Training | 3,774, 4,026, 4,262 | 3,377, 3,573, 3,597 | 3,278, 3,326, 3,354 | |
+| Verification | 3,790, 4,054, 4,282 | 3,397, 3,593, 3,617 | 3,298, 3,350, 3,378 | |
+| Transfer and installation | 4,628, 4,786, 4,786 | 3,416, 3,604, 3,623 | 3,390, 3,447, 3,453 | |
+| From 90% to the last, in training | 4.9% | 0.7% | 0.8% | 2%, met |
+| From the last verdict to the exit | 10.8% | 0.4% | 2.5% | 2%, missed |
+
+Until 90% had trained, the workers spent 38.3% of their time on training, 28.4% on hosts, 11.2% on coordinators, verifiers, evaluators and Linux's threads, and 2.8% on sending and other processes.
+They waited 0.2% for the disk, lost 0.3% to the hypervisor, and were idle for 18.8%. Those shares omit the destroyed worker.
+
+- **The wall times are not comparable.** These machines' kernels were 1.4 times as fast, but the hosts took as long as before, 119,931 CPU-s. So the run would have taken 2.7 times the limit even without the stall.
+- **The destroyed worker** cost the job that was followed 17 versions, and 70 s until it had passed its former version.
+- **The cut-off of 62 s cost about 450 s of the whole cluster**, by its idle time beyond the usual 3.3%. Every worker restarted, and the launcher then [collected and sent all forty jobs at once](bugs/idle-cluster-after-a-partition.md).
+- **Moves.** There were 45. A moved job committed its next version after 13 to 33 s before the cut-off, 68 to 278 s during the recovery, and 19 to 83 s afterwards.
+- **The tail** grew from 15 to 87 s, because the launcher now [reads each copy back](incremental-copy.md) before a worker deletes its own. The last machines were last only by the planner's error, 76 s after the median.
+- **The launcher is not bounded in the jobs' length.** Its RSS rose from 0.3 GB at 240 s to 1.1 GB at 3,038 s. It keeps a digest for each file of a running job, but that was not shown to be all of the growth. At that rate, forty jobs would pass 4 GiB in their fifth week.
+
+The restart from a worker's own files, the deferred read of archives and the inputs' blocks came after this run.
 
 A further trial on four workers asks whether jobs that [continue from their own worker's files](incremental-copy.md) shorten the idle time after such a cut-off on real machines.
