@@ -9,7 +9,7 @@ pytest.importorskip("distributed")
 
 from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json, wait_for_version
 
-from orbitsplit import run_job
+from orbitsplit import run_job, run_sweep
 from orbitsplit.backends.build_identity import compute_build_digest
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.tasks import MachineType
@@ -68,6 +68,34 @@ def test_job_leaves_a_worker_whose_disk_fills(
     else:
         assert status == 1 and "No space left on device" in summary["reason"]
     assert (tmp_path / "filled").exists()
+
+
+# No process of this worker finds enough free space for a job.
+SMALL_DISK = """
+import shutil
+
+usage = shutil.disk_usage(".")._replace(free=1000)
+shutil.disk_usage = lambda path: usage
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker checks its disk")
+def test_extension_that_fits_no_worker_leaves_its_job_complete(
+    start_cluster, scenario_path, tmp_path
+):
+    (path := tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\ngrid.seed = [1]\n')
+    directory = tmp_path / "sweep"
+    run_sweep(path, directory, overrides={"stop.max_versions": 2}, process_limit=1, report=False)
+    cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", SMALL_DISK))
+    for worker in cluster.workers[1:]:
+        worker.terminate()
+        worker.wait()
+    arguments = ["sweep", path, "--output", directory, "--processes=1", "--set=stop.max_versions=4"]
+    cluster.start_command(*arguments).wait(WAIT_TIMEOUT_S)
+    summary = read_json(directory / "jobs/seed-1/summary.json")
+    if summary["status"] != "finished" and "of disk" not in summary["reason"]:
+        pytest.fail(f"the job failed for another reason: {summary['reason']}")
+    assert summary["status"] == "finished", summary["reason"]
 
 
 def test_worker_runs_only_the_jobs_whose_peaks_fit_its_disk(start_sweep, tmp_path):

@@ -66,6 +66,18 @@ if "sweep" in sys.orig_argv:
     record_copy.RecordCopy.stage_result = stage_result
 """
 
+# The repair is slower than any copy that does not wait for it.
+DELAYED_REPAIR = """
+if "sweep" in sys.orig_argv:
+    import time
+
+    def repair_result(self, source, repair_result=record_copy.RecordCopy.repair_result):
+        time.sleep(3)
+        repair_result(self, source)
+
+    record_copy.RecordCopy.repair_result = repair_result
+"""
+
 
 class Study:
     """One job with seed 1, under `sweep` or `run`."""
@@ -252,6 +264,31 @@ def test_worker_keeps_a_result_until_its_archives_are_read_back(study, cluster, 
         ["sha256sum", "-c", "--quiet", "checksums.sha256"], cwd=study.job_directory, check=True
     )
     wait_until(lambda: not study.list_results())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.CalledProcessError, reason="the copy does not wait for it"
+)
+def test_duplicate_job_is_copied_after_the_repair_of_its_original(study, cluster, tmp_path):
+    study.overrides = ["stop.max_versions=40", "runtime.checkpoint_interval_s=0.2"]
+    with (tmp_path / "sweep.toml").open("a") as stream:
+        stream.write('"energy.compute_nj_per_flop" = [1, 3]\n')
+    study.gate.allow_versions(1)
+    patch = patch_environment(tmp_path / "patch", FLIPPED_ARCHIVES + DELAYED_REPAIR)
+    launcher = study.start_launcher(env=cluster.environment | patch)
+    study.gate.advance_until(
+        lambda: list(tmp_path.glob("sweep/jobs/*/checkpoints/copy/disks/*")),
+        range(5, 35),
+        WAIT_TIMEOUT_S,
+    )
+    study.gate.allow_versions()
+    exit_status = launcher.wait(WAIT_TIMEOUT_S)
+    directories = list(tmp_path.glob("sweep/jobs/*"))
+    for directory in directories:
+        subprocess.run(
+            ["sha256sum", "-c", "--quiet", "checksums.sha256"], cwd=directory, check=True
+        )
+    assert (exit_status, len(directories)) == (0, 2)
 
 
 def test_result_stays_if_the_launcher_cannot_store_it(study, cluster, tmp_path):

@@ -152,6 +152,15 @@ def test_copy_during_which_the_job_ended_resumes_to_its_result(stages, tmp_path,
     assert_same_record(copy, complete)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the final clock marks it complete")
+def test_copy_with_the_final_clock_and_older_logs_resumes_to_its_result(stages, tmp_path):
+    copy = shutil.copytree(stages / "complete", tmp_path / "copy")
+    copy_entries(stages / "early", copy, ["history", "links"])
+    verdict = resume_job(copy).verdict
+    assert verdict.passed, verdict.format_text()
+    assert_same_record(copy, stages / "complete")
+
+
 def test_cold_start_refuses_an_event_log_that_lacks_a_synced_fault(tmp_path):
     run_until_killed(directory := tmp_path / "run", 700, crash_s=200, overrides=OVERRIDES)
     (directory / "events.log").write_bytes(b"")

@@ -456,6 +456,7 @@ def create_known_miss(seed, cause):
         pytest.param(3399000032, id="outage_ends_just_before_the_deadline"),
         pytest.param(3147002020, id="later_carrier_has_a_full_buffer"),
         create_known_miss(3000003220, "staleness_limit_below_the_cycle"),
+        create_known_miss(3564000018, "crashes_postpone_the_first_merge_beyond_the_stop"),
     ],
 )
 def test_carriers_meet_every_deadline(seed):

@@ -158,3 +158,14 @@ def test_job_that_has_not_resumed_is_judged_up_to_its_watermark(builder):
     watermark = msgspec.json.encode(Watermark(SYNCED_US, "earlier boot", {}))
     (builder.directory / WATERMARK_FILE).write_bytes(watermark)
     assert "from 205 s (" in builder.assert_clean().get_check("P2").omissions[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any relay's gap applies to P4")
+def test_gap_of_a_relay_without_contact_excuses_no_late_delivery(create_builder):
+    """Relay 1 has no contact, so its lost rows cannot include an adoption of version 1."""
+    builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
+    builder.contacts = [row for row in builder.contacts if "relay-1" not in row]
+    remove_rows(builder, events.RelayRow, 0, 799)
+    builder.events.append(events.LogsInterrupted(799 * SECOND_US, 0, True, "history/relay-1.log"))
+    check = builder.verify_files().get_check("P4")
+    assert any("no relay had version 1" in finding for finding in check.violations)
