@@ -266,9 +266,6 @@ def test_worker_keeps_a_result_until_its_archives_are_read_back(study, cluster, 
     wait_until(lambda: not study.list_results())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.CalledProcessError, reason="the copy does not wait for it"
-)
 def test_duplicate_job_is_copied_after_the_repair_of_its_original(study, cluster, tmp_path):
     study.overrides = ["stop.max_versions=40", "runtime.checkpoint_interval_s=0.2"]
     with (tmp_path / "sweep.toml").open("a") as stream:

@@ -172,6 +172,9 @@ class Executor(Protocol):
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
         """Return the results of the tasks that have ended, waiting at most `timeout_s` for one."""
 
+    def wait_for_repairs(self) -> None:
+        """Return when no file of a completed task's `directory` can still be replaced."""
+
     def save_checkpoints(self) -> None:
         """Have the running jobs save checkpoints, within a short timeout. Only `close` may follow."""
 

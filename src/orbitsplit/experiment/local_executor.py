@@ -141,6 +141,9 @@ class LocalExecutor:
         results, self._results = self._results, []
         return results
 
+    def wait_for_repairs(self) -> None:
+        """A task writes its own directory, so no file is replaced after its result."""
+
     def save_checkpoints(self) -> None:
         # It does not use the connection, whose read a signal may have interrupted.
         pids = {

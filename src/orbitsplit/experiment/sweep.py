@@ -172,6 +172,7 @@ def run_sweep(
             write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
         scheduler.run_jobs(directory if report and not originals else None, checks)
         if duplicates := [job for job in jobs if job.name in originals]:
+            executor.wait_for_repairs()
             for job in duplicates:
                 copy_job(originals[job.name], job, cache_directory)
             dataclasses.replace(scheduler, jobs=duplicates).run_jobs()

@@ -149,6 +149,12 @@ class ClusterExecutor:
         self._workers.write_heartbeat()
         return results
 
+    def wait_for_repairs(self) -> None:
+        while self._repairs and not isinstance(sys.exception(), KeyboardInterrupt):
+            next(iter(self._repairs)).join(POLL_INTERVAL_S)
+            self._workers.update_workers()
+            self._release_repaired_results()
+
     def save_checkpoints(self) -> None:
         deadline_s, threads = time.monotonic() + CHECKPOINT_TIMEOUT_S, []
         for job in self._jobs:
@@ -167,10 +173,7 @@ class ClusterExecutor:
         self._local.close()
         if self._client.is_connected():
             self._calls.outboxes.close()
-        while self._repairs and not isinstance(sys.exception(), KeyboardInterrupt):
-            next(iter(self._repairs)).join(POLL_INTERVAL_S)
-            self._workers.update_workers()
-            self._release_repaired_results()
+        self.wait_for_repairs()
         self._retained.release_superseded()
         self._workers.finish_calls()
         self._workers.links.close()

@@ -162,6 +162,9 @@ class PoolingExecutor:
         results, self._results = self._results, []
         return results + self._receive_results(0 if results else timeout_s)
 
+    def wait_for_repairs(self) -> None:
+        """A task writes its own directory, so no file is replaced after its result."""
+
     def save_checkpoints(self) -> None:
         self._local.save_checkpoints()
 
