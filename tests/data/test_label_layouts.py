@@ -345,6 +345,18 @@ def test_ambiguous_layout_needs_annotations(tmp_path, directories):
         ("110124/song,110124/call,120301/song,120301/call", "'110124' may be a date or a species"),
         ("110124/north,120301/north,301217/north", "are too far apart"),
         ("110124/song,110125/song,110125/flight_call", "names a type of sound"),
+        ("2026/110124/rec_a,2026/120301/rec_b", "no subdirectory in common"),
+        ("2026/05/123456/rec_a,2026/05/134501/rec_b", "no subdirectory in common"),
+        ("2026/110124/north,2026/120301/north,2026/301217/north", "are too far apart"),
+        ("2026-05-01/110124/rec_a,2026-05-01/120301/rec_b", "no subdirectory in common"),
+        ("2026-05-01/123456/song,2026-05-01/134501/call", "names a type of sound"),
+        ("2026-05-01/476538/song,2026-05-01/517119/song", {"476538", "517119"}),
+        ("110124/wav/rec_a,110125/wav/rec_b", "no subdirectory in common"),
+        ("110124/train/site1/rec_a,110125/train/site1/rec_b", "no subdirectory in common"),
+        ("2026/260501/owl,2026/260502/owl,2026/260502/wren", {"owl", "wren"}),
+        ("2026/05/01/180000/owl,2026/05/01/190000/wren", {"owl", "wren"}),
+        ("2026-05-01/110124/owl,2026-05-01/120301/owl", {"owl"}),
+        ("2026/05/song,2026/06/call", {"song", "call"}),
         ("202605/owl,202606/wren", {"owl", "wren"}),
         (
             "train_audio/owl,train_audio/wren,train_soundscapes/site1,train_soundscapes/site2",
@@ -376,8 +388,12 @@ def test_only_species_become_classes(tmp_path, directories, expected):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ids are taken for dates.")
-def test_ids_that_look_like_dates_give_no_wrong_class(tmp_path):
-    directories = ("110124/north", "110124/south", "110125/north", "110125/south")
+@pytest.mark.parametrize(
+    ("parent", "ids"),
+    [(".", ("110124", "110125")), ("2026-05-01", ("123456", "134501")), ("2026", ("4765", "5171"))],
+)
+def test_ids_that_look_like_dates_give_no_wrong_class(tmp_path, parent, ids):
+    directories = [f"{parent}/{name}/{site}" for name in ids for site in ("north", "south")]
     create_files(tmp_path, [f"{name}/0.wav" for name in directories])
     with contextlib.suppress(InputError):
-        assert set(list_usable(tmp_path, "species")) == {("110124",), ("110125",)}
+        assert set(list_usable(tmp_path, "species")) == {(name,) for name in ids}

@@ -46,7 +46,9 @@ _GROUP = re.compile(
     rf"|{_YEAR.pattern}|{_MONTH}|{_DATE.pattern}",
     re.IGNORECASE,
 )
-_DATE_PART = re.compile(r"\d\d?([-_.]?\d\d){0,2}")  # a month, a day or a time, below a date
+# A month, a day or a time, below a date. Six digits that are no time are a date or a taxon's id.
+_DATE_PART = re.compile(r"(?!\d{6})\d\d?([-_.]?\d\d){0,2}|[0-3]\d([0-5]\d){2}")
+_YEAR_OR_MONTH = re.compile(r"(^|/)(19|20)\d\d([-_. /]?\d\d?)?$")  # at the end of a path
 _DATE_PATTERNS = ("%y%m%d", "%d%m%y", "%m%d%y", "%Y%m")  # of six digits
 _MAX_GAP_DAYS = 93  # between the dates of a quarterly survey
 _SOUND_TYPE = re.compile(r"(?<![a-z])(song|call|alarm|drumming)s?(?![a-z])", re.IGNORECASE)
@@ -233,15 +235,27 @@ def _check_numeric_groups(directories: list[_Parts], depth: int, is_below_date: 
             f"the directory {'/'.join(parts)!r} may be a date or a species, because it holds "
             "recordings and others like it hold directories; move them, or import an index"
         )
-    pairs = {(parts[depth], child) for parts in directories for child in parts[depth + 1 :]}
+    pairs = {
+        (parts[depth], child)
+        for parts in directories
+        for child in parts[depth + 1 :]
+        if child == parts[-1]
+        or not (_is_container(child) or _GROUP.fullmatch(child) or _get_split((child,), 0))
+    }
     names, children = {name for name, _ in pairs}, {child for _, child in pairs}
-    if len(names) < 2 or is_below_date or all(map(_YEAR.fullmatch, names)):
+    parents = {"/".join(parts[:depth]) for parts in directories if len(parts) > depth}
+    is_below_day = is_below_date and not all(map(_YEAR_OR_MONTH.search, parents))
+    if len(names) < 2 or all(len(name) != 6 or _YEAR.fullmatch(name) for name in names):
         return
-    if len(pairs) == len(children):
+    if is_below_day and min(names).startswith("0"):  # A time, because an id has no leading zero.
+        return
+    if len(pairs) == len(children) and (not is_below_day or all(map(_SHORT_DATE.match, names))):
         cause = "it has no subdirectory in common with others like it"
     elif all(map(_SOUND_TYPE.search, children)):
         cause = "each subdirectory names a type of sound"
-    elif all(_measure_median_gap(names, pattern) > _MAX_GAP_DAYS for pattern in _DATE_PATTERNS):
+    elif not is_below_day and all(
+        _measure_median_gap(names, pattern) > _MAX_GAP_DAYS for pattern in _DATE_PATTERNS
+    ):
         cause = "it and others like it are too far apart for the dates of a survey"
     else:
         return
