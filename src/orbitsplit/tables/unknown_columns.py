@@ -66,10 +66,10 @@ _AFFIX = re.compile(
 _OTHER_SUBJECTS = frozenset(
     re.findall(
         r"\w+",
-        "accuracy acc error uncertainty std sigma precision resolution drift distance dist range "
+        "acc precision resolution drift distance dist range "
         "radius diameter width beamwidth depth spacing area coverage cover age x y easting northing "
         "latitude lat longitude lon azimuth heading bearing course groundspeed voltage temperature "
-        "gain weights file files recordings deployment cost price type kind model make "
+        "gain weights file files recordings deployment type kind model make "
         "vendor manufacturer owner serial firmware version status date utc fiber fibre road "
         "odometer displacement separation east north hacc vacc eph epv volume wingspan aperture "
         "wavelength rain rainfall slew polarization freq frequency fft temp health "
@@ -77,9 +77,13 @@ _OTHER_SUBJECTS = frozenset(
         "tilt band state source last service clock zone",
     )
 )
+_ATTRIBUTES = {"accuracy", "error", "uncertainty", "std", "sigma", "cost", "price"}  # in any unit
+_OTHER_DIMENSIONS = {"voltage", "temp", "temperature", "freq", "frequency"}
 _CHARGE_WORDS = {"level", "soc", "charge", "remaining", "cycles"}  # other subjects of a battery
-_OTHER_OBJECTS = {"wave", "snow", "fence", "sd", "card"}  # with a height or capacity of their own
-_PREPOSITIONS = {"above", "below", "over", "at", "in", "of", "per"}
+# These have a height, a capacity or a data rate of their own.
+_OTHER_OBJECTS = {"wave", "snow", "fence", "cover", "sd", "card"}
+_OTHER_STREAMS = {"audio", "last", "fiber", "fibre", "serial", "file", "recordings"}
+_PREPOSITION = re.compile(r"\b(?:above|below|over|at|in|of|per)\b")
 # These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
 _MEASURES = {"length", "duration", "peak"}
 
@@ -156,17 +160,23 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
         if specific_words[0] in subjects and specific_words[0] not in table_words:
             specific.update(set(specific_words) - _COMMON_WORDS)
             common.update(common_words)
-    other_subjects = _OTHER_SUBJECTS | ({"id", "name"} if column_dimension else set())
+    objects = _OTHER_OBJECTS | (_OTHER_STREAMS if column_dimension == "data rate" else set())
+    other_subjects = {*_OTHER_SUBJECTS, *_ATTRIBUTES, *objects}
+    other_subjects |= {"id", "name"} if column_dimension else set()
     other_subjects |= _CHARGE_WORDS if column_dimension == "energy" else set()
-    objects = _OTHER_OBJECTS | ({"audio", "last"} if column_dimension == "data rate" else set())
-    # The subject is the last word before any preposition: `road_altitude`, `altitude_above_road`.
-    phrase = list(itertools.takewhile(lambda word: word not in _PREPOSITIONS, words))
-    ends = [
-        index + 1 for index, word in enumerate(phrase) if _score_word(word, specific, own_words)
-    ]
-    ends += [len(phrase)] if dimension in ("energy", "data rate") else []  # Its unit names it.
-    others = (other_subjects | objects).intersection(phrase[ends[-1] :] if ends else words)
-    others |= objects.intersection(phrase) if own_words.isdisjoint(phrase) else set()
+    # The subject is the last known word of the first phrase that has one: `in_service_altitude`.
+    matches = {word for word in words if _score_word(word, specific, own_words)}
+    phrases = map(str.split, _PREPOSITION.split(" ".join(words)))
+    phrase = next((each for each in phrases if {*each} & {*matches, *other_subjects}), [])
+    suffix = itertools.takewhile(lambda word: word not in matches, reversed(phrase))
+    # Such a unit names the subject itself, as in `deployment_wh`.
+    others = {*suffix} & (_ATTRIBUTES if dimension in ("energy", "data rate") else other_subjects)
+    if own_words.isdisjoint(phrase):
+        owner = words[words.index("of") :] if "of" in words else []  # as in `height_of_snow`
+        others |= objects.intersection(phrase + owner)
+    if not dimension:
+        others |= _OTHER_DIMENSIONS.intersection(phrase)
+        others |= {"deployment"}.intersection(phrase) if own_words & {"start", "end"} else set()
     if others - specific - common:
         return 0
     measures = _MEASURES.intersection(words) - common
