@@ -20,17 +20,23 @@ def check_plateau_stop(records: RunRecords, check: Check) -> None:
     rows, column = records.run.training_metrics, stop.plateau_metric or "macro_recall"
     column = select_stop_column(column, stops_on_relay_models(records.run))
     sign = -1 if column.endswith("loss") else 1
-    if records.run.info.get("stop_split") == "validation":
-        column = f"validation_{column}"
+    prefix = "validation_" if records.run.info.get("stop_split") == "validation" else ""
+    column, has_local_tensors = (
+        prefix + column,
+        records.run.info.get("model", {}).get("local_names"),
+    )
     if not rows or not all(isinstance(row.get(column), int | float) for row in rows):
         check.omissions.append(f"the stop on a plateau, because {METRICS_FILE} lacks {column}")
         return
-    # The count starts at the last improvement, or at a fork.
+    # The count starts at the last improvement, a fork, or a version whose local tensors are lost.
     fork_version = max((entry.version for entry in records.scenario.before_fork), default=0)
     best, improved_version, plateau_version = -math.inf, 0, None
     for version, row in enumerate(rows):
         if sign * row[column] > best + (stop.plateau_min_improvement or 0):
             best, improved_version = sign * row[column], version
+        elif has_local_tensors and math.isnan(row[column]):
+            is_unknown = math.isnan(row.get(f"{prefix}local_macro_recall") or 0)
+            improved_version = version if is_unknown else improved_version
         if version - max(improved_version, fork_version) >= (stop.plateau_versions or math.inf):
             plateau_version = version
             break
