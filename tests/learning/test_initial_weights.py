@@ -290,6 +290,8 @@ def test_job_and_sweep_continue_after_the_file_has_left_its_run(source, tmp_path
         ([0, 1, 2, 4, 3], {}, True),
         ([1, 2, 3, 4, 0], {"model.initial_weights_exclude": ["1.bias"]}, False),
         ([1, 2, 3, 4, 0], {"model.match_initial_weights": False}, False),
+        ([1, 2, 3, 4, 0], {"runtime.reader_format": 5}, True),  # a job added to an earlier sweep
+        ([1, 2, 3, 4, 0], {"runtime.learning_format": 5}, False),
     ],
 )
 def test_file_whose_outputs_detect_other_classes_is_refused(
