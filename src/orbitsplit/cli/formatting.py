@@ -100,8 +100,10 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome = "did not reach the target"
     if summary.get("reason") == "plateau":
         outcome += f"; stopped on a plateau at version {summary['version_count']}"
-    # With local tensors, a summary of an earlier format has only the relays' macro recall.
-    prefix = "final_local_" if "final_local_macro_auroc" in summary else "final_"
+    # A job that began before format 6 can stop on the shared model, despite local tensors.
+    shared_recall = summary.get("final_shared_min_class_recall")
+    uses_relay_models = "final_local_macro_auroc" in summary and shared_recall is None
+    prefix = "final_local_" if uses_relay_models else "final_"
     if (
         summary.get("has_local_tensors")
         and (recall := summary.get("final_local_macro_recall")) is not None
@@ -109,7 +111,8 @@ def describe_outcome(summary: Mapping[str, Any]) -> str:
         outcome += f"; macro recall of the relays' own models {recall:.3f}"
     if prefix == "final_" and (recall := summary.get("final_macro_recall")) is not None:
         outcome += f"; final macro recall {recall:.3f}"
-    if (recall := summary.get("final_min_class_recall")) is not None:
+    recall = summary.get("final_min_class_recall") if shared_recall is None else shared_recall
+    if recall is not None:
         outcome += f", worst species {recall:.3f}"
     if (precision := summary.get(f"{prefix}macro_average_precision")) is not None:
         outcome += f", macro average precision {precision:.3f}"

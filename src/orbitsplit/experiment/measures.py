@@ -95,12 +95,12 @@ def list_uploaded_bytes(totals: HistoryTotals) -> list[int]:
     return totals.accumulate_bytes([("sensor_uplink", "step"), ("relay_uplink", "upload")])
 
 
-def list_class_recalls(metric_row: Mapping[str, Any]) -> dict[int, float]:
+def list_class_recalls(metric_row: Mapping[str, Any], is_shared: bool = False) -> dict[int, float]:
     """Return recall by class index, without the classes that have no test clips.
 
-    With local tensors, it is that of the relays' own models, and of only the classes that they have.
+    With local tensors, it is that of the relays' own models and classes, unless `is_shared`.
     """
-    prefix = "local_recall_" if "local_recall_0" in metric_row else "recall_"
+    prefix = "local_recall_" if "local_recall_0" in metric_row and not is_shared else "recall_"
     return {
         int(index): value
         for column, value in metric_row.items()

@@ -35,9 +35,9 @@ class Evaluation:
     # Only with local tensors: a class's value is the mean over the relays that have it, or NaN.
     local: "Evaluation | None" = None
 
-    def get_own_recalls(self) -> list[float]:
-        """Return those of the models that the relays use."""
-        return (self.local or self).recalls
+    def has_unknown_local_metrics(self) -> bool:
+        """Return whether local tensors were lost. A diverged model's macro recall is 0, not NaN."""
+        return self.local is not None and math.isnan(self.local.macro_recall)
 
     def get_summary_columns(self) -> dict[str, float]:
         return {

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from orbitsplit.learning.metrics import Evaluation
-from orbitsplit.records.stop_columns import LOCAL_PREFIX, select_stop_column
+from orbitsplit.records.stop_columns import select_stop_column
 from orbitsplit.scenario.sections.control import Stop
 
 # A mean of ratios that equals its target, such as that of three times 7/10, can be rounded below it.
@@ -26,6 +26,7 @@ class StopRule:
         self._stop = stop
         self._exempt_labels = exempt_labels
         self._uses_validation = uses_validation
+        self._uses_relay_models = uses_relay_models
         metric, self._value = stop.get_target()
         self._metric = select_stop_column(metric, uses_relay_models)
         self._plateau_metric = select_stop_column(
@@ -37,8 +38,10 @@ class StopRule:
         """Take the next version's `evaluation`, and return whether it completes a plateau."""
         if self._stop.plateau_versions is None:
             return False
-        metric = self._plateau_metric
-        value = self._select_split(evaluation).get_columns()[metric]
+        metric, split = self._plateau_metric, self._select_split(evaluation)
+        value = split.get_columns()[metric]
+        # A version whose local tensors are lost may have improved. A diverged one has not.
+        is_reset |= math.isnan(value) and split.has_unknown_local_metrics()
         score = -value if metric.endswith("loss") else value
         is_improved = score > self._best_score + (self._stop.plateau_min_improvement or 0)
         self._best_score = score if is_improved else self._best_score
@@ -70,9 +73,11 @@ class StopRule:
         return bool((np.nan_to_num(recalls) >= self._stop.min_class_recall * ROUNDING_FACTOR).all())
 
     def _list_judged_recalls(self, evaluation: Evaluation) -> list[float]:
-        """The floor applies to the target's models. A class that no relay has satisfies it there."""
-        if not (self._metric.startswith(LOCAL_PREFIX) and evaluation.local):
+        """On the relays' models, a class that no relay has satisfies the floor."""
+        if not (self._uses_relay_models and evaluation.local):
             return evaluation.recalls
+        if evaluation.has_unknown_local_metrics():
+            return evaluation.local.recalls
         pairs = zip(evaluation.local.recalls, evaluation.recalls, strict=True)
         return [1 if math.isnan(own) and not math.isnan(shared) else own for own, shared in pairs]
 

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from orbitsplit.backends.build_identity import BUILD_DIGEST, read_package_versions
 from orbitsplit.backends.descriptions import format_ranges
@@ -234,6 +233,7 @@ def summarize_job(
     trained = [] if final_version is None else versions[: final_version + 1]
     evaluation = None if final_version is None else results.evaluations[final_version]
     columns = evaluation.get_columns(world.relays.region_names) if evaluation else {}
+    own_recalls = (evaluation.local or evaluation).recalls if evaluation else []
     is_depleted = stopped is not None and stopped.reason == events.BATTERIES_DEPLETED
     is_finished = target_version is not None or not (stop.has_target() or is_depleted)
     stop_time_s = to_seconds(min(stopped.time_us, end_us) if stopped else end_us)
@@ -278,14 +278,14 @@ def summarize_job(
             if name.startswith(("local_macro_", "local_accuracy", "region_"))
         },
         **({"has_local_tensors": True} if world.learner.local_names else {}),
-        "final_min_class_recall": float(np.nanmin(evaluation.get_own_recalls()))
-        if evaluation
-        else None,
+        "final_min_class_recall": _find_min_recall(own_recalls),
+        **(
+            {"final_shared_min_class_recall": _find_min_recall(evaluation.recalls)}
+            if evaluation and evaluation.local and world.scenario.runtime.learning_format < 6
+            else {}
+        ),
         "class_names": list(world.dataset.class_names),
-        "final_class_recalls": [
-            None if np.isnan(recall) else float(recall)
-            for recall in (evaluation.get_own_recalls() if evaluation else ())
-        ],
+        "final_class_recalls": [None if math.isnan(each) else float(each) for each in own_recalls],
         "stop_time_s": stop_time_s if stopped else None,
         "simulated_time_s": to_seconds(end_us),
         **results.compute_privacy_budget(),
@@ -323,3 +323,7 @@ def summarize_job(
         "unplanned_faults": unplanned,
         **({"forks": forks} if (forks := list_forks(convert_to_toml(world.scenario))) else {}),
     }
+
+
+def _find_min_recall(recalls: list[float]) -> float | None:
+    return min((float(recall) for recall in recalls if not math.isnan(recall)), default=None)

@@ -57,13 +57,14 @@ def save_job_figures(run: Run, verdict: Verdict) -> JobFigures:
         return lambda: save_charts([plot(metrics, *arguments)], run.path) if is_drawn else []
 
     floor = run.settings["stop"]["min_class_recall"]
+    is_shared = bool(floor) and run.learning_format < 6  # the model that the floor applies to
     target_version = (run.summary or {}).get("target_version")
     has_loss = any(row.get("training_loss") is not None for row in metrics)
     has_recalls = bool(list_class_recalls(last_metrics))
     steps: list[Callable[[], Any]] = [
         save_fleet_charts,
         save_timeline,
-        create_step(bool(metrics), plot_recall_by_time, target, floor, target_version),
+        create_step(bool(metrics), plot_recall_by_time, target, floor, target_version, is_shared),
         create_step(has_recalls, plot_recall_by_species, run.info["class_names"]),
         create_step(has_loss, plot_loss_by_time),
         create_step(

@@ -45,11 +45,11 @@ def list_fork_versions(metrics: Metrics) -> list[int]:
 
 
 def plot_recall_by_time(
-    metrics: Metrics, target: Target, floor: float, target_version: int | None
+    metrics: Metrics, target: Target, floor: float, target_version: int | None, is_shared: bool
 ) -> Chart:
     rows: Metrics = [
         {key: row[key] for key in ("version", "time_s", "macro_recall", "accuracy", target.column)}
-        | {"worst_species_recall": min(list_class_recalls(row).values(), default=None)}
+        | {"worst_species_recall": min(list_class_recalls(row, is_shared).values(), default=None)}
         | {key: row[key] for key in ("fork_version", "server_optimizer") if key in row}
         for row in metrics
     ]
