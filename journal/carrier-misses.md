@@ -122,5 +122,5 @@ After the change, `checker/` agreed with `verify`'s [exact routes](verdict-allow
 ## A seed whose kills were drawn again
 
 3564000018 violates F2 from e66b66e6 on: relay-0's first merge is in version 31, one after the stop, in a job with about 280 crashes and 28 cold starts.
-The two commits' histories are equal until 2,829.5 s, when a satellite queries its peers 8.5 s earlier after a cold start, probably because of that commit's shorter timeout for a lost candidate. All later kills have other victims.
+That commit and its parent have the same events and client rows until 2,829.5 s, when a satellite queries its peers 8.5 s earlier after a cold start, probably because of that commit's shorter timeout for a lost candidate. All later kills have other victims.
 With 14 other seeds for the trial's generator of kills, the same scenario violated F2 three times before that commit and twice with it. So nothing was reverted, and the seed is an expected failure in `tests/protocol/test_carriers.py`.
