@@ -83,6 +83,7 @@ _CHARGE_WORDS = {"level", "soc", "charge", "remaining", "cycles"}  # other subje
 # These have a height, a capacity or a data rate of their own.
 _OTHER_OBJECTS = {"wave", "snow", "fence", "cover", "sd", "card"}
 _OTHER_STREAMS = {"audio", "last", "fiber", "fibre", "serial", "file", "recordings"}
+_OTHER_INTERVALS = {"deployment", "file", "date", "utc"}  # Their start is no offset in a recording.
 _PREPOSITION = re.compile(r"\b(?:above|below|over|at|in|of|per)\b")
 # These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
 _MEASURES = {"length", "duration", "peak"}
@@ -176,7 +177,7 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
         others |= objects.intersection(phrase + owner)
     if not dimension:
         others |= _OTHER_DIMENSIONS.intersection(phrase)
-        others |= {"deployment"}.intersection(phrase) if own_words & {"start", "end"} else set()
+        others |= _OTHER_INTERVALS.intersection(phrase) if own_words & {"start", "end"} else set()
     if others - specific - common:
         return 0
     measures = _MEASURES.intersection(words) - common
