@@ -37,6 +37,7 @@ The chosen rule applies only after a restart, and only while the plan is partiti
 
 If [one replica of each pair restarts](bugs/two-restarts-stopped-a-split-core.md), neither meets three others, and the three that still vote never meet at one time.
 So a replica with a vote takes the same kind of term for them, and its change names every later incarnation that it has heard of. No message was added.
+At first it did so whenever it met a quorum, and [five such terms ended each other](bugs/competing-readmissions-stopped-a-split-core.md). It now yields to a restarted replica that meets a quorum itself.
 
 ## Measurements and cost
 

@@ -18,15 +18,25 @@ from orbitsplit.units import SECOND_US
 END_S, MEETING_S, RESTART_S = 40_000, 2 * WINDOW_S, 1500
 
 
-def create_star_scenario(directory, faults, meeting_s=MEETING_S):
+def list_star_links(index):
     """Satellite 0 meets 1 and 2, and then 3 and 4, in turn. Those pairs never meet each other."""
+    return [(0, 1), (0, 2)] if index % 2 else [(0, 3), (0, 4)]
+
+
+def list_rotating_links(index):
+    """Each satellite in turn meets the next two, so each one meets all the others over time."""
+    return [(index % 5, (index + offset) % 5) for offset in (1, 2)]
+
+
+def create_star_scenario(
+    directory, faults, meeting_s=MEETING_S, list_links=list_star_links, overlap_s=0
+):
     rows = []
     for index, start_s in enumerate(range(0, END_S, meeting_s)):
-        for peer in (1, 2) if index % 2 else (3, 4):
-            period_s = start_s, start_s + meeting_s
-            rows += contact_plans.format_contact(
-                "satellite-0", f"satellite-{peer}", *period_s, 2000
-            )
+        for link in list_links(index):
+            names = (f"satellite-{satellite}" for satellite in link)
+            period_s = start_s, start_s + meeting_s + overlap_s
+            rows += contact_plans.format_contact(*names, *period_s, 2000)
     for index, start_s in enumerate(range(0, END_S, WINDOW_S)):
         for relay in range(3):
             names = f"satellite-{index % 5}", f"relay-{relay}"
@@ -41,9 +51,9 @@ def create_restart(at_s, disk="intact", satellite=0):
     return {"targets": [f"satellite-{satellite}"], "at_s": at_s, "duration_s": 20, "disk": disk}
 
 
-def run_star_job(directory, faults, meeting_s=MEETING_S):
+def run_star_job(directory, faults, meeting_s=MEETING_S, **plan_options):
     """Its quorum moves at each meeting, so only the promises without a deadline are required."""
-    trial = create_trial(create_star_scenario(directory, faults, meeting_s), 3500)
+    trial = create_trial(create_star_scenario(directory, faults, meeting_s, **plan_options), 3500)
     try:
         trial.run(directory / "run")
     except ViolationError as error:
@@ -124,6 +134,25 @@ def test_common_replica_readmits_one_replica_of_each_pair(tmp_path, meeting_s, d
     (voters,) = select_rows(trial.events, events.VotersChanged)[-1].voter_sets
     assert [satellite for satellite, incarnation in voters if incarnation] == [1, 3]
     assert measure_longest_gap_s(trial) < 8 * MEETING_S
+
+
+@pytest.mark.parametrize("second_restart_s", [660, 1051])
+def test_voter_takes_no_term_if_a_restarted_replica_can_readmit_itself(
+    tmp_path, monkeypatch, second_restart_s
+):
+    """All five meet a quorum over time, and each one's term would end those of the others."""
+    poll_replicas, candidates = Readmission._poll_replicas, set()
+
+    def record_candidate(readmission):
+        candidates.add(readmission._context.node)
+        poll_replicas(readmission)
+
+    monkeypatch.setattr(Readmission, "_poll_replicas", record_candidate)
+    faults = [create_restart(625, satellite=1), create_restart(second_restart_s, satellite=3)]
+    trial = run_star_job(tmp_path, faults, list_links=list_rotating_links)
+    assert candidates and candidates <= {1, 3}
+    (voters,) = select_rows(trial.events, events.VotersChanged)[-1].voter_sets
+    assert [satellite for satellite, incarnation in voters if incarnation] == [1, 3]
 
 
 def test_replica_that_a_quorum_can_readmit_takes_no_term(tmp_path):

@@ -101,10 +101,16 @@ class Readmission:
         return any(item.satellite == own.satellite and item != own for item in record.list_voters())
 
     def _meets_quorum_first(self, record: Record) -> bool:
-        """Return whether this satellite meets a quorum without a restart before the plan connects one."""
-        context, met = self._context, set[Member]()
+        """Return whether this satellite meets a quorum without a restart before the plan connects one.
+
+        A voter yields to any restarted replica that does so too, whose term its own would end.
+        """
+        context, voters = self._context, record.list_voters()
         plan, window_us = context.environment.plan, context.timing.pass_window_us
-        others = [item for item in record.list_voters() if not self._election.has_restarted(item)]
+        others = [item for item in voters if not self._election.has_restarted(item)]
+        restarted = {item.satellite for item in voters if item not in others}
+        preferred = {context.node} if self._has_earlier_incarnation(record) else restarted
+        met = {satellite: set[Member]() for satellite in (context.node, *preferred)}
         step_us = (
             plan.core_schedule.step_us
             if plan.core_schedule
@@ -115,11 +121,13 @@ class Readmission:
                 connected = [item for item in others if item.satellite in component]
                 if record.has_quorum(connected):
                     self._retry_us = time_us
-                    return False
-                if context.node in component:
-                    met.update(connected)
-            if record.has_quorum(met):
-                return True
+                    return record.has_quorum(met[context.node])
+                for satellite in met.keys() & component:
+                    met[satellite].update(connected)
+            if any(record.has_quorum(met[satellite]) for satellite in preferred):
+                return context.node in preferred
+        if record.has_quorum(met[context.node]):
+            return True
         self._retry_us = context.now_us + TERM_TIMEOUT_US // 2
         return False
 
