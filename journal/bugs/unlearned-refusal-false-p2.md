@@ -14,8 +14,8 @@ An independent campaign of corrupt relays and restarts, with `round.commit_rule 
 
 ## Fix
 
-A sent result that was never merged also counts if its own rows show the defect, by zero checksums or by its norm. A relay that is in the version explains nothing. `checker/` does not judge a version's size.
+A sent result that was never merged also counts if its own rows show the defect, by zero checksums or by its norm. A relay that is in the version explains nothing, nor does a result that was sent after the version closed, which a later review found. `checker/` does not judge a version's size.
 
 ## Test
 
-`test_refusal_that_its_relay_never_learns_explains_a_short_version` and `test_version_that_omits_a_valid_result_violates_p2`
+`test_refusal_that_its_relay_never_learns_explains_a_short_version`, `test_version_that_omits_a_valid_result_violates_p2` and `test_defective_results_sent_after_the_close_explain_no_short_version`

@@ -111,3 +111,15 @@ def test_version_that_omits_a_valid_result_violates_p2(monkeypatch, faults, merg
     monkeypatch.setattr(CommitRule, "is_round_complete", is_round_complete)
     with pytest.raises(ViolationError, match=f"version 1 holds {merged_count} contributions"):
         create_synchronous_trial(*faults).run()
+
+
+def test_defective_results_sent_after_the_close_explain_no_short_version(monkeypatch):
+    """Relays 2 and 3 train on version 4, and send their results long after version 5 has closed."""
+    monkeypatch.setattr(
+        CommitRule, "is_round_complete", lambda rule: len(rule._ledger.manifest) >= 2
+    )
+    trial = create_synchronous_trial(create_corruption("relay-2"), create_corruption("relay-3"))
+    with pytest.raises(ViolationError, match="version 5 holds 2 contributions"):
+        trial.run()
+    refusals = select_rows(trial.read_history(), events.ContributionRefused)
+    assert {(row.relay, row.base_version) for row in refusals} == {(2, 4), (3, 4)}

@@ -68,9 +68,12 @@ class OutcomeTotals:
         refusals = window.get_rows(events.ContributionRefused)
         self.invalid_results = [row for row in refusals if row.reason != "stale"]
         self.refused_starts_us = _find_refused_starts_us(window, self.invalid_results)
-        # A relay can lose its disk before it learns of such a result's refusal.
+        # A relay can lose its disk before it learns of a defective result's refusal.
+        refused_keys = set(map(get_payload_key, self.invalid_results))
         self.defective_results = [
-            sent for key, sent in window.sent_contributions.items() if reasons.has_defect(key, sent)
+            sent
+            for key, sent in window.sent_contributions.items()
+            if key in refused_keys or reasons.has_defect(key, sent)
         ]
 
     def add_totals(self, later: "OutcomeTotals") -> None:

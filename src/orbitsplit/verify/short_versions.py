@@ -46,9 +46,11 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
     if duration_s is None or scenario.before_fork:
         duration_s = max(phase.round.duration_s for phase in phases)
     can_be_long = to_microseconds(duration_s) > 3 * window_us
-    refused_relays, outcomes = defaultdict(set), records.work.outcomes  # by base version
-    for row in (*outcomes.invalid_results, *outcomes.defective_results):
-        refused_relays[row.base_version].add(row.relay)
+    refused_relays = defaultdict(set)  # by base version, if sent before that round's close
+    for sent in records.work.outcomes.defective_results:
+        child = records.manifests.get(sent.base_version + 1)
+        if child and sent.time_us <= to_microseconds(child.time_s):
+            refused_relays[sent.base_version].add(sent.relay)
     for number, manifest in records.manifests.items():
         parent, count = records.manifests.get(number - 1), len(manifest.relays)
         close_us = to_microseconds(manifest.time_s)
