@@ -39,6 +39,20 @@ If [one replica of each pair restarts](bugs/two-restarts-stopped-a-split-core.md
 So a replica with a vote takes the same kind of term for them, and its change names every later incarnation that it has heard of. No message was added.
 At first it did so whenever it met a quorum, and [five such terms ended each other](bugs/competing-readmissions-stopped-a-split-core.md). It now yields to a restarted replica that meets a quorum itself.
 
+## Brief overlaps
+
+This is still open. An independent test let each meeting of the star last 2 s into the next. The plan then connects all five replicas, but too briefly for a takeover.
+Restarts of satellites 2 and 4 stop the core for good, with 10 readmission terms begun and all abandoned. So does a restart of the centre alone, at 3 of 7 tried times. With overlaps of 5 s and 12 s, all 6 tried jobs finished.
+What ends those terms was not traced. These changes were tried, and none was kept:
+
+| Change | Result for satellites 2 and 4 |
+|---|---|
+| A planned quorum defers a readmission only if it is still connected a tick later. | The job fails, with 14 terms abandoned. |
+| Also, an election waits unless its quorum is connected a tick later. | The same |
+| No component counts unless it still exists a tick later. | The job fails, with 11 of 12 terms abandoned. With meetings of 9 s, no readmission would begin at all. |
+
+A change like the last had let the test's own job finish, which differs in its workload. `test_core_survives_restarts_if_its_meetings_overlap_briefly` has both cases.
+
 ## Measurements and cost
 
 With meetings of 240 s in turn, a restart of the centre costs a commit gap of about 940 s, and a second restart during the readmission up to 1,450 s. The verdict reports those gaps under P4, and a lost disk's late repair under P3.

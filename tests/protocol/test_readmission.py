@@ -190,3 +190,13 @@ def test_core_of_three_that_has_lost_contact_with_the_others_survives_a_restart(
         rows += contact_plans.format_contact(*names, start_s, start_s + WINDOW_S - 1, 64)
     contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
     create_trial(apply_overrides(scenario, {"stop.max_commit_gap_s": 2000}), 2000).simulate()
+
+
+@pytest.mark.xfail(strict=True, raises=JobError, reason="each overlap is too brief for a takeover")
+@pytest.mark.parametrize("restarts_s", [{2: 623, 4: 666}, {0: 600}], ids=["outer", "common"])
+def test_core_survives_restarts_if_its_meetings_overlap_briefly(tmp_path, restarts_s):
+    faults = [create_restart(at_s, satellite=satellite) for satellite, at_s in restarts_s.items()]
+    scenario = create_star_scenario(
+        tmp_path, faults, list_links=lambda index: list_star_links(index + 1), overlap_s=2
+    )
+    create_trial(apply_overrides(scenario, {"stop.max_commit_gap_s": 6000}), 3500).simulate()
