@@ -35,6 +35,11 @@ SESSION_GROUP = "orbitsplit"
 _logger = logging.getLogger(__name__)
 
 
+class _Client(distributed.Client):
+    def __del__(self) -> None:
+        """Omit Dask's `close`, which can deadlock if the collector runs within another client's start."""
+
+
 class SchedulerConnection:
     """Has the methods of Dask's client, for any thread. They raise OSError while it is lost.
 
@@ -213,9 +218,7 @@ class SchedulerConnection:
 
     def _connect(self) -> None:
         # The client takes its TLS settings from Dask's configuration.
-        client: Any = distributed.Client(
-            self._address, set_as_default=False, direct_to_workers=True
-        )
+        client: Any = _Client(self._address, set_as_default=False, direct_to_workers=True)
         self._current = client, client.scheduler_comm
         for topic, handler in list(self._handlers.items()):
             self.subscribe_topic(topic, handler)
@@ -225,10 +228,12 @@ class SchedulerConnection:
             if not self.is_connected():
                 _logger.warning("lost the Dask scheduler at %s; reconnecting", self._address)
             while not (self.is_connected() or self._is_closed.wait(RETRY_INTERVAL_S)):
-                if self._current[0].status == "connecting":  # Closing it would log a traceback.
+                client = self._current[0]
+                # Closing it would log a traceback. An error other than OSError ends its task.
+                if client.status == "connecting" and not client._handle_report_task.done():
                     continue
                 self._close_client()
-                with contextlib.suppress(OSError, CancelledError):
+                with contextlib.suppress(OSError, CancelledError, ValueError):
                     self._connect()
             if self._is_closed.is_set():
                 self._close_client()
@@ -236,7 +241,7 @@ class SchedulerConnection:
             self._reconnect_lock.release()
 
     def _close_client(self) -> None:
-        with contextlib.suppress(OSError, CancelledError):
+        with contextlib.suppress(OSError, CancelledError, ValueError):
             self._current[0].close(CLOSE_TIMEOUT_S)
 
 
