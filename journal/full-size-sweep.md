@@ -198,4 +198,4 @@ They waited 0.2% for the disk, lost 0.3% to the hypervisor, and were idle for 18
 The restart from a worker's own files, the deferred read of archives and the inputs' blocks came after this run.
 
 A further trial asked whether [that restart](bugs/idle-cluster-after-a-partition.md) works on real machines. Ten jobs ran on four workers, and the launcher was cut off for 62 s after 475 s.
-Every worker was busy again 25 to 29 s after the heal, and the first move followed after 70 s. It is one run, with no run of the former code beside it, and ten jobs do not saturate a launcher.
+Every worker was busy again 25 to 29 s after the heal, and the sweep ended with ten clean verdicts. It is one run, with no run of the former code beside it, and ten jobs do not saturate a launcher.

@@ -218,7 +218,9 @@ class SchedulerConnection:
 
     def _connect(self) -> None:
         # The client takes its TLS settings from Dask's configuration.
-        client: Any = _Client(self._address, set_as_default=False, direct_to_workers=True)
+        client: Any = _Client(  # type: ignore[no-untyped-call]
+            self._address, set_as_default=False, direct_to_workers=True
+        )
         self._current = client, client.scheduler_comm
         for topic, handler in list(self._handlers.items()):
             self.subscribe_topic(topic, handler)
