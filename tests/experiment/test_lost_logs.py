@@ -1,6 +1,7 @@
 """A log that is absent or shorter than its watermark never counts as whole, and a replay restores it."""
 
 import io
+import itertools
 import json
 import os
 import shutil
@@ -8,6 +9,7 @@ import shutil
 import pytest
 from tests.experiment.releases import resume_run, resume_sweep, unpack_directory
 from tests.experiment.test_deletion import read_files
+from tests.experiment.test_mixed_records import request_cold_start
 from tests.experiment.test_write_errors import run_failing_job
 from tests.experiment.transfers import SETTINGS_NAMES, send_result
 
@@ -104,6 +106,49 @@ def test_cold_start_records_that_logs_have_lost_rows(tmp_path):
     assert {row.log_name for row in rows} == names
     assert all(row.has_rebooted and row.synced_us < row.time_us for row in rows)
     assert any(check.omissions for check in run.verdict.checks)
+
+
+def shorten_log(directory, pattern, is_deleted):
+    """Halve or delete the longest log that matches `pattern`, and return its name."""
+    path = max(directory.glob(pattern), key=os.path.getsize)
+    os.truncate(path, path.stat().st_size // 2)
+    if is_deleted:
+        path.unlink()
+    return str(path.relative_to(directory))
+
+
+@pytest.mark.parametrize(
+    ("pattern", "is_deleted"),
+    [
+        *itertools.product(
+            ["links/satellite-*", "history/sensors-*", "history/relay-*"], [False, True]
+        ),
+        ("history/reader.log", False),
+    ],
+)
+def test_short_log_of_a_complete_run_has_a_gap_after_a_cold_start(
+    complete_directory, tmp_path, pattern, is_deleted
+):
+    directory = shutil.copytree(complete_directory, tmp_path / "run")
+    name = shorten_log(directory, pattern, is_deleted)
+    request_cold_start(directory)
+    run = resume_run(directory, {"stop.max_versions": 8})
+    assert (run.summary["cold_start_count"], run.final_version) == (1, 8)
+    rows = [row for row in run.read_events() if isinstance(row, LogsInterrupted)]
+    assert [row.log_name for row in rows if row.has_rebooted] == [name]
+    assert run.verdict.passed, run.verdict.format_text()
+    assert any(name in text for check in run.verdict.checks for text in check.omissions)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_short_log_of_a_complete_run_has_no_gap_after_a_replay(
+    complete_directory, tmp_path, is_deleted
+):
+    directories = [shutil.copytree(complete_directory, tmp_path / name) for name in "ab"]
+    shorten_log(directories[0], "links/satellite-*", is_deleted)
+    for directory in directories:
+        assert resume_run(directory, {"stop.max_versions": 8}).verdict.passed
+    assert read_results(directories[0]) == read_results(directories[1])
 
 
 @pytest.mark.parametrize("pattern", ["history/relay-*.log", "history/sensors-*.log", "links/*.log"])

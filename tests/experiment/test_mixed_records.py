@@ -3,6 +3,7 @@
 import os
 import shutil
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from tests.disk_damage import flip_bit
@@ -24,11 +25,11 @@ from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.protocol.consensus.record import encode, prefix_digest
 from orbitsplit.protocol.stored import format_blob_key
-from orbitsplit.records.checksums import RecordChecker, read_checksums
+from orbitsplit.records.checksums import RecordChecker, read_checksums, write_record
 from orbitsplit.records.events import ReaderAdopted, SensorAvailability
 from orbitsplit.records.files import hash_file
 from orbitsplit.records.log import encode_frame, read_frames, read_rows
-from orbitsplit.records.watermark import UNKNOWN_BOOT_ID, read_watermark
+from orbitsplit.records.watermark import UNKNOWN_BOOT_ID, read_final_watermark, read_watermark
 from orbitsplit.simulation.cold_start import find_highest_record
 from orbitsplit.verify import verify_run
 
@@ -425,7 +426,10 @@ def test_extension_whose_replay_fails_completes_a_run_with_a_damaged_log(stages,
 def test_damaged_log_excuses_no_row_that_another_log_lacks(stages, tmp_path, pattern):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
     rows = [row for row in read_rows(directory / "history/reader.log") if row.version != 4]
-    (directory / "history/reader.log").write_bytes(encode_frame(rows))
+    watermark = read_final_watermark(directory)  # The reader omitted the row, so no byte is lost.
+    byte_count = (directory / "history/reader.log").write_bytes(encode_frame(rows))
+    watermark.byte_counts["history/reader.log"] = byte_count
+    write_record(directory, "final-watermark.json", msgspec.json.encode(watermark))
     damage_file(max(directory.glob(pattern), key=os.path.getsize), "flip")
     request_cold_start(directory)
     check = resume_job(directory, {"stop.max_versions": 8}).verdict.get_check("P1")
@@ -473,3 +477,19 @@ def test_extension_whose_replay_fails_leaves_a_run_with_an_older_clock_complete(
     shutil.copy(stages / "early/clock.json", directory)
     request_cold_start(directory)
     assert resume_job(directory, {"stop.max_versions": 8}).summary["status"] == "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=(InputError, JobError), reason="the check reads every row")
+@pytest.mark.parametrize(
+    ("name", "damage"),
+    [("relay-0.log", "flip"), ("reader.log", "flip"), ("reader.log", "delete")],
+)
+def test_extension_completes_a_run_with_a_damaged_client_log(stages, tmp_path, name, damage):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    shutil.rmtree(directory / "checkpoints", ignore_errors=True)
+    if damage == "delete":
+        (directory / "history" / name).unlink()
+    else:
+        damage_file(directory / "history" / name, damage)
+    run = resume_job(directory, {"stop.max_versions": 8})
+    assert run.final_version == 8 and run.verdict.passed

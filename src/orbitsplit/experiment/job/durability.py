@@ -37,6 +37,7 @@ from orbitsplit.records.watermark import (
     UNKNOWN_BOOT_ID,
     Watermark,
     find_gap_start_us,
+    find_short_logs,
     fit_watermark,
     read_boot_id,
     read_final_watermark,
@@ -191,12 +192,22 @@ def restore_clock(run_directory: Path) -> None:
 def mark_logs_synced(
     run_directory: Path, end_us: int, frame_ends: Mapping[str, int] | None = None
 ) -> None:
-    """Give a job that ended at `end_us` a watermark again, which covers all of its logs."""
-    if read_watermark(run_directory) is None:
-        if read_final_watermark(run_directory) is None:  # A checkpoint's copy has a later clock.
-            detach_clock(run_directory)
-        LogSyncer(run_directory, end_us, frame_ends)
-        record_shortened_logs(run_directory)  # It releases the unused record of lengths.
+    """Give a job that ended at `end_us` a watermark again, which covers all of its logs.
+
+    A log that is shorter than the final watermark records gets a gap.
+    """
+    if read_watermark(run_directory):
+        return
+    if (final := read_final_watermark(run_directory)) is None:
+        detach_clock(run_directory)  # A checkpoint's copy has a later clock.
+    elif find_short_logs(run_directory):
+        watermark = msgspec.structs.replace(final, time_us=end_us, resume_us=0)
+        if (watermark := fit_watermark(run_directory, watermark)).time_us == end_us:
+            watermark.boot_id = read_boot_id()  # The other logs have no unsynced row to lose.
+        _write_watermark(run_directory, watermark)
+        return
+    LogSyncer(run_directory, end_us, frame_ends)
+    record_shortened_logs(run_directory)  # It releases the unused record of lengths.
 
 
 def lower_watermark(run_directory: Path) -> None:
