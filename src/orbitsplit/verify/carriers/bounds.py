@@ -202,10 +202,10 @@ class DeliveryBounds:
                     costs_us = table.look_up(rows["destination"][passes], ends_us)
                 else:
                     costs_us = -table.look_up(rows["source"][passes], starts_us)
-                hop = RelayHop(starts_us, ends_us, costs_us, part_count)
-                hop.find_immediate_costs_us = functools.partial(
+                find_costs_us = functools.partial(
                     _find_immediate_arrivals_us, rows, table, time_transfers
                 )
+                hop = RelayHop(starts_us, ends_us, costs_us, part_count, find_costs_us)
                 hops.append((portion_count, hop))
                 if is_upload and part_count == 1 < portion_count and self._has_separate_carriers:
                     is_used = (starts_us == rows["start_us"][passes]) & (

@@ -17,21 +17,26 @@ class RelayHop:
     """
 
     def __init__(
-        self, starts_us: FloatArray, ends_us: FloatArray, costs_us: FloatArray, part_count: int
+        self,
+        starts_us: FloatArray,
+        ends_us: FloatArray,
+        costs_us: FloatArray,
+        part_count: int,
+        find_immediate_costs_us: Callable[[FloatArray], FloatArray] | None = None,
     ) -> None:
+        """`find_immediate_costs_us` returns the costs of single transfers from exact start times."""
         order = np.argsort(starts_us + 1j * ends_us)
         self._starts_us, self._ends_us, self._costs_us = (
             column[order] for column in (starts_us, ends_us, costs_us)
         )
         self._part_count = part_count
-        # It returns the costs of single transfers that start exactly at given times.
-        self.find_immediate_costs_us: Callable[[FloatArray], FloatArray] | None = None
+        self._find_immediate_costs_us = find_immediate_costs_us
 
     def find_arrivals_us(self, ready_us: FloatArray) -> FloatArray:
         """Return the lowest cost that no part has to exceed, if they are sent from `ready_us` on."""
         if self._part_count == 1:
             sampled_us = find_minimum_from(self._starts_us, self._costs_us, ready_us)
-            find_costs_us = self.find_immediate_costs_us
+            find_costs_us = self._find_immediate_costs_us
             return np.minimum(sampled_us, find_costs_us(ready_us)) if find_costs_us else sampled_us
         costs_us = np.unique(np.append(self._costs_us, np.inf))
         lows, highs = np.zeros(len(ready_us), np.int64), np.full(len(ready_us), len(costs_us) - 1)
