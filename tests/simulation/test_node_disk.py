@@ -437,3 +437,23 @@ def test_snapshots_of_a_large_disk_read_only_its_changes(tmp_path, monkeypatch):
     files.close_disk(0, 21 * round_us, "old")
     assert read_disk(tmp_path / "nodes/satellite-0") == states[-3]
     files.release_descriptors()
+
+
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_old_disk_does_not_inherit_the_corruption_of_a_reused_snapshot(tmp_path, is_overwritten):
+    """A value that the node has since overwritten is absent, because the new one is not old."""
+    fault = {"kind": "crash", "targets": ["satellite-0"], "at_s": 1e6, "disk": "old"}
+    world = build_world(load_scenario(TINY_SCENARIO, {"faults": [fault]}))
+    files, round_us = RunFiles(world, tmp_path, 30), world.timing.round_us
+    expected = {f"version-{index}": os.urandom(1 << 17) for index in range(40)}
+    files.commit(0, 0, expected, needs_sync=True)
+    for period in range(1, 9):
+        files.commit(0, period * round_us, {"record": bytes([period])}, needs_sync=True)
+        if period == 3:
+            for path in (tmp_path / "snapshots/satellite-0").iterdir():
+                flip_bit(path, find_offsets(path)["version-7"])
+    if is_overwritten:
+        files.commit(0, 8 * round_us, {"version-7": b"new"}, needs_sync=True)
+        del expected["version-7"]
+    files.close_disk(0, 8 * round_us, "old")
+    assert read_disk(tmp_path / "nodes/satellite-0") == expected | {"record": bytes([6])}

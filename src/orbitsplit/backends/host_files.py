@@ -6,10 +6,10 @@ import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from orbitsplit.backends.node_disk import NodeDisk, erase_disk, read_snapshot
+from orbitsplit.backends.node_disk import NodeDisk, erase_disk, restore_snapshot
 from orbitsplit.errors import JobError
 from orbitsplit.records.disk_format import encode_disk
-from orbitsplit.records.disk_reader import DISK_FILE, DiskReader, open_disk_file
+from orbitsplit.records.disk_reader import DiskReader, open_disk_file
 from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically, write_once
 from orbitsplit.records.layout import HISTORY_DIRECTORY, NODE_DIRECTORY, SNAPSHOT_DIRECTORY
@@ -22,9 +22,8 @@ from orbitsplit.simulation.storage import DiskLostError
 from orbitsplit.simulation.world import World
 
 RESTORED_BATCH_KEY_COUNT = 96
-MIN_REUSED_SNAPSHOT_BYTES = (
-    4 << 20
-)  # Copying a smaller disk costs less than the syncs of an update.
+# Copying a smaller disk costs less than the syncs of an update.
+MIN_REUSED_SNAPSHOT_BYTES = 4 << 20
 
 
 class LogFiles:
@@ -151,10 +150,7 @@ class RunFiles:
                 for number in (period - 1, period)
             ]
             if snapshot := next((path for path in paths if path.exists()), None):
-                erase_disk(directory)
-                write_atomically(
-                    directory / DISK_FILE, encode_disk(read_snapshot(snapshot)), sync=True
-                )
+                restore_snapshot(snapshot, directory)
 
     def iterate_snapshots(self, node: int) -> Iterator[tuple[int, DiskReader]]:
         for path in self._get_directory(SNAPSHOT_DIRECTORY, node).glob("[0-9]*"):

@@ -421,6 +421,22 @@ def read_snapshot(path: Path) -> dict[str, bytes]:
         return reader.read_all()
 
 
+def restore_snapshot(path: Path, directory: Path) -> None:
+    """Replace the closed disk in `directory` with the snapshot at `path`.
+
+    `update_copy` reads no unchanged value, so one can have been corrupt for many rounds. The disk
+    supplies it, because the node scrubs that file.
+    """
+    with open_disk_file(path) as snapshot, open_disk_file(directory / DISK_FILE) as disk:
+        values, current = snapshot.read_all(), disk.state.extents if disk.state else {}
+        for key, extent in snapshot.state.extents.items() if snapshot.state else ():
+            is_unchanged = key in current and current[key].checksum == extent.checksum
+            if key not in values and is_unchanged and (value := disk.read(key)) is not None:
+                values[key] = value
+    erase_disk(directory)
+    write_atomically(directory / DISK_FILE, encode_disk(values), sync=True)
+
+
 def compact_disks(nodes_directory: Path, sorts_archives: bool = False) -> None:
     """Compact the disks that no process has open. A damaged one stays as it is, for `verify`.
 
