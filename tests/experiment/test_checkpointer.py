@@ -33,7 +33,14 @@ def test_job_saves_at_commits_and_at_least_once_an_interval(
     monkeypatch.setattr(checkpointer, "fork_child", lambda main: (0, None))
     results.versions = []
     saver = checkpointer.Checkpointer(
-        Mock(checkpoints=[]), results, Mock(), Mock(), 40, False, is_frequent
+        Mock(checkpoints=[]),
+        results,
+        Mock(measure_frames=dict),
+        Mock(),
+        40,
+        False,
+        is_frequent,
+        dict,
     )
     for clock.now_s in range(91):
         results.versions, saver._pending = range(clock.now_s // commit_interval_s), None

@@ -5,12 +5,14 @@ import shutil
 
 import pytest
 from tests.cli.conftest import start_command  # noqa: F401
+from tests.experiment import interruptions
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
 from tests.experiment.releases import unpack_directory
 from tests.experiment.test_received_records import damage_files
 from tests.experiment.transfers import SETTINGS_NAMES
 
 from orbitsplit import load_run, run_job
+from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
 from orbitsplit.experiment.continuation.received_records import find_result_defect
 from orbitsplit.experiment.saved_verdict import load_saved_verdict
@@ -169,6 +171,53 @@ def test_log_that_lost_whole_frames_is_damaged(tmp_path, later_count):
         os.truncate(path, byte_count)
         for _ in range(later_count):
             writer.write([TrainingStopped(3, "max_time")])
+    assert RecordChecker(tmp_path).list_defects() == {"events.log"}
+
+
+# The log loses the end of its last frame just before a checkpoint measures it. No sync covers that frame.
+TRUNCATING_JOB = """
+import os
+from orbitsplit.experiment.job.durability import LogSyncer
+
+def truncate_and_measure(self, measure_frames=LogSyncer.measure_frames):
+    path = self._directory / {name!r}
+    os.truncate(path, path.stat().st_size - 1)
+    return measure_frames(self)
+
+LogSyncer.measure_frames = truncate_and_measure
+LogSyncer.advance_watermark = lambda *_: None
+"""
+
+
+@pytest.mark.parametrize(
+    ("name", "process_limit"),
+    [
+        *(("links/satellite-0.log", limit) for limit in (1, 4)),
+        *((name, 1) for name in ("history/sensors-0.log", "history/reader.log", "events.log")),
+        ("links/availability.log", 1),
+    ],
+)
+def test_no_job_continues_from_a_checkpoint_of_a_truncated_log(
+    complete_directory, tmp_path, monkeypatch, name, process_limit
+):
+    source = TRUNCATING_JOB.format(name=name) + interruptions.KILLED_JOB
+    monkeypatch.setattr(interruptions, "KILLED_JOB", source)
+    time_s, directory = load_run(complete_directory).read_commit_times_s()[3] + 1, tmp_path / "run"
+    run_until_killed(
+        directory, time_s + 1, [time_s], overrides=PAYLOADS, process_limit=process_limit
+    )
+    assert (directory / "checkpoints").exists()
+    run_tiny_job(directory, PAYLOADS, resume=True)
+    assert_same_record(directory, complete_directory)
+
+
+def test_log_that_was_truncated_while_it_was_closed_is_damaged(tmp_path):
+    files = LogFiles(tmp_path, open_limit=1)
+    for name in ("events.log", "other.log"):
+        files.get_writer(name).write([TrainingStopped(1, "max_time")])
+    os.truncate(tmp_path / "events.log", 0)
+    files.get_writer("events.log").write([TrainingStopped(2, "max_time")])
+    files.close()
     assert RecordChecker(tmp_path).list_defects() == {"events.log"}
 
 

@@ -33,23 +33,28 @@ class LogFiles:
         self._run_directory = run_directory
         self._open_limit = open_limit
         self._writers: dict[str, LogWriter] = {}  # least recently used first
-        # The logs that were checked for a torn tail, which reads the whole file.
-        self._intact_names: set[str] = set()
+        # These logs were checked for a torn tail, which reads the whole file.
+        self._closed_ends: dict[str, int] = {}
         self._lengths = LengthWriter(run_directory)
 
     def get_writer(self, name: str) -> LogWriter:
         if (writer := self._writers.pop(name, None)) is None:
             writer = LogWriter(
                 self._run_directory / name,
-                name in self._intact_names,
+                name in self._closed_ends,
                 self._lengths.create_recorder(name),
                 is_compressed=True,
+                end=self._closed_ends.get(name, -1),
             )
-            self._intact_names.add(name)
             if len(self._writers) >= max(self._open_limit, 1):
-                self._writers.pop(next(iter(self._writers))).close()
+                closed = self._writers.pop(closed_name := next(iter(self._writers)))
+                self._closed_ends[closed_name] = closed.end
+                closed.close()
         self._writers[name] = writer
         return writer
+
+    def get_log_ends(self) -> dict[str, int]:
+        return self._closed_ends | {name: writer.end for name, writer in self._writers.items()}
 
     def read_file(self, name: str) -> bytes:
         path = self._run_directory / name
@@ -185,6 +190,9 @@ class RunFiles:
 
     def append_log(self, name: str, rows: Sequence[Row]) -> None:
         self._logs.get_writer(name).write(rows)
+
+    def get_log_ends(self) -> dict[str, int]:
+        return self._logs.get_log_ends()
 
     def read_log(self, name: str) -> Iterator[Row]:
         return decode_rows(self._run_directory / name, self.read_file(name))

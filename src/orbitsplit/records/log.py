@@ -312,11 +312,12 @@ class LogWriter:
         is_intact: bool = False,
         record_length: Callable[[int], None] | None = None,
         is_compressed: bool = False,
+        end: int = -1,
     ) -> None:
-        """`record_length` gets the log's length after each write."""
+        """`record_length` gets the log's length after each write. `end` is that of a closed writer."""
         self.path, self._record_length = path, record_length
         self._compressor = FrameCompressor() if is_compressed else None
-        self._end = -1  # of this writer's last frame
+        self.end = end  # of this writer's last frame, or -1
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         data = b"" if is_intact else read_file(path)
         if (valid_length := _skip_valid_frames(memoryview(data))) < len(data):
@@ -332,16 +333,16 @@ class LogWriter:
         """Append a result of `encode_rows` as one frame."""
         start = self._restore_length()
         if self._compressor:
-            if start != self._end:  # A write has failed, or the node was in another process.
+            if start != self.end:  # A write has failed, or the node was in another process.
                 self._compressor.end_segment()
             payload = self._compressor.compress_payload(payload, start)
-        frame, self._end = _add_header(payload), -1
+        frame, self.end = _add_header(payload), -1
         offset = os.write(self._descriptor, frame)
         while offset < len(frame):  # After a short write on a full disk, this raises OSError.
             offset += os.write(self._descriptor, frame[offset:])
-        self._end = start + len(frame)
+        self.end = start + len(frame)
         if self._record_length:
-            self._record_length(self._end)
+            self._record_length(self.end)
 
     def sync(self) -> None:
         os.fsync(self._descriptor)
@@ -356,8 +357,8 @@ class LogWriter:
 
         Their CRCs then show the loss. Later frames would otherwise hide it, if it began at a frame's end.
         """
-        if (length := os.lseek(self._descriptor, 0, os.SEEK_END)) < self._end:
-            os.ftruncate(self._descriptor, length := self._end)
+        if (length := os.lseek(self._descriptor, 0, os.SEEK_END)) < self.end:
+            os.ftruncate(self._descriptor, length := self.end)
         return length
 
     def __enter__(self) -> Self:

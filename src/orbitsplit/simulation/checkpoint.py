@@ -4,6 +4,7 @@ Saving changes no node's state, so a job's history does not depend on when it wa
 """
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from orbitsplit.simulation import control
 from orbitsplit.simulation.backend import Backend
@@ -27,8 +28,8 @@ MAIN_LOOP_UNIT_NAME = "main-loop"
 MAX_BODY_REQUEST_COUNT = 3  # no barrier waits for a body, but each takes a round trip
 
 
-def save_simulation(simulation: Simulation, files: Files, directory: str) -> list[bytes] | None:
-    """Write the units of `simulation` to `directory`, and return the digests of their blobs.
+def save_simulation(simulation: Simulation, files: Files, directory: str) -> list[UnitFile] | None:
+    """Write the units of `simulation` to `directory`, and return their files without the states.
 
     Return None if the checkpoint is incomplete, because a process has died or a body is late.
     """
@@ -45,7 +46,7 @@ def save_simulation(simulation: Simulation, files: Files, directory: str) -> lis
     for _ in range(MAX_BODY_REQUEST_COUNT):
         backend.apply_commands(now_us, [control.SaveBodies(directory, keys)])
         if all(files.read_file(format_body_name(directory, key)) for key in keys):
-            return sorted({digest for unit in units for digest in unit.blob_digests})
+            return units
     return None
 
 
@@ -69,7 +70,7 @@ def _index_units(world: World, files: Files, directory: str) -> list[UnitFile]:
         if name not in file_names:
             file: UnitFile = read_checked(files, f"{directory}/{name}", UnitFile)
             file_names |= dict.fromkeys(file.others, name)
-            unit_files.append(UnitFile(file.blob_digests, file.body_keys, Raw(), Raw()))
+            unit_files.append(replace(file, state=Raw(), disk=Raw(), others={}))
     write_checked(files, f"{directory}/{INDEX_NAME}", file_names)
     return unit_files
 

@@ -151,6 +151,7 @@ class Host:
     def _save_state(self, time_us: int, directory: str) -> None:
         references = self._list_references(has_merger="merger" in vars(self._world.learner))
         writer = StateWriter(self._storage, directory, references, self._saved_digests)
+        writer.log_ends = self._storage.get_log_ends()
         # With frozen parameters, `versions/` has other, larger files than the archive.
         catalog = None if self._world.learner.version_format.frozen_names else self._catalog
         for node in self._nodes:

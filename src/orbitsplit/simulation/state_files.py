@@ -89,6 +89,7 @@ class UnitFile(msgspec.Struct, array_like=True):
     state: msgspec.Raw  # the first unit's `EncodedState`
     disk: msgspec.Raw  # and its `SavedDisk`, or nil
     others: dict[str, tuple[msgspec.Raw, msgspec.Raw]] = {}  # by name
+    log_ends: dict[str, int] = {}  # in one file of each host, from `Storage.get_log_ends`
 
 
 _decode_state = msgspec.msgpack.Decoder(EncodedState).decode
@@ -154,6 +155,7 @@ class StateWriter:
         self._unit_digests: set[bytes] = set()
         self._unit_bodies: dict[DetachedBody, None] = {}
         self.used_digests: set[bytes] = set()
+        self.log_ends: dict[str, int] = {}  # for the next file
 
     def add_unit(self, name: str, state: object, disk: SavedDisk | None = None) -> None:
         """`flush_units` must follow the last one."""
@@ -167,6 +169,7 @@ class StateWriter:
         if units := self._units:
             first = units.pop(name := next(iter(units)))
             file = UnitFile(sorted(self._unit_digests), list(self._unit_bodies), *first, units)
+            file.log_ends, self.log_ends = self.log_ends, {}
             write_checked(self._files, f"{self._directory}/{name}", file)
             self._units, self._unit_digests, self._unit_bodies = {}, set(), {}
 

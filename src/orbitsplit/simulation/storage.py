@@ -56,6 +56,9 @@ class Storage(Protocol):
 
     def append_log(self, name: str, rows: Sequence[Row]) -> None: ...
 
+    def get_log_ends(self) -> dict[str, int]:
+        """Return, by log, the offset up to which this process has written it."""
+
     def read_log(self, name: str) -> Iterator[Row]: ...
 
     def close(self) -> None: ...

@@ -47,7 +47,7 @@ class ClusterSpawner:
         )
         self.poller = Poller()
         self.start_request = StartJob()
-        self._logs = LogFiles(run_directory, OPEN_LOG_COUNT)
+        self.logs = LogFiles(run_directory, OPEN_LOG_COUNT)
         self._endpoints: dict[int, frames.Endpoint] = {}
         self._connections: dict[int, tuple[socket.socket, Connection]] = {}  # control and logs
         self._descriptions: dict[int, dict[str, Any]] = {}
@@ -164,7 +164,7 @@ class ClusterSpawner:
         self._agents.collect_changes()
         self.has_collected_disks = self._disks.release_machines(self._map_nodes())
         self._agents.close()
-        self._logs.close()
+        self.logs.close()
 
     def _map_nodes(self) -> dict[str, int]:
         return {
@@ -237,13 +237,13 @@ class ClusterSpawner:
         self._agents.progress_count += 1
         try:
             if isinstance(request, frames.ReadLog):
-                connection.send_frame(frames.LogContent(self._logs.read_file(request.name)))
+                connection.send_frame(frames.LogContent(self.logs.read_file(request.name)))
                 return
             if isinstance(request, frames.WriteFile):
-                self._logs.write_file(request.name, request.data)
+                self.logs.write_file(request.name, request.data)
                 return
             for name, rows in request.payloads.items():
-                self._logs.get_writer(name).write_payload(rows)
+                self.logs.get_writer(name).write_payload(rows)
         except OSError as error:  # not to be mistaken for a failure of the connection
             raise JobError(f"the log of host {host}: {error}") from error
         if request.sequence:

@@ -190,6 +190,9 @@ class MemoryStorage:
     def read_file(self, name: str) -> bytes:
         raise JobError("this dry run has no checkpoint")
 
+    def get_log_ends(self) -> dict[str, int]:
+        return {}
+
     def read_log(self, name: str) -> Iterator[Row]:
         return iter(())
 

@@ -7,6 +7,7 @@ import contextlib
 import select
 import socket
 import time
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -52,7 +53,10 @@ class Checkpointer:
         interval_s: float,
         is_resumed: bool,
         is_frequent: bool,
+        get_log_ends: Callable[[], dict[str, int]],
     ) -> None:
+        """`get_log_ends` is like `Storage.get_log_ends`, for the logs that no host writes."""
+        self._get_log_ends = get_log_ends
         self._store = store
         self._results = results
         self._syncer = syncer
@@ -82,9 +86,14 @@ class Checkpointer:
             return
         if self._pending or (store.checkpoints and now_us <= store.checkpoints[-1].time_us):
             return
-        digests = save_simulation(simulation, store.files, store.create_directory(now_us))
+        units = save_simulation(simulation, store.files, store.create_directory(now_us))
         simulation.backend.spilled_byte_count = 0
-        if digests is not None:
+        if units is not None:
+            # A log that another program has truncated makes the checkpoint invalid.
+            byte_counts = self._syncer.measure_frames()
+            for ends in (self._get_log_ends(), *(unit.log_ends for unit in units)):
+                for name in ends.keys() & byte_counts.keys():
+                    byte_counts[name] = max(byte_counts[name], ends[name])
             checkpoint = Checkpoint(
                 time_us=now_us,
                 version_count=len(self._results.versions),
@@ -93,14 +102,14 @@ class Checkpointer:
                 contact_position=self._contacts.position,
                 manifest_chain=self._results.manifest_chain,
                 evaluation_digests=store.write_evaluations(self._results.evaluations),
-                log_byte_counts=self._syncer.measure_frames(),
-                blob_digests=digests,
+                log_byte_counts=byte_counts,
+                blob_digests=sorted({digest for unit in units for digest in unit.blob_digests}),
             )
             child = fork_child(partial(self._commit_checkpoint, checkpoint))
             self._pending = PendingCheckpoint(checkpoint, *child)
         cost_s = time.monotonic() - started_s
         self.total_time_s += cost_s
-        self._schedule_checkpoint(is_soon=digests is None, cost_s=cost_s)
+        self._schedule_checkpoint(is_soon=units is None, cost_s=cost_s)
 
     def save_now(
         self, simulation: Simulation, has_unplanned_faults: bool, timeout_s: float

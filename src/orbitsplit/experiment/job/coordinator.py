@@ -107,6 +107,7 @@ from orbitsplit.records.layout import (
     LINK_DIRECTORY,
     NODE_DIRECTORY,
     PAYLOAD_DIGEST_DIRECTORY,
+    READER_LOG,
     RUN_FILE,
     SNAPSHOT_DIRECTORY,
     STATUS_FILE,
@@ -258,6 +259,7 @@ class JobCoordinator:
             interval_s,
             start != StartPoint(),
             spans_machines,
+            self._get_log_ends,
         )
 
     def run(
@@ -584,6 +586,13 @@ class JobCoordinator:
                 (self._directory / CHECKPOINT_REQUEST_FILE).unlink(missing_ok=True)
         else:
             self._checkpointer.save_if_due(simulation, self._has_unplanned_faults)
+
+    def _get_log_ends(self) -> dict[str, int]:
+        return (self._cluster.logs.get_log_ends() if self._cluster else {}) | {
+            EVENT_LOG: self._event_log.end,
+            AVAILABILITY_LOG: self._availability_log.end,
+            READER_LOG: self._results.reader_log.end,
+        }
 
     def _finish_replay(self, running: Simulation | None = None) -> None:
         """Make the replay the job, unless it lacks something that a client saw."""

@@ -77,7 +77,7 @@ class Results:
         self._handle_idle = handle_idle
         self._frozen_part = world.learner.version_format.frozen_part.data
         self._earlier_records = RecordChecker(run_directory)
-        self._reader_log = LogWriter(run_directory / READER_LOG)
+        self.reader_log = LogWriter(run_directory / READER_LOG)
         self._metric_writer = (
             open_metric_writer(run_directory) if world.scenario.record.tensorboard else None
         )
@@ -148,7 +148,7 @@ class Results:
             if not self._has_intact_files(published):
                 self._write_files(published)
             digest, loss = compute_digest(published.version.file), published.training_loss
-            self._reader_log.write([ReaderAdopted(published.time_us, info.number, digest, loss)])
+            self.reader_log.write([ReaderAdopted(published.time_us, info.number, digest, loss)])
             self._add_version(info.number, to_seconds(published.time_us), loss)
             self.evaluator.submit_version(info.number)
         return self.find_stop_reason(info.number)
@@ -245,7 +245,7 @@ class Results:
 
     def close(self) -> None:
         self.evaluator.close()
-        self._reader_log.close()
+        self.reader_log.close()
         if self._metric_writer:
             self._metric_writer.close()
 
