@@ -21,8 +21,3 @@ It costs one `stat` for each log when a complete job is continued. That was not 
 
 `test_short_log_of_a_complete_run_has_a_gap_after_a_cold_start` in `tests/experiment/test_lost_logs.py`.
 `test_damaged_log_excuses_no_row_that_another_log_lacks` removed a row from the reader's log and left the final watermark, which is this trigger. It now also records the new length, and keeps its assertion.
-
-## Still open
-
-A damaged frame in a relay's or the reader's log, or a deleted reader's log, refuses the extension. Those rows show whether the disks are older than what clients saw, so reading only the leading frames would weaken that check.
-`test_extension_completes_a_run_with_a_damaged_client_log` in `tests/experiment/test_mixed_records.py` is its expected failure.

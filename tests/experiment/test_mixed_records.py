@@ -153,10 +153,16 @@ def test_copy_during_which_the_job_ended_resumes_to_its_result(stages, tmp_path,
     assert_same_record(copy, complete)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the final clock marks it complete")
-def test_copy_with_the_final_clock_and_older_logs_resumes_to_its_result(stages, tmp_path):
+@pytest.mark.parametrize(
+    "early_names",
+    [["history", "links"], ["events.log"], ["versions", "watermark.json", "written-lengths"]],
+    ids=["history", "events", "descending"],
+)
+def test_copy_with_the_final_clock_and_older_logs_resumes_to_its_result(
+    stages, tmp_path, early_names
+):
     copy = shutil.copytree(stages / "complete", tmp_path / "copy")
-    copy_entries(stages / "early", copy, ["history", "links"])
+    copy_entries(stages / "early", copy, early_names)
     verdict = resume_job(copy).verdict
     assert verdict.passed, verdict.format_text()
     assert_same_record(copy, stages / "complete")
@@ -271,7 +277,7 @@ def test_resume_replaces_every_damaged_file_that_it_can_compute(stages, tmp_path
     assert_same_record(directory, stages / "complete")
 
 
-@pytest.mark.parametrize("name", ["events.log", "history/reader.log", "checksums.sha256"])
+@pytest.mark.parametrize("name", ["events.log", "checksums.sha256"])
 def test_error_names_the_unreadable_file(stages, tmp_path, name):
     damage_file(mix_stages(stages, tmp_path / "run") / name, "read_error")
     with pytest.raises((OSError, JobError), match=name):
@@ -303,12 +309,11 @@ def test_replay_needs_no_unreadable_log_of_sensors_or_links(stages, tmp_path, mo
     assert prepare_resume(directory, CheckpointStore(directory), is_in_sweep=False).replay
 
 
-@pytest.mark.parametrize("name", ["events.log", "history/reader.log", "history/relay-0.log"])
-def test_extension_with_a_damaged_log_of_events_or_clients_changes_nothing(stages, tmp_path, name):
+def test_extension_with_a_damaged_event_log_changes_nothing(stages, tmp_path):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    damage_file(directory / name, "flip")
+    damage_file(directory / "events.log", "flip")
     states = read_file_states(directory)
-    with pytest.raises(InputError, match=name):
+    with pytest.raises(InputError, match=r"events\.log"):
         resume_job(directory, {"stop.max_versions": 8})
     assert read_file_states(directory) == states
 
@@ -471,25 +476,69 @@ def test_cold_start_continues_past_an_unreadable_log(stages, tmp_path, monkeypat
     assert any(path.name in text for text in run.verdict.get_check("P4").omissions)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the replay shows that it fails")
 def test_extension_whose_replay_fails_leaves_a_run_with_an_older_clock_complete(stages, tmp_path):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
     shutil.copy(stages / "early/clock.json", directory)
     request_cold_start(directory)
-    assert resume_job(directory, {"stop.max_versions": 8}).summary["status"] == "finished"
+    run = resume_job(directory, {"stop.max_versions": 8})
+    assert run.summary["status"] == "finished" and run.verdict.passed
 
 
-@pytest.mark.xfail(strict=True, raises=(InputError, JobError), reason="the check reads every row")
+def test_restored_clock_requires_the_whole_event_log(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    copy_entries(stages / "early", directory, ["clock.json", "events.log"])
+    with pytest.raises(JobError, match=r"events\.log is older than clock\.json"):
+        prepare_cold_start(directory)
+
+
+@pytest.fixture(scope="module")
+def extended_directory(stages):
+    directory = shutil.copytree(stages / "complete", stages / "extended")
+    return resume_job(directory, {"stop.max_versions": 8}).path
+
+
+@pytest.mark.parametrize("is_cold_start", [False, True])
 @pytest.mark.parametrize(
     ("name", "damage"),
     [("relay-0.log", "flip"), ("reader.log", "flip"), ("reader.log", "delete")],
 )
-def test_extension_completes_a_run_with_a_damaged_client_log(stages, tmp_path, name, damage):
+def test_extension_completes_a_run_with_a_damaged_client_log(
+    stages, extended_directory, tmp_path, name, damage, is_cold_start
+):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
     shutil.rmtree(directory / "checkpoints", ignore_errors=True)
     if damage == "delete":
         (directory / "history" / name).unlink()
     else:
         damage_file(directory / "history" / name, damage)
+    if is_cold_start:
+        request_cold_start(directory)
     run = resume_job(directory, {"stop.max_versions": 8})
-    assert run.final_version == 8 and run.verdict.passed
+    assert run.final_version == 8 and run.verdict.passed, run.verdict.format_text()
+    assert any(name in text for text in run.verdict.get_check("P1").omissions) == is_cold_start
+    if not is_cold_start:
+        assert_same_record(directory, extended_directory)
+
+
+@pytest.mark.parametrize("damage", ["flip", "read_error"])
+@pytest.mark.parametrize("name", ["relay-0.log", "reader.log"])
+def test_resume_replaces_a_damaged_client_log(stages, tmp_path, name, damage):
+    directory = mix_stages(stages, tmp_path / "run")
+    watermark, path = read_watermark(directory), directory / "history" / name
+    watermark.byte_counts[f"history/{name}"] = path.stat().st_size
+    (directory / "watermark.json").write_bytes(msgspec.json.encode(watermark))
+    damage_file(path, damage)
+    assert resume_job(directory).verdict.passed
+    assert_same_record(directory, stages / "complete")
+
+
+def test_damaged_client_logs_hide_no_older_disks_of_a_complete_run(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    shutil.rmtree(directory / "checkpoints", ignore_errors=True)
+    copy_entries(stages / "early", directory, ["nodes"])
+    for path in directory.glob("history/re*.log"):
+        flip_bit(path, 9)
+    states = read_file_states(directory)
+    with pytest.raises(InputError, match="no disk in nodes/ holds its last record"):
+        resume_job(directory, {"stop.max_versions": 8})
+    assert read_file_states(directory) == states

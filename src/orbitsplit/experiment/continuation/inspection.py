@@ -1,6 +1,5 @@
 """Compares a stored job with the world of the request, in a task's process. It writes nothing."""
 
-import itertools
 import math
 from pathlib import Path
 
@@ -10,8 +9,12 @@ from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.data.split_samples import check_samples, sample_splits
 from orbitsplit.errors import ChangedJobError, JobError
 from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
-from orbitsplit.experiment.continuation.mixed_records import check_complete_records, check_logs
-from orbitsplit.experiment.continuation.rewind import read_source_info
+from orbitsplit.experiment.continuation.mixed_records import (
+    check_complete_records,
+    check_logs,
+    read_intact_rows,
+)
+from orbitsplit.experiment.continuation.rewind import count_seen_versions, read_source_info
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.executor import Inspection
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
@@ -22,10 +25,10 @@ from orbitsplit.records.layout import (
     EVENT_LOG,
     NODE_DIRECTORY,
     READER_LOG,
+    RELAY_LOG_PATTERN,
     RUN_FILE,
     find_record_root,
 )
-from orbitsplit.records.log import read_rows
 from orbitsplit.records.probes import Probe, read_probe
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
@@ -116,10 +119,12 @@ def _has_record(run_directory: Path, is_complete: bool) -> bool:
     write = find_highest_record(disks)
     if write and is_complete:
         run = Run(run_directory)
-        history = itertools.chain(run.read_relay_history(), read_rows(run_directory / READER_LOG))
+        if write.record.round.versions[-1].number + 1 < count_seen_versions(run):
+            return False  # The manifests show this even if the clients' logs are damaged.
+        paths = [*run_directory.glob(RELAY_LOG_PATTERN), run_directory / READER_LOG]
         try:
             limit = run.info["max_staleness_versions"] if run.node_table.has_carriers else math.inf
-            check_against_history(write.record, history, limit)
+            check_against_history(write.record, read_intact_rows(paths), limit)
         except JobError:
             return False
         if run.format_history.has_earlier_part():  # No replay can write its records again.

@@ -18,9 +18,11 @@ from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.job.durability import mark_logs_synced, record_log_gap
 from orbitsplit.records import layout
 from orbitsplit.records.clock import detach_clock, find_clock, read_clock
+from orbitsplit.records.events import Row
 from orbitsplit.records.files import add_path_to_errors, open_atomically, sync_paths
 from orbitsplit.records.log import (
     chain_rows,
+    decode_rows,
     has_intact_frames,
     measure_valid_frames,
     read_frame_range,
@@ -63,6 +65,13 @@ def cut_damaged_logs(run_directory: Path) -> None:
             if is_damaged:
                 prefix = content[: measure_valid_frames(content)]
                 _truncate_log(run_directory, name, prefix, keeps_original=True)
+
+
+def read_intact_rows(paths: Iterable[Path]) -> Iterator[Row]:
+    """Yield the rows that `cut_damaged_logs` would keep of each log. An absent log has none."""
+    for path in paths:
+        content, _ = _read_log(path, 0)
+        yield from decode_rows(path, content[: measure_valid_frames(content)])
 
 
 def _read_synced_counts(run_directory: Path) -> dict[str, int]:

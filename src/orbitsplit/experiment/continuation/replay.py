@@ -215,7 +215,11 @@ def prepare_resume(run_directory: Path, store: CheckpointStore, is_in_sweep: boo
         return StartPoint(cold_start_us=reserved_us, divergence=divergence)
     # A fork's source has other clients, and a fault can change an outcome before it is detected.
     compares_outcomes = fault_us is None and not (rewind and rewind.fork_source)
-    replay = Replay(run_directory, store, checkpoint, rewind, compares_outcomes)
+    try:
+        replay = Replay(run_directory, store, checkpoint, rewind, compares_outcomes)
+    except (InputError, OSError):  # The replay is compared with the rows before a log's damage.
+        cut_damaged_logs(run_directory)
+        replay = Replay(run_directory, store, checkpoint, rewind, compares_outcomes)
     create_backup(run_directory)
     if checkpoint:
         backup = run_directory / layout.BACKUP_DIRECTORY

@@ -12,6 +12,7 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.output_directory import read_json, write_json
+from orbitsplit.records.checksums import ignore_absence
 from orbitsplit.records.events import BATTERIES_DEPLETED, TrainingStopped
 from orbitsplit.records.layout import REWIND_FILE, RUN_FILE
 from orbitsplit.records.run import Run
@@ -79,6 +80,6 @@ def count_seen_versions(run: Run) -> int:
     rewind = read_rewind(run.path)
     # A fork has the whole log of its source's reader until its replay has caught up.
     if (run.path / RUN_FILE).exists() and not (rewind and rewind.fork_source):
-        with contextlib.suppress(InputError):  # The verdict and a replay report a damaged log.
+        with contextlib.suppress(InputError), ignore_absence():  # A replay rewrites a damaged log.
             numbers += run.read_adoptions()
     return max(numbers, default=-1) + 1

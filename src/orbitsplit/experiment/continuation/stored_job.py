@@ -20,8 +20,8 @@ from orbitsplit.records import layout
 from orbitsplit.records.clock import find_clock
 from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.ownership import list_entries
-from orbitsplit.records.run import COMPLETE_STATUSES, Run, check_format_version
-from orbitsplit.records.watermark import Watermark, fit_watermark
+from orbitsplit.records.run import Run, check_format_version, read_complete_summary
+from orbitsplit.records.watermark import Watermark, find_short_logs, fit_watermark
 from orbitsplit.units import to_seconds
 
 _START_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CHECKPOINT_COPY_DIRECTORY)
@@ -65,9 +65,10 @@ def read_stored_job(directory: Path) -> StoredJob:
         inputs = read_recorded_inputs(directory)
     except InputError as error:
         inputs_error = str(error)
-    if summary := _read_complete_summary(run):
+    if (summary := read_complete_summary(run)) and not _has_earlier_records(run, summary):
         stop_reason = summary.get("reason")
     else:
+        summary = {}
         stop_reason = stop.reason if (stop := find_stop(run)) else None
     return StoredJob(
         inputs=inputs,
@@ -75,7 +76,7 @@ def read_stored_job(directory: Path) -> StoredJob:
         has_stale_scenario=_has_stale_scenario(run),
         has_begun=any((directory / name).exists() for name in _START_NAMES),
         version_count=_count_versions(run),
-        summary=summary,
+        summary=summary or None,
         stop_reason=stop_reason,
         rewind=read_rewind(directory),
         has_snapshot=(directory / layout.SNAPSHOT_MANIFEST_FILE).exists(),
@@ -132,15 +133,11 @@ def _has_stale_scenario(run: Run) -> bool:
     return False
 
 
-def _read_complete_summary(run: Run) -> dict[str, Any] | None:
-    with contextlib.suppress(InputError):  # Truncated by a power loss.
-        if (summary := run.summary) and summary.get("status") in COMPLETE_STATUSES:
-            return None if _has_earlier_records(run, summary) else summary
-    return None
-
-
 def _has_earlier_records(run: Run, summary: Mapping[str, Any]) -> bool:
-    """Return whether the job ended while it was copied, and a replay can write its records again."""
+    """Return whether a log or the clock precedes the job's end, and a replay can write it again."""
     if run.format_history.has_earlier_part() or summary.get("unplanned_faults"):
         return False
+    with contextlib.suppress(InputError):  # The verdict reports a damaged watermark.
+        if (run.path / layout.WATERMARK_FILE).exists() or find_short_logs(run.path):
+            return True
     return 0 < to_seconds(find_clock(run.path).resume_us) < (summary.get("stop_time_s") or 0)

@@ -183,10 +183,11 @@ class LogSyncer:
 
 
 def restore_clock(run_directory: Path) -> None:
-    """Replace a damaged clock by the time with which the job ended, if it has."""
+    """Replace a damaged or older clock by that of the job's end, if it has ended."""
     final = read_final_watermark(run_directory)
-    if final and final.resume_us and not find_clock(run_directory).resume_us:
-        write_atomically(run_directory / CLOCK_FILE, Clock(final.resume_us).encode(), sync=True)
+    if final and find_clock(run_directory).resume_us < final.resume_us:
+        clock = Clock(final.resume_us, final.byte_counts.get(EVENT_LOG, 0))
+        write_atomically(run_directory / CLOCK_FILE, clock.encode(), sync=True)
 
 
 def mark_logs_synced(
