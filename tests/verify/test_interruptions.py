@@ -2,11 +2,18 @@
 
 import msgspec
 import pytest
+from tests.protocol.harness import create_ground_scenario, create_trial
+from tests.verify.test_repairs import lose_copy
 
+from orbitsplit import load_run
 from orbitsplit.records import events
-from orbitsplit.records.layout import WATERMARK_FILE
+from orbitsplit.records.layout import EVENT_LOG, WATERMARK_FILE
+from orbitsplit.records.log import LogWriter
 from orbitsplit.records.watermark import Watermark
 from orbitsplit.units import SECOND_US
+from orbitsplit.verify.carriers.rule_results import RuleResults
+from orbitsplit.verify.run_records import RunRecords
+from orbitsplit.verify.verdict import Check
 
 SYNCED_US, RESUME_US = 205 * SECOND_US, 399 * SECOND_US
 
@@ -160,7 +167,6 @@ def test_job_that_has_not_resumed_is_judged_up_to_its_watermark(builder):
     assert "from 205 s (" in builder.assert_clean().get_check("P2").omissions[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any relay's gap applies to P4")
 def test_gap_of_a_relay_without_contact_excuses_no_late_delivery(create_builder):
     """Relay 1 has no contact, so its lost rows cannot include an adoption of version 1."""
     builder = create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000))
@@ -169,3 +175,61 @@ def test_gap_of_a_relay_without_contact_excuses_no_late_delivery(create_builder)
     builder.events.append(events.LogsInterrupted(799 * SECOND_US, 0, True, "history/relay-1.log"))
     check = builder.verify_files().get_check("P4")
     assert any("no relay had version 1" in finding for finding in check.violations)
+
+
+def add_log_gap(builder, name):
+    builder.events.append(events.LogsInterrupted(799 * SECOND_US, 0, True, name))
+
+
+def assert_finding(builder, promise, fragment, is_excused):
+    check = builder.verify_files().get_check(promise)
+    findings = check.unconfirmed if is_excused else check.violations
+    assert any(fragment in finding for finding in findings)
+
+
+@pytest.mark.parametrize(("satellite", "is_excused"), [(1, False), (3, True), (5, True)])
+def test_gap_of_a_holder_excuses_no_late_repair(create_builder, satellite, is_excused):
+    lose_copy(builder := create_builder(round_starts_s=(0, 200, 400, 600, 800, 1000)), 600)
+    add_log_gap(builder, f"links/satellite-{satellite}.log")
+    assert_finding(builder, "P3", "was due by 550 s", is_excused)
+
+
+@pytest.mark.parametrize(("satellite", "is_excused"), [(0, True), (1, False), (5, False)])
+def test_only_a_neighbors_gap_excuses_an_absent_handoff(builder, satellite, is_excused):
+    builder.contacts = [
+        row for row in builder.contacts if {*row[:2]} != {"satellite-1", "satellite-5"}
+    ]
+    del builder.transmissions[0]
+    add_log_gap(builder, f"links/satellite-{satellite}.log")
+    assert_finding(builder, "F1", "no handoff transmission", is_excused)
+
+
+@pytest.mark.parametrize("has_deadline", [False, True])
+def test_gap_of_a_merged_relay_excuses_no_short_version(create_builder, has_deadline):
+    builder = create_builder(round_starts_s=(0, 250, 320, 570))
+    rule = {"commit_rule": "buffer", "buffer_size": 6, "commit_deadline": has_deadline}
+    builder.settings, builder.facts["round_duration_s"] = {"round": rule}, 250.0
+    add_log_gap(builder, "history/relay-0.log")
+    assert_finding(builder, "P2", "version 2 holds 2 contributions", is_excused=False)
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_rules"),
+    [
+        ("history/sensors-0.log", []),
+        ("history/reader.log", [1, 2, 3]),
+        ("history/relay-0.log", [1, 2, 4, 5]),
+        ("history/relay-1.log", [1, 2, 4]),
+        ("links/satellite-0.log", [1, 2, 4, 5]),
+    ],
+)
+def test_carriers_rule_accepts_only_the_gaps_of_its_logs(tmp_path, name, expected_rules):
+    """Rule 5's wait is that of relay 0."""
+    create_trial(create_ground_scenario(tmp_path, "none"), 600).run(tmp_path / "run")
+    with LogWriter(tmp_path / "run" / EVENT_LOG) as event_log:
+        event_log.write([events.LogsInterrupted(RESUME_US, 0, True, name)])
+    results = RuleResults(RunRecords(load_run(tmp_path / "run")), check := Check("P4", ""))
+    for rule in (1, 2, 3, 4):
+        results.report_miss(rule, 0, RESUME_US, (0, SYNCED_US), "late")
+    results.report_miss(5, 0, RESUME_US, (0, SYNCED_US), "late", 0)
+    assert check.unconfirmed == [f"rule {rule}: late" for rule in expected_rules]

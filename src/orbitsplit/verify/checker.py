@@ -186,6 +186,7 @@ def _describe_period(period: Interval) -> str:
 
 
 def _list_dependent_promises(log_name: str) -> tuple[str, ...]:
+    """Return those whose violations its lost rows could hide. Far fewer could refute a finding."""
     if log_name == AVAILABILITY_LOG:
         return "P4", "F2"
     is_link_log = log_name.startswith(LINK_DIRECTORY)

@@ -15,7 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbitsplit.records import events
-from orbitsplit.records.layout import EVENT_LOG, LINK_LOG_PATTERN
+from orbitsplit.records.layout import EVENT_LOG
 from orbitsplit.units import NEVER_US, to_seconds
 from orbitsplit.verify.contact_table import ContactTable
 from orbitsplit.verify.intervals import Interval, merge_intervals, unite_intervals
@@ -216,10 +216,16 @@ def _check_transmissions(records: RunRecords, check: Check) -> None:
             offer_us <= start_us and end_us <= term.time_us
             for start_us, end_us in transmissions[term.satellite]
         ):
+            senders = list(records.node_table.routers)
+            if records.contacts and records.facts.contacts_start_us <= offer_us:
+                near = records.contacts.select_overlapping(offer_us, term.time_us)
+                senders = near.source[near.destination == term.satellite].tolist()
             check.add_finding(
                 f"{subject}, but no handoff transmission had reached it "
                 f"since {format_time(offer_us)}",
-                records.interruptions.has_gap(offer_us, term.time_us, LINK_LOG_PATTERN),
+                records.interruptions.has_gap(
+                    offer_us, term.time_us, *records.list_link_logs(senders)
+                ),
             )
 
 

@@ -17,7 +17,7 @@ from functools import cached_property
 
 from orbitsplit.records import events
 from orbitsplit.records.events import LogsInterrupted, Row
-from orbitsplit.records.layout import AVAILABILITY_LOG, HISTORY_DIRECTORY, RELAY_LOG_PATTERN
+from orbitsplit.records.layout import AVAILABILITY_LOG, HISTORY_DIRECTORY
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify.intervals import Interval
 
@@ -52,25 +52,26 @@ class Interruptions:
             row for row_type in _EVENT_TYPES for row in read_rows(row_type)
         )
 
-    def list_log_gaps(self, pattern: str) -> list[Interval]:
+    def list_log_gaps(self, *patterns: str) -> list[Interval]:
         """Return the own gaps of the matching logs. That of the availability shows in its rows."""
         return [
             (row.synced_us, row.time_us)
             for row in self.log_gaps
-            if fnmatchcase(row.log_name, pattern) and row.log_name != AVAILABILITY_LOG
+            if row.log_name != AVAILABILITY_LOG
+            and any(fnmatchcase(row.log_name, pattern) for pattern in patterns)
         ]
 
-    def list_history_gaps(self, pattern: str) -> list[Interval]:
-        return self._history_periods + self.list_log_gaps(pattern)
+    def list_history_gaps(self, *patterns: str) -> list[Interval]:
+        return self._history_periods + self.list_log_gaps(*patterns)
 
-    def has_log_gap(self, pattern: str, start_us: int, end_us: int) -> bool:
-        gaps = self.list_log_gaps(pattern)
+    def has_log_gap(self, start_us: int, end_us: int, *patterns: str) -> bool:
+        gaps = self.list_log_gaps(*patterns)
         return any(first_us <= end_us and start_us < resume_us for first_us, resume_us in gaps)
 
-    def has_gap(self, start_us: int, end_us: int, pattern: str = RELAY_LOG_PATTERN) -> bool:
-        """Return whether all logs, or one that matches `pattern`, may lack rows in the closed range."""
+    def has_gap(self, start_us: int, end_us: int, *patterns: str) -> bool:
+        """Return whether all logs, or one of `patterns`, may lack rows in the closed range."""
         gaps = self._list_gaps(None, start_us, end_us)
-        return any(gaps) or self.has_log_gap(pattern, start_us, end_us)
+        return any(gaps) or self.has_log_gap(start_us, end_us, *patterns)
 
     def has_relay_gap(self, relay: int, start_us: int, end_us: int) -> bool:
         return any(self._list_gaps(("relay", relay), start_us, end_us))

@@ -12,7 +12,6 @@ from functools import partial
 from operator import itemgetter
 
 from orbitsplit.records import events
-from orbitsplit.records.layout import RELAY_LOG_PATTERN
 from orbitsplit.units import NEVER_US, to_microseconds, to_seconds
 from orbitsplit.verify.availability import describe_unlogged_findings
 from orbitsplit.verify.contact_table import ContactTable
@@ -260,7 +259,8 @@ class _RuleChecker:
                 self._unlogged_findings.append(_describe_miss(assumed, message))
                 return assumed
         # Only the part of the wait outside the unsynced periods is known to lack the row.
-        log_gaps = self._records.interruptions.list_history_gaps(RELAY_LOG_PATTERN)
+        log_names = self._records.list_refuting_logs(deadline.rule, start_us, deadline.time_us)
+        log_gaps = self._records.interruptions.list_history_gaps(*log_names)
         has_log_gap = bool(log_gaps) and not is_missed(find_deadline(create_proven(log_gaps)))
         self._check.add_finding(_describe_miss(deadline, message), has_log_gap)
         if not has_log_gap:

@@ -12,7 +12,6 @@ from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
 from orbitsplit.records.events import DiskChanged, DiskListed, FaultFired
-from orbitsplit.records.layout import LINK_LOG_PATTERN
 from orbitsplit.units import compute_transmission_us, to_seconds
 from orbitsplit.verify.exemptions import find_exemptions, list_repair_periods
 from orbitsplit.verify.faults import is_disconnecting
@@ -83,7 +82,8 @@ def check_repairs(records: RunRecords, check: Check, reported_versions: Collecti
                 message += f", but the copy lost at {format_time(loss_us)} was due by {format_time(due_us)}"
             if due_us < state.end_us:
                 first_us = max(due_us, state.start_us)
-                has_log_gap = records.interruptions.has_gap(first_us, first_us, LINK_LOG_PATTERN)
+                names = records.list_link_logs({*records.node_table.core_nodes} - state.holders)
+                has_log_gap = records.interruptions.has_gap(first_us, first_us, *names)
                 if version not in reported_versions:
                     check.add_finding(message, has_log_gap)
                 break

@@ -1,6 +1,7 @@
 """Everything that the checks of deadlines know of a run: its index, contacts and judged work."""
 
 import functools
+from collections.abc import Iterable
 from functools import cached_property
 
 import numpy as np
@@ -10,7 +11,12 @@ from orbitsplit.records.availability_digest import (
     AVAILABILITY_DIGEST_KEY,
     compute_availability_digest,
 )
-from orbitsplit.records.layout import CONTACTS_FILE, LINK_LOG_PATTERN
+from orbitsplit.records.layout import (
+    CONTACTS_FILE,
+    HISTORY_DIRECTORY,
+    LINK_DIRECTORY,
+    LINK_LOG_PATTERN,
+)
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.audit import Guess
 from orbitsplit.verify.availability import Availability
@@ -37,6 +43,31 @@ class RunRecords(RunIndex):
     def find_earlier_guess(self, numbers: list[int]) -> Guess | None:
         """Return the audit of the versions `numbers` that was made while the job ran, if any."""
         return None
+
+    def list_relay_logs(self, relays: Iterable[int]) -> list[str]:
+        nodes = map(self.node_table.get_relay_node, relays)
+        return [f"{HISTORY_DIRECTORY}/{self.node_table.format_name(node)}.log" for node in nodes]
+
+    def list_link_logs(self, nodes: Iterable[int]) -> list[str]:
+        """Each has what its router sends and stores, and its transmissions with the relays."""
+        return [f"{LINK_DIRECTORY}/{self.node_table.format_name(node)}.log" for node in nodes]
+
+    def list_refuting_logs(self, rule: int, start_us: int, deadline_us: int) -> list[str]:
+        """Return the clients' logs whose lost rows could refute a miss of P4's rules 1 to 4.
+
+        A relay needs a downlink to adopt a version in time, or to learn of a refusal that left it
+        no cycle. Its row follows that within W.
+        """
+        gaps = sorted(self.interruptions.log_gaps, key=lambda row: -row.synced_us)
+        gaps_us = {row.log_name: row.synced_us for row in gaps}  # the earliest start of each log's
+        if rule == 3 or not (gaps_us and self.contacts):
+            return []
+        end_us = deadline_us if rule == 4 else self.end_us
+        near = self.contacts.select_overlapping(start_us - self.pass_window_us, end_us)
+        near = near.select_rows(self.node_table.is_relay(near.destination))
+        names = self.list_relay_logs(self.node_table.get_relay_index(near.destination).tolist())
+        ends_us = zip(names, near.end_us + self.pass_window_us, strict=True)
+        return list({name for name, last_us in ends_us if gaps_us.get(name, np.inf) <= last_us})
 
     @cached_property
     def exempt_periods(self) -> list[Interval]:
@@ -103,7 +134,7 @@ class RunRecords(RunIndex):
             self.get_rows(events.ReplicasChanged),
             self.get_rows(events.VotersChanged),
             lambda *period: map(read_transmissions, self.plan.list_windows(*period)),
-            functools.partial(self.interruptions.has_log_gap, LINK_LOG_PATTERN),
+            lambda *period: self.interruptions.has_log_gap(*period, LINK_LOG_PATTERN),
             self.contacts,
             self.node_table,
             self.pass_window_us,

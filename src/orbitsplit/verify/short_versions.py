@@ -63,11 +63,15 @@ def check_short_versions(records: RunRecords, check: Check) -> None:
             omitted_relays = refused_relays[number - 1].difference(manifest.relays)
             is_explained = count + len(omitted_relays) >= required_count
             if has_handoff and start_us <= open_us and not is_explained:
+                absent_relays = set(range(records.node_table.relay_count)).difference(
+                    manifest.relays
+                )
+                log_names = records.list_relay_logs(absent_relays)  # They may lack a refusal.
                 check.add_finding(
                     f"version {number} holds {count} contributions, but round.commit_rule = "
                     f'"{scenario.round.commit_rule}" requires {required_count}, and '
                     "round.commit_deadline = false",
-                    records.interruptions.has_gap(open_us, close_us),
+                    records.interruptions.has_gap(open_us, close_us, *log_names),
                 )
         elif (
             not can_be_long  # A long round's close also depends on which relays are covered.

@@ -59,6 +59,7 @@ def _check_late_versions(
                 f"{version} was committed at {format_time(commit_us)}, but its relay had no later "
                 f"version by the deadline of {format_time(deadline_us)}; it waited until "
                 f"{format_time(end_us)}",
+                relay,
             )
 
 
@@ -89,6 +90,7 @@ def check_outcomes(
                     f"{format_contribution_id(relay, wait.base_version)} was ready at "
                     f"{format_time(wait.ready_us)}, but its relay had {subject} by the deadline of "
                     f"{format_time(deadline_us)}{restart}; it waited until {format_time(end_us)}",
+                    relay,
                 )
         is_bounded = deadlines_us < np.inf
         fractions += ((ends_us - ready_us) / (deadlines_us - ready_us))[is_bounded].tolist()
@@ -126,6 +128,7 @@ def check_trainings(
                 (free_us, free_us),  # A training needs no quorum.
                 f"relay-{relay} had a version and could train from {format_time(free_us)} on, but "
                 f"had no result by {format_time(deadline_us)}",
+                relay,
             )
 
 

@@ -1,5 +1,6 @@
 """The result of each of P4's rules in a job with carriers."""
 
+from orbitsplit.records.layout import LINK_LOG_PATTERN, READER_LOG
 from orbitsplit.verify.intervals import measure_overlap_us
 from orbitsplit.verify.progress import describe_unknown_voters, report_turned_off_rules
 from orbitsplit.verify.run_records import RunRecords
@@ -23,13 +24,29 @@ class RuleResults:
         return measure_overlap_us(periods, int(period[0]), int(period[1])) > 0
 
     def report_miss(
-        self, rule: int, start_us: float, end_us: float, due: tuple[float, float], message: str
+        self,
+        rule: int,
+        start_us: float,
+        end_us: float,
+        due: tuple[float, float],
+        message: str,
+        relay: int | None = None,
     ) -> None:
-        """Report a wait from `start_us` to `end_us`. Only a fault within `due` can excuse it."""
+        """Report a wait from `start_us` to `end_us`. Only a fault within `due` can excuse it.
+
+        A wait of rule 5 has a `relay`. Unless `due` is empty or the rule is 3, the link logs have
+        the losses and routes on which its deadline depends.
+        """
         if self.may_lack_quorum(due):
             self.check.omissions.append(describe_unknown_voters(f"rule {rule}: {message}"))
             return
-        has_log_gap = self._records.interruptions.has_gap(int(start_us), int(end_us), "*")
+        records, names = self._records, [LINK_LOG_PATTERN] if rule != 3 and due[0] < due[1] else []
+        if relay is None:
+            names += records.list_refuting_logs(rule, int(start_us), int(due[1]))
+            names += [READER_LOG] * (rule < 4)
+        else:
+            names += records.list_relay_logs([relay])
+        has_log_gap = records.interruptions.has_gap(int(start_us), int(end_us), *names)
         self.check.add_finding(f"rule {rule}: {message}", has_log_gap)
         if not has_log_gap:
             self._results[rule] = "violated"
