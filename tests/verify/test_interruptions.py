@@ -233,3 +233,13 @@ def test_carriers_rule_accepts_only_the_gaps_of_its_logs(tmp_path, name, expecte
         results.report_miss(rule, 0, RESUME_US, (0, SYNCED_US), "late")
     results.report_miss(5, 0, RESUME_US, (0, SYNCED_US), "late", 0)
     assert check.unconfirmed == [f"rule {rule}: late" for rule in expected_rules]
+
+
+@pytest.mark.parametrize("name", ["history/reader.log", "history/relay-0.log"])
+def test_only_the_readers_gap_excuses_a_commit_that_a_relay_saw_late(create_builder, name):
+    """Version 1 is committed 5 s before its deadline, and the relays adopt it 10 s later."""
+    builder = create_builder(round_starts_s=(0, 295, 495, 695))
+    builder.assert_clean()
+    remove_rows(builder, events.ReaderAdopted, 200, 799)
+    add_log_gap(builder, name)
+    assert_finding(builder, "P4", "rule 3: version 1", is_excused="reader" in name)

@@ -16,6 +16,7 @@ from orbitsplit.records.layout import (
     HISTORY_DIRECTORY,
     LINK_DIRECTORY,
     LINK_LOG_PATTERN,
+    READER_LOG,
 )
 from orbitsplit.units import NEVER_US, to_microseconds
 from orbitsplit.verify.audit import Guess
@@ -60,14 +61,17 @@ class RunRecords(RunIndex):
         """
         gaps = sorted(self.interruptions.log_gaps, key=lambda row: -row.synced_us)
         gaps_us = {row.log_name: row.synced_us for row in gaps}  # the earliest start of each log's
+        reader_logs = [] if rule == 4 else [READER_LOG]  # It has the times of the commits.
         if rule == 3 or not (gaps_us and self.contacts):
-            return []
+            return reader_logs
         end_us = deadline_us if rule == 4 else self.end_us
         near = self.contacts.select_overlapping(start_us - self.pass_window_us, end_us)
         near = near.select_rows(self.node_table.is_relay(near.destination))
         names = self.list_relay_logs(self.node_table.get_relay_index(near.destination).tolist())
         ends_us = zip(names, near.end_us + self.pass_window_us, strict=True)
-        return list({name for name, last_us in ends_us if gaps_us.get(name, np.inf) <= last_us})
+        return reader_logs + list(
+            {name for name, last_us in ends_us if gaps_us.get(name, np.inf) <= last_us}
+        )
 
     @cached_property
     def exempt_periods(self) -> list[Interval]:

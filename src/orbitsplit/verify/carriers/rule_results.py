@@ -1,6 +1,6 @@
 """The result of each of P4's rules in a job with carriers."""
 
-from orbitsplit.records.layout import LINK_LOG_PATTERN, READER_LOG
+from orbitsplit.records.layout import LINK_LOG_PATTERN
 from orbitsplit.verify.intervals import measure_overlap_us
 from orbitsplit.verify.progress import describe_unknown_voters, report_turned_off_rules
 from orbitsplit.verify.run_records import RunRecords
@@ -43,7 +43,6 @@ class RuleResults:
         records, names = self._records, [LINK_LOG_PATTERN] if rule != 3 and due[0] < due[1] else []
         if relay is None:
             names += records.list_refuting_logs(rule, int(start_us), int(due[1]))
-            names += [READER_LOG] * (rule < 4)
         else:
             names += records.list_relay_logs([relay])
         has_log_gap = records.interruptions.has_gap(int(start_us), int(end_us), *names)
