@@ -340,13 +340,39 @@ def test_cold_start_after_a_power_loss_has_a_whole_verdict(stages, tmp_path):
     assert not resume_job(directory).verdict.get_check("P5").omissions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no synced record covers the rows")
 def test_recent_rows_that_a_disk_drops_with_their_length_are_no_violation(tmp_path):
     """The relay has sent its contribution since the last write of `clock.json`."""
     run_until_killed(directory := tmp_path / "run", 1490, overrides=OVERRIDES)
     (batch,) = read_frames(path := directory / "history/relay-0.log")
     os.truncate(path, batch.ends[-3])
     os.truncate(directory / "written-lengths", 16)
+    request_cold_start(directory)
+    assert resume_job(directory).verdict.passed
+
+
+def drop_last_frames(directory, log_frame_count, record_frame_count):
+    """Drop frames from the end of each relay's log, and from its entry in `written-lengths`."""
+    with (directory / "written-lengths").open("r+b") as stream:
+        for relay in range(6):
+            (batch,) = read_frames(path := directory / f"history/relay-{relay}.log")
+            os.truncate(path, batch.ends[-1 - log_frame_count])
+            stream.seek(16 + 16 * relay)
+            stream.write(batch.ends[-1 - record_frame_count].to_bytes(8, "little"))
+
+
+@pytest.mark.parametrize("frame_count", [1, 2])
+def test_length_that_is_over_one_frame_too_low_shows_a_loss(tmp_path, frame_count):
+    """A kill between a log's write and that of its length leaves a difference of one frame."""
+    run_until_killed(directory := tmp_path / "run", 1490, overrides=OVERRIDES)
+    drop_last_frames(directory, 0, frame_count)
+    prepare_cold_start(directory)
+    assert (read_watermark(directory).boot_id == UNKNOWN_BOOT_ID) == (frame_count == 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no synced record covers the rows")
+def test_recent_rows_that_all_logs_lose_with_their_lengths_are_no_violation(tmp_path):
+    run_until_killed(directory := tmp_path / "run", 1490, overrides=OVERRIDES)
+    drop_last_frames(directory, 2, 2)
     request_cold_start(directory)
     assert resume_job(directory).verdict.passed
 

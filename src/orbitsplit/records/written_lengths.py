@@ -2,13 +2,13 @@
 
 A resume can so tell a log that has lost rows from a client that never wrote them. The record is a
 nonce, which the watermark has too, and a little-endian uint64 for each log. A length is updated
-after its log, so it is never too high. The record is never synced: a disk that drops unsynced
-writes without a reboot drops it too, unless the kernel has written it back. So the synced clock
-(`clock.py`) has the lengths' sum as well.
+after its log, so it is never too high, and too low by at most one frame. The record is never
+synced: a disk that drops unsynced writes without a reboot can drop it too. A log that is further
+ahead shows that, and so does the lengths' sum in the synced clock (`clock.py`).
 """
 
 import contextlib
-import itertools
+import glob
 import os
 import re
 import struct
@@ -17,7 +17,9 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from orbitsplit.records.layout import HISTORY_DIRECTORY, WRITTEN_LENGTHS_FILE
+from orbitsplit.records.layout import HISTORY_DIRECTORY, HISTORY_LOG_PATTERN, WRITTEN_LENGTHS_FILE
+from orbitsplit.records.log import measure_valid_frames
+from orbitsplit.records.watermark import Watermark
 
 _LOG_PREFIXES = ("relay", "sensors")  # Their logs' lengths alternate.
 _LOG_NAME = re.compile(rf"{HISTORY_DIRECTORY}/({'|'.join(_LOG_PREFIXES)})-(\d+)\.log")
@@ -72,8 +74,11 @@ def sum_written_lengths(run_directory: Path) -> int:
 
 def sum_log_lengths(run_directory: Path) -> int:
     """Return what `sum_written_lengths` can have reached, unless a log has lost rows."""
-    paths = (run_directory.glob(f"{HISTORY_DIRECTORY}/{name}-*.log") for name in _LOG_PREFIXES)
-    return sum(path.stat().st_size for path in itertools.chain(*paths))
+    return sum((run_directory / name).stat().st_size for name in _list_log_names(run_directory))
+
+
+def _list_log_names(run_directory: Path) -> list[str]:
+    return list(filter(_LOG_NAME.fullmatch, glob.glob(HISTORY_LOG_PATTERN, root_dir=run_directory)))
 
 
 def _read_record(run_directory: Path) -> bytes:
@@ -82,14 +87,26 @@ def _read_record(run_directory: Path) -> bytes:
     return b""
 
 
-def may_have_shortened_log(run_directory: Path, record_id: str) -> bool:
-    """Return False only if the record `record_id` shows that no history log has lost a row."""
+def may_have_shortened_log(run_directory: Path, watermark: Watermark) -> bool:
+    """Return False only if the record of `watermark` shows that no history log has lost a row."""
     data = _read_record(run_directory)
-    if data[:_NONCE_BYTE_COUNT].hex() != record_id or len(data) % _LENGTH.size:
+    if data[:_NONCE_BYTE_COUNT].hex() != watermark.length_record_id or len(data) % _LENGTH.size:
         return True
+    byte_counts = dict.fromkeys(_list_log_names(run_directory), 0)
     for index, (byte_count,) in enumerate(_LENGTH.iter_unpack(data[_NONCE_BYTE_COUNT:])):
         number, prefix_index = divmod(index, len(_LOG_PREFIXES))
-        path = run_directory / HISTORY_DIRECTORY / f"{_LOG_PREFIXES[prefix_index]}-{number}.log"
-        if (path.stat().st_size if path.exists() else 0) < byte_count:
-            return True
-    return False
+        byte_counts[f"{HISTORY_DIRECTORY}/{_LOG_PREFIXES[prefix_index]}-{number}.log"] = byte_count
+    return not all(
+        _ends_within_frame(run_directory / name, max(count, watermark.byte_counts.get(name, 0)))
+        for name, count in byte_counts.items()
+    )
+
+
+def _ends_within_frame(path: Path, start: int) -> bool:
+    """Return whether the log ends at `start`, or with at most one frame after it."""
+    try:
+        with path.open("rb") as stream:
+            stream.seek(start)
+            return start <= path.stat().st_size and not measure_valid_frames(stream.read()[:-1])
+    except OSError:
+        return start == 0 and not path.exists()

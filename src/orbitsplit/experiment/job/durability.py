@@ -225,11 +225,11 @@ def record_shortened_logs(run_directory: Path) -> None:
 
     An unfinished replay's logs stand for the backup's, which are on the same disk.
     """
-    if not ((current := read_watermark(run_directory)) and (record_id := current.length_record_id)):
+    if not ((current := read_watermark(run_directory)) and current.length_record_id):
         return
     root = find_record_root(run_directory, WATERMARK_FILE)
     # Format 4 kept its record outside the run directory.
-    is_shortened = current.format_version >= 5 and may_have_shortened_log(run_directory, record_id)
+    is_shortened = current.format_version >= 5 and may_have_shortened_log(run_directory, current)
     is_shortened |= sum_log_lengths(run_directory) < find_clock(run_directory).history_byte_count
     if is_shortened and (watermark := read_watermark(root)):
         watermark.boot_id = current.boot_id = UNKNOWN_BOOT_ID
