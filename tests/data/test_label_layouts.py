@@ -387,7 +387,6 @@ def test_only_species_become_classes(tmp_path, directories, expected):
         assert names == (set(directories.split(",")) if expected is None else expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ids are taken for dates.")
 @pytest.mark.parametrize(
     ("parent", "ids"),
     [(".", ("110124", "110125")), ("2026-05-01", ("123456", "134501")), ("2026", ("4765", "5171"))],
@@ -395,5 +394,27 @@ def test_only_species_become_classes(tmp_path, directories, expected):
 def test_ids_that_look_like_dates_give_no_wrong_class(tmp_path, parent, ids):
     directories = [f"{parent}/{name}/{site}" for name in ids for site in ("north", "south")]
     create_files(tmp_path, [f"{name}/0.wav" for name in directories])
+    with contextlib.suppress(InputError):
+        assert set(list_usable(tmp_path, "species")) == {(name,) for name in ids}
+
+
+@pytest.mark.parametrize(
+    ("parents", "has_warning"),
+    [("110124,110125", True), ("2026/1124,2026/1125", True), ("2026-05-01/180000,2026-05-01/190000", True),
+     ("202605,202606", True), ("2026/0501,2026/1125", False), ("2025/11,2026/12", False),
+     ("20260501,20260502", False), ("2026/045,2026/366", False), ("2026/52,2026/53", False)],
+)  # fmt: skip
+def test_import_names_the_dates_that_may_be_ids(tmp_path, parents, has_warning):
+    names = [f"{parent}/{name}" for parent in parents.split(",") for name in ("owl", "wren")]
+    source = write_species(tmp_path / "survey", names)
+    assert set(list_usable(source, "species")) == {("owl",), ("wren",)}
+    report = import_audio(source, tmp_path / "calls.npz")
+    assert any("are read as dates or times" in text for text in report.warnings) == has_warning
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sites' names could be species")
+def test_ids_that_look_like_dates_are_told_from_named_sites(tmp_path):
+    ids = ("110124", "110125")
+    create_files(tmp_path, [f"{name}/{site}/0.wav" for name in ids for site in ("marsh", "ridge")])
     with contextlib.suppress(InputError):
         assert set(list_usable(tmp_path, "species")) == {(name,) for name in ids}

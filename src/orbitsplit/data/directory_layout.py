@@ -46,12 +46,16 @@ _GROUP = re.compile(
     rf"|{_YEAR.pattern}|{_MONTH}|{_DATE.pattern}",
     re.IGNORECASE,
 )
-# A month, a day or a time, below a date. Six digits that are no time are a date or a taxon's id.
-_DATE_PART = re.compile(r"(?!\d{6})\d\d?([-_.]?\d\d){0,2}|[0-3]\d([0-5]\d){2}")
+# A month, a week, a day or a time, below a date. Other digits are a date or a taxon's id.
+_DATE_PART = re.compile(r"\d\d?([-_.]\d\d){0,2}|[0-3]\d\d|[0-3]?\d([-_.]?[0-5]\d){1,2}")
+_POSSIBLE_ID = re.compile(r"(?!(19|20)\d\d$)\d{3,6}")
 _YEAR_OR_MONTH = re.compile(r"(^|/)(19|20)\d\d([-_. /]?\d\d?)?$")  # at the end of a path
 _DATE_PATTERNS = ("%y%m%d", "%d%m%y", "%m%d%y", "%Y%m")  # of six digits
 _MAX_GAP_DAYS = 93  # between the dates of a quarterly survey
-_SOUND_TYPE = re.compile(r"(?<![a-z])(song|call|alarm|drumming)s?(?![a-z])", re.IGNORECASE)
+_SOUND_OR_SITE = re.compile(
+    r"(?<![a-z])(song|call|alarm|drumming)s?(?![a-z])|^(north|south|east|west)(east|west)?$",
+    re.IGNORECASE,
+)
 
 _Parts = tuple[str, ...]
 
@@ -73,6 +77,7 @@ def label_by_directory(source: Path) -> tuple[list[Recording], InputError | None
         species, layout_error = _find_species(audio_directories or list(tree), list(tree)), None
     except InputError as error:
         species, layout_error = {}, error
+    warning = _describe_skipped_numbers(species)
     return [
         Recording(
             source.joinpath(*parts, name),
@@ -80,10 +85,23 @@ def label_by_directory(source: Path) -> tuple[list[Recording], InputError | None
             species.get(parts, ""),
             skip_reason="" if parts in species else "not in a species subdirectory",
             is_labelled_by_directory=True,
+            warning=warning,
         )
         for parts, names in tree.items()
         for name in names
     ], layout_error
+
+
+def _describe_skipped_numbers(species: dict[_Parts, str]) -> str:
+    """No name tells `260501/owl/` from an id with a site, but an id has no leading zero."""
+    parents = {parent for parts, name in species.items() for parent in parts[: parts.index(name)]}
+    numbers = sorted(filter(_POSSIBLE_ID.fullmatch, parents))
+    if len(numbers) < 2 or numbers[0].startswith("0"):
+        return ""
+    return (
+        f"the directories {numbers[0]!r} and {numbers[1]!r} are read as dates or times, and those "
+        "below them as species; if the numbers are species' ids, import an index"
+    )
 
 
 def assign_directory_splits(recordings: list[Recording]) -> list[Recording]:
@@ -108,6 +126,7 @@ def _assign_split(recording: Recording, depth: int, has_test_split: bool) -> Rec
         return Recording(recording.path, recording.label, "", skip_reason=reason)
     if split == "validation" and not has_test_split:
         warning = "no test directory has labels, so the validation directory is the test split"
+        warning = f"{recording.warning}; {warning}".removeprefix("; ")
         return replace(recording, split="test", warning=warning)
     return replace(recording, split=split)
 
@@ -251,12 +270,12 @@ def _check_numeric_groups(directories: list[_Parts], depth: int, is_below_date: 
         return
     if len(pairs) == len(children) and (not is_below_day or all(map(_SHORT_DATE.match, names))):
         cause = "it has no subdirectory in common with others like it"
-    elif all(map(_SOUND_TYPE.search, children)):
-        cause = "each subdirectory names a type of sound"
     elif not is_below_day and all(
         _measure_median_gap(names, pattern) > _MAX_GAP_DAYS for pattern in _DATE_PATTERNS
     ):
         cause = "it and others like it are too far apart for the dates of a survey"
+    elif all(map(_SOUND_OR_SITE.search, children)):
+        cause = "each subdirectory names a type of sound or a direction"
     else:
         return
     raise InputError(

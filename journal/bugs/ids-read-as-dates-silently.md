@@ -1,0 +1,28 @@
+# Species' ids were read as dates without a message
+
+## Found by
+
+A review of the known issues.
+
+## Symptom
+
+`110124/north/` beside `110125/north/`, and `2026/4765/north/` beside `2026/5171/north/`, gave the sites as classes.
+
+## Cause
+
+Any number of up to five digits below a date counted as a day or a time. Six-digit ids with common subdirectories have the layout of `260501/owl/`.
+
+## Fix
+
+Below a date, only a valid week, day or time is skipped, so `4765` is a species. Six-digit directories that hold only compass directions or types of sound are refused.
+Whenever several skipped numbers could be ids, the import's warning names them and its reading.
+
+Refusing all of those was rejected, because `260501/SPECIES/` is a documented layout. Telling `owl` from `marsh` needs a list of all species' names in every language, so that case keeps an expected failure.
+
+## Cost
+
+A survey with dates such as `260501` gets one warning.
+
+## Test
+
+The last tests with ids in `tests/data/test_label_layouts.py`.
