@@ -1,18 +1,29 @@
 """Jobs with a validation split, several labels for a clip, and other targets than macro recall."""
 
+import contextlib
 import csv
 import json
+from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
 import orbitsplit
 from orbitsplit.data.datasets import load_dataset
+from orbitsplit.data.holdings import Holdings
 from orbitsplit.data.partition import build_partition
 from orbitsplit.data.skew import summarize_skew
+from orbitsplit.data.targets import check_target
 from orbitsplit.experiment.report import write_report
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
+from orbitsplit.learning.metrics import (
+    add_holder_metrics,
+    compute_evaluation,
+    compute_own_metrics,
+    find_own_clips,
+)
 from orbitsplit.scenario import format_scenario
 
 CLASS_NAMES = ["owl", "wren", "tit", "Tawny Pipit"]
@@ -132,6 +143,55 @@ def test_exclusive_species_stay_in_their_region_in_multilabel_clips(create_scena
 def test_invalid_target_is_refused(run_job, overrides, message):
     with pytest.raises(orbitsplit.InputError, match=message):
         run_job("run", create_arrays(), overrides)
+
+
+ONE_SPECIES = {"model.local": ["3"], "data.species_per_relay": 1, "data.species_per_sensor": 1}
+
+
+@pytest.mark.parametrize("metric", ["macro_auroc", "macro_average_precision", "auroc_1"])
+@pytest.mark.parametrize("key", ["target", "plateau"])
+def test_area_of_relays_with_one_species_is_refused(run_job, key, metric):
+    limit = {"stop.target_value": 0.1} if key == "target" else {"stop.plateau_versions": 3}
+    overrides = ONE_SPECIES | limit | {f"stop.{key}_metric": metric}
+    with pytest.raises(orbitsplit.InputError, match=r"is undefined: .*beside another"):
+        run_job("run", create_arrays(), overrides)
+
+
+@pytest.mark.parametrize("is_multilabel", [False, True])
+@pytest.mark.parametrize("seed", range(20))
+def test_only_a_metric_that_would_be_nan_is_refused(create_scenario, is_multilabel, seed):
+    generator = np.random.default_rng(seed)
+    dataset = load_dataset(create_scenario(create_arrays(is_multilabel), {}))
+    labelled_indices = find_own_clips(dataset.test_labels, np.arange(4))  # A split needs one.
+    indices = [generator.choice(labelled_indices), *generator.choice(80, seed % 3)]
+    labels = dataset.test_labels[indices]
+    dataset = replace(dataset, validation=None, test_labels=labels)
+    counts = generator.integers(2, size=(2, 4)) | np.eye(2, 4, dtype=int)
+    logits = generator.random((len(labels), 4), np.float32)
+    own = [
+        compute_own_metrics(logits[rows], labels[rows], classes)
+        if len(rows := find_own_clips(labels, classes))
+        else np.full((len(classes), 4), np.nan)
+        for classes in map(np.flatnonzero, counts)
+    ]
+    relays, classes = counts.nonzero()
+    holdings = Holdings(relays, 0 * relays, classes, counts[counts > 0], 1)
+    evaluation = compute_evaluation(logits, labels, is_multilabel)
+    columns = add_holder_metrics(evaluation, holdings, np.vstack(own)).get_columns()
+    scenario = create_scenario(create_arrays(), {"stop.plateau_versions": 1})
+    for metric in evaluation.get_columns():
+        stop = msgspec.structs.replace(scenario.stop, plateau_metric=metric)
+        scenario = msgspec.structs.replace(scenario, stop=stop)
+        for column, relay_counts in ((metric, None), (f"local_{metric}", counts)):
+            is_nan = np.isnan(columns[column])
+            with pytest.raises(orbitsplit.InputError) if is_nan else contextlib.nullcontext():
+                check_target(scenario, dataset, relay_counts)
+
+
+def test_undefined_metric_of_a_stored_job_is_judged_as_by_the_verifier(run_job):
+    overrides = ONE_SPECIES | {"stop.plateau_versions": 2, "stop.plateau_metric": "macro_auroc"}
+    run = run_job("run", create_arrays(), overrides | {"runtime.strict_inputs": False})
+    assert run.summary["version_count"] == 2 and orbitsplit.verify_run(run.path).passed
 
 
 def test_reports_plot_the_metric_and_split_of_the_target(create_scenario, tmp_path):

@@ -8,6 +8,7 @@ from orbitsplit.contacts.onboard import resolve_relay_site
 from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.contacts.routing import Router
 from orbitsplit.data.datasets import Dataset
+from orbitsplit.data.holdings import count_relay_labels
 from orbitsplit.data.origin_check import check_weights_origin
 from orbitsplit.data.partition import Partition, build_partition
 from orbitsplit.data.targets import check_recall_floor, check_target
@@ -62,10 +63,13 @@ def build_world(
     scenario = scenario.resolve_slot(choose_slot_ms(plan))
     dataset = load_job_dataset(scenario, cache_directory)
     check_weights_origin(scenario, dataset)
-    check_target(scenario, dataset)
+    partition = build_partition(scenario, dataset, relays, sensors)
+    relay_counts = None
+    if scenario.model.local and scenario.runtime.learning_format >= 6:
+        relay_counts = count_relay_labels(dataset, partition, relays, sensors)
+    check_target(scenario, dataset, relay_counts)
     if scenario.runtime.strict_inputs:
         check_recall_floor(scenario, dataset)
-    partition = build_partition(scenario, dataset, relays, sensors)
     if scenario.has_local_epochs():
         scenario = scenario.resolve_epochs(partition.clip_counts.tolist())
     create_learner = use_cache_directory(cache_directory)(create_learner)

@@ -32,7 +32,7 @@ class StopRule:
         self._plateau_metric = select_stop_column(
             stop.plateau_metric or "macro_recall", uses_relay_models
         )
-        self._best_score, self._stale_count = -math.inf, 0  # the versions since that score
+        self._best_score, self._stale_count = -math.inf, -1  # the versions since that, or since 0
 
     def track_plateau(self, evaluation: Evaluation, is_reset: bool) -> bool:
         """Take the next version's `evaluation`, and return whether it completes a plateau."""
