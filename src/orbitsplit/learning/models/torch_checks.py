@@ -182,10 +182,9 @@ class _ModelCheck:
     def _compute_findings(self, reference: Reference, division: Division) -> _Findings:
         model = self._plain_model
         names = [name for name in model.buffer_names if name not in division.frozen_names]
-        exact_names = [name for name in _list_exact_buffers(model, reference) if name in names]
         roles, momenta = reference.analyze_statistics(model.batch_norm_momenta)
         return _Findings(
-            division._replace(exact_names=tuple(exact_names)),
+            division,
             reference.flop_counts,
             list(filter(reference.keeps_value, names)),
             momenta,
@@ -251,18 +250,21 @@ class _ModelCheck:
         frozen_names = tuple(
             name for name in candidates if name in names and reference.is_constant(name)
         )
+        exact_names = _list_exact_buffers(self._plain_model, reference, frozen_names)
         # The plain division's check reports a model's own error.
         with contextlib.suppress(Exception):
-            division = self._traced.propose_division(self._batch_size)
+            division = self._traced.propose_division(self._batch_size, exact_names)
             division = division._replace(frozen_names=frozen_names)
             if division.uses_kernels and not reference.find_difference(
                 self._traced.split(division), allows_ties=True
             ):
                 return division
-        return Division(frozen_names=frozen_names)
+        return Division(frozen_names=frozen_names, exact_names=exact_names)
 
 
-def _list_exact_buffers(model: SplitModel, reference: Reference) -> tuple[str, ...]:
+def _list_exact_buffers(
+    model: SplitModel, reference: Reference, frozen_names: tuple[str, ...]
+) -> tuple[str, ...]:
     """Return the integer buffers that float32 may round: large ones, and any count but BatchNorm's."""
     step_counters = {f"{prefix}.num_batches_tracked" for prefix in model.batch_norm_momenta}
     return tuple(
@@ -270,6 +272,7 @@ def _list_exact_buffers(model: SplitModel, reference: Reference) -> tuple[str, .
         for name, value in model.initial_tensors.items()
         if value.dtype.kind != "f"
         and value.itemsize >= 4
+        and name not in frozen_names
         and (
             has_large_value(value, _MIN_EXACT_INTEGER)
             or not (name in step_counters or reference.is_constant(name))

@@ -202,31 +202,37 @@ class TracedModel:
         has_custom_backward = any(each.has_custom_backward() for each in self._dividers)
         return division.kernel_layer_counts == counts and not has_custom_backward
 
-    def count_kernel_layers(self, clip_count: int) -> tuple[int, int]:
+    def count_kernel_layers(
+        self, clip_count: int, exact_names: tuple[str, ...] = ()
+    ) -> tuple[int, int]:
         """Return the most that `Division.kernel_layer_counts` can be."""
         if not kernels.is_available():
             return 0, 0
-        create_stage = self._bind_stage_type(GuardedStage, self._tensors, ())
+        create_stage = self._bind_stage_type(GuardedStage, exact_names)
         front, back = (
             each.count_kernel_layers(create_stage, clip_count) for each in self._dividers
         )
         return front, back
 
-    def propose_division(self, clip_count: int) -> Division:
-        """Return the division that runs the most on kernels."""
-        counts = self.count_kernel_layers(clip_count)
+    def propose_division(self, clip_count: int, exact_names: tuple[str, ...] = ()) -> Division:
+        """Return the division that runs the most on kernels. Later splits reuse its plans."""
+        counts = self.count_kernel_layers(clip_count, exact_names)
         if not kernels.is_available():
-            return Division()
-        create_stage = self._bind_stage_type(GuardedStage, self._tensors, ())
+            return Division(exact_names=exact_names)
+        create_stage = self._bind_stage_type(GuardedStage, exact_names)
         parts = tuple(
             divider.find_parts(create_stage, clip_count, count)
             for divider, count in zip(self._dividers, counts, strict=True)
         )
-        return Division(counts, static_parts=parts)
+        return Division(counts, (), exact_names, parts)
 
     def _bind_stage_type(
-        self, stage_type: type[TorchStage], tensors: Tensors, frozen_names: Collection[str]
+        self,
+        stage_type: type[TorchStage],
+        exact_names: tuple[str, ...],
+        frozen_names: Collection[str] = (),
     ) -> StageFactory:
+        tensors = add_remainders(self._tensors, exact_names)
         return lambda layers: stage_type(self.module, layers, tensors, frozen_names)
 
     def divide_module(self, model: nn.Module) -> Halves:
@@ -246,7 +252,7 @@ class TracedModel:
         untrained_names = {*buffer_names, *(node_tensors.keys() - self._tensors.keys())}
         self.module.train()
         factories = [
-            self._bind_stage_type(stage_type, node_tensors, frozen_names)
+            self._bind_stage_type(stage_type, exact_names, frozen_names)
             for stage_type in (GuardedStage, GuardedStage if is_guarded else TorchStage)
         ]
 

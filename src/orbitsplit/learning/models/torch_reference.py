@@ -36,7 +36,7 @@ from orbitsplit.learning.models.torch_stage import (
 )
 from orbitsplit.learning.models.torch_state import State, describe_state, list_changes
 from orbitsplit.learning.models.torch_statistics import find_parameter_roles, measure_momenta
-from orbitsplit.learning.remainders import restore_precision
+from orbitsplit.learning.remainders import add_remainders, restore_precision
 from orbitsplit.learning.seeding import digest_generators, seed_generators
 
 TOLERANCE = 1e-3  # of a tensor's norm
@@ -498,7 +498,8 @@ def _restore_clip_axis(values: torch.Tensor, clip_count: int) -> torch.Tensor:
 @np.errstate(all="ignore")
 def _train_interleaved(model: SplitModel, steps: list[Step]) -> list[_Outputs]:
     def copy_tensors(step: Step) -> Tensors:
-        return map_tensors(lambda name: step.tensors[name].astype(np.float32), step.tensors)
+        tensors = add_remainders(step.tensors, model.exact_names)
+        return map_tensors(lambda name: tensors[name].astype(np.float32), tensors)
 
     def order_images(images: FloatArray) -> FloatArray:
         return images.transpose(0, 2, 3, 1).copy()
