@@ -7,7 +7,7 @@ The earlier PyTorch references stopped at a contribution or at `fedavg`. `checke
 
 ## Design
 
-`tests/oracle/` has a round in float64 PyTorch and the merge in NumPy, written from the manual's pages. It imports no arithmetic from the product or from `checker/`.
+`tests/oracle/` has a round in float32 PyTorch and the merge in NumPy, written from the manual's pages. It imports no arithmetic from the product or from `checker/`.
 
 | Choice | Reason |
 |---|---|
@@ -21,6 +21,8 @@ The earlier PyTorch references stopped at a contribution or at `fedavg`. `checke
 - The mean as a sum of fractional shares gave 1e-17 where the integer sum is 0, so the mask moved one weight by a full step. The oracle now sums integer multiples.
 - Adam normalises a gradient near 0, so single elements differ by 2%. With Adam, the comparison uses each tensor's 90th percentile.
 - With Adam, the errors of SCAFFOLD's relay state grew over 24 versions, in 5 of 38 jobs. The oracle's algorithm now derives its state from the sent change, and all 38 agree.
+- The round was first in float64. With 40 versions, 4 of 36 jobs of seeds 31 and 32 then differed, from version 24 on. In the two with Adam, PyTorch's own float32 differed from float64 in 240 and 224 tensors, and from the product in none.
+  The other two missed in SCAFFOLD's extras, which divide a change by the learning rate. With a float32 round and the same tolerances, all 36 agree.
 
 ## Results
 

@@ -95,7 +95,7 @@ class Job:
         self.logit_adjustment = 1 if is_adaptive else 0
         self.statistic_step_count = math.ceil(256 / (6 * 3 * 8)) if is_adaptive else math.inf
         self.frozen_prefixes = model.get("frozen", [])
-        self.model = Model((1,), CLASS_COUNT, **model["arguments"]).double()
+        self.model = Model((1,), CLASS_COUNT, **model["arguments"])
         names, self.buffer_names = self.model.state_dict(), [*dict(self.model.named_buffers())]
         self.local_names = {
             name for name in names if name.startswith(tuple(model.get("local", ())))
@@ -117,7 +117,7 @@ class Job:
         return self.training.get("steps_per_round") or math.ceil(self.clip_counts[sensor] / 8)
 
     def get_batch(self, sensor):
-        return [torch.tensor(item[[sensor] * 8]).double() for item in (self.images, self.flags)]
+        return [torch.tensor(item[[sensor] * 8]).float() for item in (self.images, self.flags)]
 
     def get_relative_weight(self, entry):
         return 1 if self.clip_norm else entry["clip_count"]
@@ -164,7 +164,8 @@ class Job:
             name.removeprefix("broadcast/"): value for name, value in base.items() if "/" in name
         }
         corrections = {
-            name: torch.tensor(value - relay_state.get(name, 0)) for name, value in variates.items()
+            name: torch.tensor(value - relay_state.get(name, 0)).float()
+            for name, value in variates.items()
         }
         changes, step_counts, clip_count = train_round(
             self, self.model, base_version, steps, corrections

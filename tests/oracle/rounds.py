@@ -1,4 +1,4 @@
-"""A relay's contribution in float64 PyTorch, from docs/reference/learning.md and merge.md."""
+"""A relay's contribution in float32 PyTorch, from docs/reference/learning.md and merge.md."""
 
 import copy
 import math
