@@ -53,7 +53,7 @@ def check_target(scenario: Scenario, dataset: Dataset, relay_counts: Integers | 
         if not (metric and scenario.runtime.strict_inputs):
             continue
         if relay_counts is None:
-            is_defined = "auroc" not in metric or (counts % len(labels))[is_judged].any()
+            is_defined = "auroc" not in metric or any((counts % len(labels))[is_judged])
             cause = f"{split}_labels has no positive and negative clip of one class"
         else:
             needs_negatives = "auroc" in metric or "precision" in metric
