@@ -19,8 +19,20 @@ A worker without the launcher's files cannot know, and a subprocess has no wrapp
 ## External paths
 
 An external *file* is compared by its size and 256 blocks of 256 KiB. Its modification time was rejected, since a copy on another machine of a joined sweep has another.
-A *directory* is not compared. The manual makes it the place for a job's own databases and caches, and the other jobs of a sweep write there too, so a change is no evidence of a changed input.
-Recording the files that Python opens read-only would miss native readers, and would refuse a job that reads its cache and then updates it.
+A *directory* is also the place for a job's own databases and caches, and the other jobs of a sweep write there too, so a change alone is no evidence of a changed input.
+
+| Option | Assessment |
+|---|---|
+| Compare nothing | The former rule. A repeated sweep kept results from former features. |
+| Compare every file of the directory | It covers native readers. But it walks a scratch file system at each command, and another job's log or a commit in `.git` refuses a resume. Not built. |
+| Compare what Python opens read-only, unless Python also opens it for writing | `torch.load` opens through Python and `torch.save` does not, so an updated cache would refuse a resume. Not built. |
+| Compare what Python opens, unless its change time is later than the command's start | Chosen. It needs no knowledge of the writer. |
+
+Each process logs a file's digest after the call that opened it. Before a checkpoint and the summary, the job checks all logged files again, because a worker can write one natively and never open it again.
+Times decide only what is compared. The comparison uses the content, so a `touch` or a new copy refuses nothing.
+
+Three gaps remain. An open by native code has no event, and inotify would need a watch for each file of the directory. An edit while the command runs can pass for output.
+A cache that a job has only read, and that is modified after that job's end, refuses its continuation until `--use-snapshot` is given.
 
 A subprocess that ignores a refused read cannot be observed without tracing it: Landlock reports nothing to an unprivileged process.
 

@@ -7,6 +7,7 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+import PIL.Image
 import pytest
 from tests.experiment.studies import (
     STRATEGY_SETTINGS,
@@ -173,10 +174,32 @@ def test_archive_is_written_to_an_absolute_path(tmp_path):
     assert np.load(tmp_path / "out.npz")["arr_0"].tolist() == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="Pillow opens it for reading too")
 def test_image_is_written_to_an_absolute_path(tmp_path):
-    header = f"import PIL.Image\nPIL.Image.new('L', (2, 2)).save('{tmp_path}/out.png')"
-    run_study(write_header(tmp_path, header))
+    header = f"""
+        import PIL.Image
+        from matplotlib.figure import Figure
+
+        pages = [PIL.Image.new("L", (2, 2), value) for value in (3, 7)]
+        pages[0].save("{tmp_path}/out.png")
+        pages[0].save("{tmp_path}/out.tiff", save_all=True, append_images=pages[1:])
+        Figure((1, 2), dpi=10).savefig("{tmp_path}/figure.png")
+        """
+    assert get_digest(run_study(write_header(tmp_path, header)))
+    with PIL.Image.open(tmp_path / "out.png") as image:
+        assert image.getpixel((1, 1)) == 3
+    with PIL.Image.open(tmp_path / "out.tiff") as image:
+        image.seek(1)
+        assert image.getpixel((1, 1)) == 7
+    with PIL.Image.open(tmp_path / "figure.png") as image:
+        assert image.size == (10, 20)
+
+
+def test_image_is_not_read_from_an_absolute_path(tmp_path):
+    PIL.Image.new("L", (2, 2)).save(tmp_path / "mask.png")
+    with pytest.raises(InputError, match=r"mask\.png, which is outside"):
+        run_study(
+            write_header(tmp_path, f"import PIL.Image\nPIL.Image.open('{tmp_path}/mask.png')")
+        )
 
 
 # No string spells the file's name.
@@ -218,7 +241,6 @@ def test_glob_works_beside_very_many_logs(tmp_path):
     run_study(write_files(study, {f"slurm-{index}.out": "" for index in range(MAX_ENTRY_COUNT)}))
 
 
-@pytest.mark.xfail(strict=True, reason="an external directory may hold the job's own output")
 def test_changed_file_in_an_external_directory_is_noticed(tmp_path):
     directory = write_files(tmp_path / "features", {"gain.txt": "1"})
     header = f"open('{directory}/gain.txt').close()"

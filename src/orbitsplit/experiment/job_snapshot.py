@@ -1,6 +1,8 @@
 """Gives each job with a factory the snapshot that all its tasks run: a new one, or its stored one."""
 
+import functools
 import json
+import time
 import uuid
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -24,6 +26,7 @@ from orbitsplit.scenario.files import is_code_key, list_argument_strings, list_c
 from orbitsplit.user_code.artifacts import choose_attempt_number, remove_orphaned_workspaces
 from orbitsplit.user_code.capture import capture_snapshot
 from orbitsplit.user_code.comparison import StoredFiles, has_same_paths, read_stored_files
+from orbitsplit.user_code.external_files import hash_samples
 from orbitsplit.user_code.snapshot import (
     ABSENT,
     LISTED,
@@ -43,6 +46,8 @@ class SnapshotStore:
     def __init__(self, stored_directories: Iterable[Path] | None = None) -> None:
         """With `--use-snapshot`, the inputs of those jobs replace the study's files."""
         self.uses_stored_files = stored_directories is not None
+        self.start_time_ns = time.time_ns()
+        self.hash_external_file = functools.cache(hash_samples)
         self._directory: PrivateDirectory | None = None
         self._entries: dict[str, FileEntry] = {}
         self._snapshots: dict[str, tuple[Snapshot, dict[str, str]]] = {}
@@ -147,6 +152,8 @@ class JobSnapshot:
                 self._scenario, self._current, self.digests, stored
             )
         differences = list(stored.list_differences(self._current))
+        if not self._store.uses_stored_files:
+            differences += stored.list_external_changes(self._store.hash_external_file)
         self.differences = "; ".join(differences[:MAX_LISTED_DIFFERENCE_COUNT])
         return stored
 
@@ -209,6 +216,7 @@ class JobSnapshot:
         self._continued, self._is_replaced, self.differences = selected, False, ""
         write_snapshot(directory, *selected, [self._store.path])
         plan = self.create_plan(is_start)
+        plan.start_time_ns = self._store.start_time_ns
         plan.destination, plan.attempt_number = str(directory), choose_attempt_number(directory)
         write_plan(directory, plan)
 

@@ -2,7 +2,6 @@
 
 import ast
 import contextlib
-import hashlib
 import os
 import re
 import stat
@@ -14,11 +13,11 @@ from orbitsplit.records.permissions import read_effective_access
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.scenario.files import list_argument_strings, list_code_files
 from orbitsplit.user_code import imports
+from orbitsplit.user_code.external_files import LISTED_SAMPLE_COUNT, hash_samples
 from orbitsplit.user_code.quoted_placeholders import find_quoted_placeholders, list_setting_strings
 from orbitsplit.user_code.selection import UNREADABLE_REASON, Selection
 from orbitsplit.user_code.snapshot import FileEntry, Snapshot, copy_content
 
-_SAMPLE_COUNT, _SAMPLE_BYTE_COUNT = 256, 1 << 18  # 64 MiB of an external file
 _JOIN_NAMES = ("join", "joinpath", "Path")
 _LISTING_CALL = re.compile(rb"\b([ir]?glob|listdir|scandir|iterdir|walk)\(")
 _PATTERN = re.compile(r"[\w.-]*\*[\w.*-]*\w")
@@ -169,7 +168,9 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
         ),
         external=list(scenario.files.external),
         external_digests={
-            path: digest for path in scenario.files.external if (digest := _hash_samples(path))
+            path: digest
+            for path in scenario.files.external
+            if (digest := hash_samples(path, LISTED_SAMPLE_COUNT))
         },
         private_directories=sorted(
             path for path in selection.directories if _is_more_private(path, directory)
@@ -193,23 +194,6 @@ def _store_file(path: str, store: Path) -> FileEntry | None:
     byte_count = copy.replace(store / digest).stat().st_size
     is_executable = bool(status.st_mode & stat.S_IXUSR)
     return FileEntry(digest, byte_count, is_executable, status.st_mtime_ns, not access.is_public)
-
-
-def _hash_samples(path: str) -> str | None:
-    """Return the SHA-256 of a file's size and of evenly spaced blocks, which cover a small file."""
-    with contextlib.suppress(OSError):
-        if os.path.isfile(path):
-            with open(path, "rb") as stream:
-                byte_count = os.fstat(stream.fileno()).st_size
-                digest = hashlib.sha256(str(byte_count).encode())
-                step = max(byte_count // _SAMPLE_COUNT, _SAMPLE_BYTE_COUNT)
-                for offset in (
-                    *range(0, byte_count, step),
-                    max(byte_count - _SAMPLE_BYTE_COUNT, 0),
-                ):
-                    digest.update(os.pread(stream.fileno(), _SAMPLE_BYTE_COUNT, offset))
-                return digest.hexdigest()
-    return None
 
 
 def _is_more_private(path: str, study_directory: Path) -> bool:

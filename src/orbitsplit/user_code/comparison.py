@@ -2,14 +2,23 @@
 
 import fnmatch
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from orbitsplit.records.file_digests import hash_if_readable
+from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG
 from orbitsplit.records.opened_files import list_opened_files
 from orbitsplit.scenario.relocation import iterate_copies
-from orbitsplit.user_code.snapshot import ABSENT, LISTED, Snapshot, read_inputs, read_snapshot
+from orbitsplit.user_code.external_files import select_external_inputs
+from orbitsplit.user_code.snapshot import (
+    ABSENT,
+    LISTED,
+    Snapshot,
+    read_input_log,
+    read_inputs,
+    read_snapshot,
+)
 
 
 @dataclass(frozen=True)
@@ -58,6 +67,14 @@ class StoredFiles:
                 if path in quoted or _is_listed(path, inputs, stored.patterns):
                     change = "new" if path in names[1] else "absent"
                     yield f"the file {path}, which a factory looks for, is {change}"
+
+    def list_external_changes(self, hash_file: Callable[[str], str | None]) -> Iterator[str]:
+        """An absent file does not count, because only the job's machines need it."""
+        record_id = self.snapshot.record_id if self.snapshot else ""
+        rows = read_input_log(self.directory / SNAPSHOT_INPUT_LOG, record_id)
+        for path, digest in select_external_inputs(rows).items():
+            if hash_file(path) not in (digest, None):
+                yield f"the external file {path} has changed"
 
     def translate_path(self, path: str, current: Snapshot) -> str:
         """A file has moved with the innermost of the study and the factories' directories."""

@@ -29,6 +29,7 @@ from orbitsplit.records.permissions import OWNER_ACCESS, Access, create_file, re
 STORE_KIND = "store"  # of the `PrivateDirectory` with all bytes of a command's snapshots
 LISTED = "listed"  # in place of a SHA-256, for an input that is a directory
 ABSENT = "absent"  # likewise, for a path that the code has looked for in vain
+EXTERNAL_PREFIX = "external:"  # in the input log, before a path in an external directory
 WILDCARD = "*"  # `DIRECTORY/*SUFFIX` stands for the entries that have no placeholder of their own.
 _BLOCK_BYTE_COUNT = 1 << 20
 
@@ -133,9 +134,14 @@ def decode_inputs(content: bytes) -> Iterator[tuple[str, dict[str, str]]]:
 
 def read_inputs(run_directory: Path, record_id: str) -> dict[str, str]:
     """Return the SHA-256 of each file that the job has opened, `LISTED` or `ABSENT`, by path."""
+    rows = read_input_log(run_directory / SNAPSHOT_INPUT_LOG, record_id).items()
+    return {path: digest for path, digest in rows if not path.startswith(EXTERNAL_PREFIX)}
+
+
+def read_input_log(path: Path, record_id: str) -> dict[str, str]:
     inputs: dict[str, str] = {}
     with contextlib.suppress(FileNotFoundError):
-        for row_id, row in decode_inputs((run_directory / SNAPSHOT_INPUT_LOG).read_bytes()):
+        for row_id, row in decode_inputs(path.read_bytes()):
             inputs |= row if row_id == record_id else {}
     return inputs
 
@@ -145,15 +151,17 @@ def record_inputs(
 ) -> None:
     """Copy the bytes of `inputs` into the run directory, and then log the new ones."""
     store, stores = run_directory / SNAPSHOT_STORE, list(stores)
-    digests = set(inputs.values()) - {LISTED, ABSENT, *os.listdir(store)}
+    digests = {digest for path, digest in inputs.items() if not path.startswith(EXTERNAL_PREFIX)}
+    digests -= {LISTED, ABSENT, *os.listdir(store)}
     for digest in digests:
         temporary_path = store / f".{uuid.uuid4().hex}.tmp"
         if restore_file((other / digest for other in stores), digest, temporary_path, sync=True):
             temporary_path.replace(store / digest)
     if digests:
         sync_directory(store)
-    if added := dict(inputs.items() - read_inputs(run_directory, record_id).items()):
-        with (run_directory / SNAPSHOT_INPUT_LOG).open("ab") as stream:
+    log_path = run_directory / SNAPSHOT_INPUT_LOG
+    if added := dict(inputs.items() - read_input_log(log_path, record_id).items()):
+        with log_path.open("ab") as stream:
             stream.write(encode_inputs(record_id, added))
             stream.flush()
             os.fsync(stream.fileno())

@@ -14,6 +14,7 @@ import msgspec
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import WORKSPACE_PLAN_FILE
 from orbitsplit.user_code.access import ReadPolicy, create_cache_directories
+from orbitsplit.user_code.image_files import wrap_image_files
 from orbitsplit.user_code.kernel import restrict_reads
 from orbitsplit.user_code.snapshot import encode_json
 from orbitsplit.user_code.stat_event import wrap_stat
@@ -72,6 +73,7 @@ def enter_workspace(
 
 
 def _confine_process(workspace: Workspace, own_paths: list[str], listable_paths: list[str]) -> None:
+    wrap_image_files()
     package_parent = str(Path(__file__).parents[2])
     sys.path[:] = [*workspace.import_directories[:-1], package_parent]
     os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)

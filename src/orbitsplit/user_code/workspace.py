@@ -27,6 +27,7 @@ from orbitsplit.records.private_directory import PrivateDirectory
 from orbitsplit.records.run_id import read_run_id
 from orbitsplit.user_code import artifacts
 from orbitsplit.user_code.access import ReadPolicy
+from orbitsplit.user_code.external_files import ExternalFiles
 from orbitsplit.user_code.imports import list_library_directories
 from orbitsplit.user_code.kernel import OpenWatcher
 from orbitsplit.user_code.selection import OUTSIDE_REASON
@@ -37,6 +38,7 @@ from orbitsplit.user_code.snapshot import (
     Snapshot,
     encode_inputs,
     open_store,
+    read_input_log,
     record_inputs,
     restore_file,
 )
@@ -57,6 +59,7 @@ class WorkspacePlan(msgspec.Struct, kw_only=True):
     destination: str = ""
     is_outbox: bool = False
     attempt_number: int = 0
+    start_time_ns: int = 0  # of the command
 
 
 class _Current(threading.local):
@@ -97,6 +100,7 @@ class Workspace:
         self._denial = mmap.mmap(-1, _MAX_DENIAL_BYTE_COUNT)  # Forked children share it.
         self._unlisted_directories = set(snapshot.directories)
         self._absent_names: set[str] = set()
+        self._external_files = ExternalFiles(snapshot.external, plan.start_time_ns)
         try:
             self._create_entries(find_copies)
         except BaseException:
@@ -155,7 +159,10 @@ class Workspace:
     def check_open(self, path: str, flags: int) -> None:
         """Raise PermissionError unless the code may open the absolute `path` with those flags."""
         is_read = flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_PATH
-        if (name := self._find_name(path)) is None:
+        name = self._find_name(path)
+        if self._plan.destination:
+            self._external_files.add_file(name or path, path)
+        if name is None:
             if is_read and self.policy and not self.policy.is_permitted(path):
                 self._deny_access(path, OUTSIDE_REASON)
         elif name in self._omitted and artifacts.is_placeholder(path):
@@ -191,6 +198,7 @@ class Workspace:
         """Record the files that were opened. Raise InputError if an access was refused."""
         if self._watcher.has_events():
             self.record_accesses()
+        self.record_inputs(self._external_files.take_changes())
         if self._denial[0]:
             raise InputError(self.denial)
 
@@ -206,6 +214,14 @@ class Workspace:
                 if reason and not self._is_replaced_output(name):
                     self._store_denial(name, reason + note)
             self.add_inputs(names)
+
+    def record_external_outputs(self) -> None:
+        """Check the external inputs of all processes, because no event reports a native write."""
+        if self.snapshot.external and (plan := self._plan).destination:
+            path = Path(plan.destination, SNAPSHOT_INPUT_LOG)
+            path = self.directory / _INPUT_LOG_NAME if plan.is_outbox else path
+            rows = read_input_log(path, self.snapshot.record_id)
+            self.record_inputs(self._external_files.find_outputs(rows))
 
     def read_input_rows(self, offset: int) -> bytes:
         """Return the inputs of all processes, from that `offset` of their log."""
@@ -365,6 +381,7 @@ def save_current_artifacts() -> None:
     """Store all that the job has read and written so far. It precedes a checkpoint or a summary."""
     if workspace := get_workspace():
         workspace.record_accesses()
+        workspace.record_external_outputs()
         artifacts.save_artifacts(workspace.directory)
 
 

@@ -1,0 +1,128 @@
+"""A continuation notices a changed input in an external directory, and accepts the job's output."""
+
+import os
+
+import numpy as np
+import pytest
+import safetensors.numpy
+import torch
+from tests.experiment.studies import (
+    MODEL_SETTINGS,
+    STRATEGY_SETTINGS,
+    extend_study,
+    format_model,
+    format_strategy,
+    get_digest,
+    run_study,
+    sweep_study,
+    write_files,
+    write_study,
+)
+
+from orbitsplit import InputError
+
+EXTERNAL_SETTINGS = 'files.external = ["../features"]\n'
+CHANGE_PATTERN = r"external file .*features/gain\.\w+ has changed"
+# Each call reads a file that precedes the job, and then modifies it.
+CACHE_UPDATES = {
+    "in_place": "PATH.write_bytes(PATH.read_bytes() + b'0')",
+    "rename": "(copy := PATH.with_name(str(os.getpid()))).write_bytes(PATH.read_bytes() + b'0')"
+    "; copy.replace(PATH)",
+    "native": "torch.save(torch.load(PATH) + 1, str(PATH))",
+}
+
+
+def write_strategy(directory, header, gain="1"):
+    write_files(directory / "features", {"gain.txt": "1", "notes.txt": "unread"})
+    files = {"strategy.py": format_strategy(header, gain)}
+    return write_study(directory / "study", STRATEGY_SETTINGS + EXTERNAL_SETTINGS, files)
+
+
+def test_repeated_sweep_notices_only_changed_content_that_it_has_read(tmp_path):
+    study = write_strategy(tmp_path, "", "float(Path('../features/gain.txt').read_text())")
+    write_files(study, {"sweep.toml": 'base = "scenario.toml"\n[grid]\nseed = [1, 2]'})
+    sweep_study(study)
+    write_files(tmp_path / "features", {"gain.txt": "1", "notes.txt": "edited", "new.txt": ""})
+    assert sweep_study(study).verdict.passed
+    write_files(tmp_path / "features", {"gain.txt": "2"})
+    with pytest.raises(InputError, match=CHANGE_PATTERN):
+        sweep_study(study)
+    assert sweep_study(study, use_snapshot=True).verdict.passed
+
+
+def test_file_that_only_a_training_pass_reads_is_noticed(tmp_path):
+    path = write_files(tmp_path / "features", {"gain.txt": "1"}) / "gain.txt"
+    factor = f"(float(Path('{path}').read_text()) if self.training else 1)"
+    files = {"model.py": format_model(gain="1", factor=factor)}
+    study = write_study(tmp_path / "study", MODEL_SETTINGS + EXTERNAL_SETTINGS, files)
+    run_study(study, process_limit=3)
+    status = path.stat()
+    path.write_text("2")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    with pytest.raises(InputError, match=CHANGE_PATTERN):
+        extend_study(study)
+
+
+@pytest.mark.parametrize("name", CACHE_UPDATES)
+def test_cache_that_the_job_updates_is_no_input(tmp_path, name):
+    header = f"""
+        import os, torch
+
+        PATH = Path("{tmp_path}/features/cache.pt")
+
+        def update_cache():
+            {CACHE_UPDATES[name]}
+            return 1
+        """
+    study = write_strategy(tmp_path, header, "update_cache()")
+    torch.save(torch.zeros(1), path := tmp_path / "features/cache.pt")
+    content = path.read_bytes()
+    run_study(study)
+    assert path.read_bytes() != content
+    assert get_digest(extend_study(study))
+
+
+def test_cache_that_a_worker_reads_and_later_writes_is_no_input(tmp_path):
+    algorithm = f"""
+        from pathlib import Path
+        import torch
+
+        PATH = "{tmp_path}/features/cache.pt"
+
+        class Algorithm:
+            def compute_loss(self, logits, targets, context):
+                if context.base_version == 0:
+                    Path(PATH).read_bytes()
+                else:
+                    torch.save(torch.ones(1), PATH)
+                return torch.nn.functional.cross_entropy(logits, targets)
+        """
+    write_files(tmp_path / "features", {"cache.pt": ""})
+    settings = 'training.algorithm_factory = "rule.py:Algorithm"\n' + EXTERNAL_SETTINGS
+    study = write_study(tmp_path / "study", settings, {"rule.py": algorithm})
+    run_study(study, process_limit=3)
+    assert (tmp_path / "features/cache.pt").stat().st_size
+    assert get_digest(extend_study(study))
+
+
+def test_change_after_an_accepted_one_is_noticed(tmp_path):
+    study = write_strategy(tmp_path, "Path('../features/gain.txt').read_text()")
+    run_study(study)
+    write_files(tmp_path / "features", {"gain.txt": "2"})
+    assert get_digest(extend_study(study, use_snapshot=True))
+    write_files(tmp_path / "features", {"gain.txt": "3"})
+    with pytest.raises(InputError, match=CHANGE_PATTERN):
+        extend_study(study, max_versions=4)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no event reports its open")
+def test_file_that_only_native_code_reads_is_noticed(tmp_path):
+    path = tmp_path / "features/gain.safetensors"
+    study = write_strategy(
+        tmp_path, f"import safetensors.numpy\nsafetensors.numpy.load_file('{path}')"
+    )
+    safetensors.numpy.save_file({"gain": np.ones(1)}, path)
+    run_study(study)
+    safetensors.numpy.save_file({"gain": np.zeros(1)}, path)
+    with pytest.raises(InputError, match=CHANGE_PATTERN):
+        extend_study(study)
