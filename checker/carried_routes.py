@@ -1,7 +1,4 @@
-"""U and D of docs/reference/ground.md, by Dijkstra's algorithm over the contacts, in continuous time.
-
-`verify` starts a relay's download on a grid, so a miss of less than W/64 is reported only here.
-"""
+"""U and D of docs/reference/ground.md, by Dijkstra's algorithm over the contacts, in continuous time."""
 
 import bisect
 import heapq

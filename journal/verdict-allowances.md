@@ -41,12 +41,11 @@ Last departures alone, without the delay of a range, would not describe a chain 
 | Measurement | Grid | Profiles |
 |---|---|---|
 | The largest excess of U over `checker/`'s, at 60 times in each of 12 seeds | 566 s; over 100 s in 4 seeds | 0 in 11 seeds. In one with losses, -1.4 to 2.7 s, because the two count a loss near a hop's ends differently. |
-| The same for D | 143 s | Under W/64 |
+| The same for D | 143 s | Under W/64, until [the relay's own hop lost its grid](bugs/download-bound-started-on-a-grid.md) |
 | CPU time of all bounds, in 12 hours of 80 carriers with 5% loss: rings, and crosslinks by range. One run each. | 1.9 s, 12.5 s | 1.5 s, 8.7 s |
 
 ## Still open
 
 - U is charged [no hop between replicas](bugs/upload-bound-charged-the-cores-hops.md), but it still waits for a link to an aggregator that the plan has separated from its quorum.
-- A relay's download, and each part of a transfer that spans passes, still starts on a grid of W/64. An exact start needs the inverse of a profile, which crashes make non-monotonic.
 - A setting for late crosslink messages still excuses a handoff that starts no term, because no log has the late messages. The term must still begin in time.
 - `checker/` does not judge F1's times.

@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -184,33 +183,53 @@ def test_upload_takes_a_second_hop_that_barely_fits(tmp_path, monkeypatch, is_lo
     assert compute_first_upload_s(records) < WINDOW_S
 
 
-@pytest.fixture(scope="module", params=[3500000008, 3500000005], ids=["lossless", "lossy"])
-def bound_excesses(request, tmp_path_factory):
-    """By how many seconds U and D exceed those of `checker/` at 50 times, and W/64."""
-    directory = tmp_path_factory.mktemp("bounds") / "run"
-    Trial(request.param).run(directory)
+def measure_bound_excesses(directory):
+    """Return by how many seconds U and D exceed those of `checker/` at 50 times, and W/64."""
     records = RunRecords(load_run(directory))
     bounds = Attempts(records, records.contacts.select_all()).bounds
     routes = carried_routes.Routes(check_promises.RunRecords(directory), [], True)
     times_us = np.linspace(0, records.end_us / 2, 50).round()
     uploads_s = [routes.compute_upload_s("relay-0", time_s) for time_s in times_us / SECOND_US]
     downloads_s = [routes.compute_download_s("relay-0", time_s) for time_s in times_us / SECOND_US]
-    return SimpleNamespace(
-        uploads_s=(bounds.compute_upload_us(0, times_us) / SECOND_US - uploads_s).round(4),
-        downloads_s=(bounds.compute_download_us(0, times_us) / SECOND_US - downloads_s).round(4),
-        step_s=routes.step_s,
+    return (
+        (bounds.compute_upload_us(0, times_us) / SECOND_US - uploads_s).round(4),
+        (bounds.compute_download_us(0, times_us) / SECOND_US - downloads_s).round(4),
+        routes.step_s,
     )
 
 
-def test_bounds_agree_with_the_checkers_search(bound_excesses):
-    assert not bound_excesses.uploads_s.any()
-    downloads_s = bound_excesses.downloads_s
-    assert 0 <= downloads_s.min() <= downloads_s.max() <= bound_excesses.step_s
+def assert_exact_bounds(directory):
+    uploads_s, downloads_s, _ = measure_bound_excesses(directory)
+    assert not uploads_s.any() and not downloads_s.any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a download starts on a grid of W/64")
-def test_download_bound_is_exact(bound_excesses):
-    assert not bound_excesses.downloads_s.any()
+@pytest.mark.parametrize("seed", [3500000008, 3500000004], ids=["whole", "parts"])
+def test_bounds_agree_with_the_checkers_search(tmp_path, seed):
+    Trial(seed).run(tmp_path / "run")
+    assert_exact_bounds(tmp_path / "run")
+
+
+def test_lossy_download_bound_is_never_later_than_the_checkers(tmp_path):
+    """`checker/` charges a loss that is up to W/64 from a hop, and `verify` only one in its bins."""
+    Trial(3500000005).run(tmp_path / "run")
+    uploads_s, downloads_s, step_s = measure_bound_excesses(tmp_path / "run")
+    assert not uploads_s.any()
+    assert -step_s <= downloads_s.min() <= downloads_s.max() == 0
+
+
+def test_bound_of_an_upload_in_parts_is_exact(tmp_path):
+    with contextlib.suppress(ViolationError):  # So slow a link can miss rule 5.
+        run_trial(tmp_path, {"links.satellite_uplink_kbit_s": 0.2}, "ring")
+    assert_exact_bounds(tmp_path / "run")
+
+
+def test_download_bound_is_exact_across_crashes_of_the_carriers(tmp_path):
+    faults = [
+        {"kind": "crash", "targets": [name], "at_s": (1.3 + index) * WINDOW_S, "duration_s": 5}
+        for index, name in enumerate(SATELLITES)
+    ]
+    run_trial(tmp_path, {"faults": faults}, "ring")
+    assert_exact_bounds(tmp_path / "run")
 
 
 def test_upload_reaches_the_core_at_its_nearest_replica(tmp_path):

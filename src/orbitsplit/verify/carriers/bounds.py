@@ -10,7 +10,6 @@ Times are floats, and infinite beyond the contacts.
 
 import functools
 import math
-from collections.abc import Callable
 from functools import cached_property
 
 import numpy as np
@@ -19,11 +18,16 @@ from orbitsplit.contacts.rows import Rows, select_crosslinks, select_rows
 from orbitsplit.scenario.sections.network import ROUTER_TIERS
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.carriers.core import Core
-from orbitsplit.verify.carriers.relay_hop import RelayHop, find_minimum_from, spread_portions
+from orbitsplit.verify.carriers.relay_hop import (
+    Passes,
+    RelayHop,
+    find_minimum_from,
+    spread_portions,
+)
 from orbitsplit.verify.carriers.remaining_links import LinkLosses, index_router_tiers
-from orbitsplit.verify.carriers.route_table import RouteTable, create_grid, expand_counts
+from orbitsplit.verify.carriers.route_table import RouteTable, create_grid
 from orbitsplit.verify.cycle import ROUND_TRIP_BYTE_COUNT, compute_loss_factor
-from orbitsplit.verify.links import BoolArray, FloatArray, IntArray
+from orbitsplit.verify.links import FloatArray, IntArray
 from orbitsplit.verify.run_records import RunRecords
 
 STATUS_BYTES_PER_RELAY = 50
@@ -182,7 +186,9 @@ class DeliveryBounds:
         shared_us = (rows["sharer_count"] - 1) * bit_count / budget_kbit_s + own_us
         region_name = facts.region_names[facts.relay_regions[relay]]
         loss_factor = compute_loss_factor(self._records.scenario, region_name)
-        hops = []
+        node = self._node_table.get_relay_node(relay)
+        add_losses = functools.partial(self._losses.add_losses, node, is_upload, sign=1)
+        hops, starts_us = [], rows["start_us"].astype(np.float64)
         for portion_count in sorted(self._portion_counts[is_upload]):
             table = self._get_table(is_upload, portion_count)
             portion_us = shared_us / portion_count
@@ -192,27 +198,14 @@ class DeliveryBounds:
             for part_count in self._list_split_counts(rows, portion_us * loss_factor):
                 parts_us = portion_us / part_count
                 mean_us = parts_us * loss_factor + self._margin_us
-                time_transfers = functools.partial(
-                    self._time_transfers, relay, is_upload, parts_us + self._margin_us, mean_us
-                )
-                passes, starts_us = self._sample_starts(rows, mean_us)
-                fits, ends_us = time_transfers(passes, starts_us)
-                passes, starts_us = passes[fits], starts_us[fits]
-                if is_upload:
-                    costs_us = table.look_up(rows["destination"][passes], ends_us)
-                else:
-                    costs_us = -table.look_up(rows["source"][passes], starts_us)
-                find_costs_us = functools.partial(
-                    _find_immediate_arrivals_us, rows, table, time_transfers
-                )
-                hop = RelayHop(starts_us, ends_us, costs_us, part_count, find_costs_us)
-                hops.append((portion_count, hop))
+                passes = Passes(rows, table, add_losses, parts_us + self._margin_us, mean_us)
+                fits, ends_us, costs_us = passes.time_transfers(np.arange(len(rows)), starts_us)
+                columns = starts_us[fits], ends_us, costs_us
+                hops.append((portion_count, RelayHop(*columns, part_count, passes)))
                 if is_upload and part_count == 1 < portion_count and self._has_separate_carriers:
-                    is_used = (starts_us == rows["start_us"][passes]) & (
-                        costs_us <= _find_next_passes_us(rows)[passes]
-                    )
-                    columns = starts_us[is_used], ends_us[is_used], costs_us[is_used]
-                    hops.append((1, spread_portions(*columns, portion_count)))
+                    is_used = costs_us <= _find_next_passes_us(rows)[fits]
+                    used = starts_us[fits][is_used], ends_us[is_used], costs_us[is_used]
+                    hops.append((1, spread_portions(*used, portion_count)))
         return hops
 
     @cached_property
@@ -223,50 +216,6 @@ class DeliveryBounds:
             rows["destination"]
         )
         return node_table.has_ground_core and not is_crosslink.any()
-
-    def _sample_starts(self, rows: Rows, mean_us: FloatArray) -> tuple[IntArray, FloatArray]:
-        """Return the pass and the time of each step of a pass, and of its last start."""
-        step_us, step_count = self._grid
-        last_us = np.minimum(rows["end_us"] - mean_us, step_count * step_us)
-        counts = np.where(
-            last_us < rows["start_us"], 0, (last_us - rows["start_us"]) // step_us + 2
-        )
-        passes, offsets = expand_counts(counts.astype(np.int64))
-        starts_us = rows["start_us"][passes] + offsets * float(step_us)
-        return passes, np.minimum(starts_us, np.floor(last_us)[passes])
-
-    def _time_transfers(
-        self,
-        relay: int,
-        is_upload: bool,
-        plain_us: FloatArray,
-        mean_us: FloatArray,
-        passes: IntArray,
-        starts_us: FloatArray,
-    ) -> tuple[BoolArray, FloatArray]:
-        """Return which of the transfers from `starts_us` fit their `passes`, and the ends of those."""
-        rows, node = self._select_passes(relay, is_upload), self._node_table.get_relay_node(relay)
-        real_us = self._losses.add_losses(node, is_upload, starts_us, plain_us[passes], 1)
-        ends_us = starts_us + np.maximum(real_us, mean_us[passes])
-        fits = ends_us <= rows["end_us"][passes]
-        return fits, ends_us[fits]
-
-
-def _find_immediate_arrivals_us(
-    uplinks: Rows,
-    table: RouteTable,
-    time_transfers: Callable[[IntArray, FloatArray], tuple[BoolArray, FloatArray]],
-    ready_us: FloatArray,
-) -> FloatArray:
-    """Return the arrivals at the core of uploads that start at `ready_us`, over any open uplink."""
-    order, arrivals_us = np.argsort(ready_us), np.full(len(ready_us), np.inf)
-    lows, highs = np.searchsorted(ready_us[order], [uplinks["start_us"], uplinks["end_us"]])
-    passes, offsets = expand_counts(highs - lows)
-    indices = order[lows[passes] + offsets]
-    fits, ends_us = time_transfers(passes, ready_us[indices])
-    costs_us = table.look_up(uplinks["destination"][passes[fits]], ends_us)
-    np.minimum.at(arrivals_us, indices[fits], costs_us)
-    return arrivals_us
 
 
 def _find_next_passes_us(uplinks: Rows) -> FloatArray:

@@ -29,7 +29,7 @@ TimeHops = Callable[[int, IntArray, FloatArray], FloatArray]
 
 
 class Grid(NamedTuple):
-    """The bins of real losses, and the sampled starts of a relay's own transfers."""
+    """The bins of real losses."""
 
     step_us: int
     step_count: int
@@ -45,8 +45,8 @@ def create_grid(records: RunRecords) -> Grid:
 
 class RouteTable:
     def __init__(self, grid: Grid, core: Core, is_upload: bool) -> None:
-        self._step_us, self._end_us = grid.step_us, grid.step_us * grid.step_count
-        self._core, self._is_upload = core, is_upload
+        self._step_us, self.end_us = grid.step_us, grid.step_us * grid.step_count
+        self._core, self.is_upload = core, is_upload
         self._profiles: defaultdict[int, IntArray] = defaultdict(lambda: _NO_SEGMENTS)  # by router
         self._hops: list[IntArray] = []  # a segment, its sender and its receiver
         self._crashes_us: defaultdict[int, list[int]] = defaultdict(list)  # by router, ascending
@@ -61,9 +61,9 @@ class RouteTable:
     ) -> None:
         """With `time_hops`, `rows` have one router at their far end, and `durations_us` are minima."""
         senders, receivers = rows["source"], rows["destination"]
-        if not self._is_upload:
+        if not self.is_upload:
             senders, receivers = receivers, senders
-        last_us = np.minimum(rows["end_us"], self._end_us - 1)
+        last_us = np.minimum(rows["end_us"], self.end_us - 1)
         firsts_us, ends_us = self._convert_period(rows["start_us"].clip(min=0), last_us + 1)
         links, limits_us = np.arange(len(rows)), ends_us
         if time_hops and len(rows):
@@ -71,7 +71,7 @@ class RouteTable:
                 int(senders[0]), firsts_us, ends_us, time_hops
             )
             durations_us = np.maximum(durations_us[links], real_us)
-        delays_us = np.ceil(durations_us.clip(max=self._end_us)).astype(np.int64)
+        delays_us = np.ceil(durations_us.clip(max=self.end_us)).astype(np.int64)
         ends_us = np.minimum(ends_us, limits_us[links] - delays_us)
         hops = np.stack([firsts_us, ends_us, delays_us, senders[links], receivers[links]], axis=1)
         self._hops.append(_join_segments(hops[firsts_us < ends_us], []))
@@ -83,7 +83,7 @@ class RouteTable:
         pending: dict[int, list[IntArray]] = {}  # by router, in the order of their visits
         for node, start_us, end_us in self._core.sinks:
             for first_us, last_us in invert_intervals(self._core.exempt_periods):
-                period = max(start_us, first_us), min(end_us, last_us, self._end_us)
+                period = max(start_us, first_us), min(end_us, last_us, self.end_us)
                 if period[0] < period[1]:
                     segment = [*self._convert_period(*period), 0]
                     pending.setdefault(node, []).append(np.array([segment]))
@@ -98,14 +98,36 @@ class RouteTable:
 
     def look_up(self, routers: IntArray, times_us: FloatArray) -> FloatArray:
         """Return the arrival at the core, or the issue of the newest status. Each may be infinite."""
-        last_us = self._end_us - 1
-        times_us = np.ceil(times_us if self._is_upload else last_us - times_us).clip(0, last_us)
+        last_us = self.end_us - 1
+        times_us = np.ceil(times_us if self.is_upload else last_us - times_us).clip(0, last_us)
         arrivals_us = np.full(len(routers), np.inf)
         for router, group in _group_indices(routers).items():
             own_us = times_us[group].astype(np.int64)
             is_found, found_us = self._find_arrivals_us(router, self._profiles[router], own_us)
             arrivals_us[group[is_found]] = found_us
-        return arrivals_us if self._is_upload else last_us - arrivals_us
+        return arrivals_us if self.is_upload else last_us - arrivals_us
+
+    def find_receptions_us(
+        self, routers: IntArray, issued_us: FloatArray, held_us: FloatArray
+    ) -> FloatArray:
+        """Return when each router got a status of `issued_us` or later, which it has at `held_us`."""
+        last_us, receptions_us = self.end_us - 1, np.empty(len(routers))
+        for router, group in _group_indices(routers).items():
+            (firsts_us, ends_us, delays_us), crashes_us = (
+                self._profiles[router].T,
+                self._crashes_us[router],
+            )
+            limits_us = np.floor(last_us - issued_us[group])
+            # The arrivals ascend between two crashes, and these shifts make all of them ascend.
+            shifts_us, own_shifts_us = (
+                np.searchsorted(crashes_us, times_us, "right") * 2 * self.end_us
+                for times_us in (firsts_us, (last_us - held_us[group]).clip(min=0))
+            )
+            arrivals_us = firsts_us + delays_us + shifts_us
+            indices = np.searchsorted(arrivals_us, limits_us + own_shifts_us, "right") - 1
+            departures_us = np.minimum(ends_us[indices] - 1, limits_us - delays_us[indices])
+            receptions_us[group] = last_us - departures_us
+        return receptions_us
 
     def _find_arrivals_us(
         self, router: int, segments: IntArray, times_us: IntArray
@@ -145,17 +167,17 @@ class RouteTable:
         edges_us = np.unique(np.append(segments[:, :2], np.array(crashes_us, np.int64)))
         lows, highs = np.searchsorted(edges_us, segments[:, :2].T)
         # A sparse table in reverse: each range is two blocks of 2 ** level, which halve in turn.
-        levels, delays_us = np.frexp(highs - lows)[1] - 1, np.full(len(edges_us) - 1, self._end_us)
+        levels, delays_us = np.frexp(highs - lows)[1] - 1, np.full(len(edges_us) - 1, self.end_us)
         for level in range(levels.max(), -1, -1):
             own, length = np.flatnonzero(levels == level), 2**level
             delays_us[length:] = np.minimum(delays_us[length:], delays_us[:-length])
             for indices in (lows[own], highs[own] - length):
                 np.minimum.at(delays_us, indices, segments[own, 2])
         # Each crash shifts the later arrivals beyond the end, so that no earlier departure uses them.
-        shifts_us = np.searchsorted(crashes_us, edges_us[:-1], "right") * 2 * self._end_us
+        shifts_us = np.searchsorted(crashes_us, edges_us[:-1], "right") * 2 * self.end_us
         arrivals_us = np.append(edges_us[1:-1] + delays_us[1:] + shifts_us[1:], np.iinfo(int).max)
         later_us = np.minimum.accumulate(arrivals_us[::-1])[::-1] - shifts_us
-        ends_us = np.minimum(edges_us[1:], np.minimum(later_us, self._end_us) - delays_us)
+        ends_us = np.minimum(edges_us[1:], np.minimum(later_us, self.end_us) - delays_us)
         profile = np.stack([edges_us[:-1], ends_us, delays_us], axis=1)
         return _join_segments(profile[edges_us[:-1] < ends_us], crashes_us)
 
@@ -165,7 +187,7 @@ class RouteTable:
         """Return the link, range and duration of the departures that start and end in the same bins."""
 
         def measure_hops(links: IntArray, times_us: IntArray) -> FloatArray:
-            times_us = times_us if self._is_upload else self._end_us - 1 - times_us
+            times_us = times_us if self.is_upload else self.end_us - 1 - times_us
             return np.ceil(time_hops(router, links, times_us.astype(np.float64)))
 
         step_us = self._step_us
@@ -184,9 +206,9 @@ class RouteTable:
 
     def _convert_period(self, start_us: Any, end_us: Any) -> tuple[Any, Any]:
         """Return the half-open period in the search's direction of time."""
-        if self._is_upload:
+        if self.is_upload:
             return start_us, end_us
-        return self._end_us - end_us, self._end_us - start_us
+        return self.end_us - end_us, self.end_us - start_us
 
 
 def _group_indices(nodes: IntArray) -> dict[int, IntArray]:
