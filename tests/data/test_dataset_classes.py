@@ -125,3 +125,47 @@ def test_wrapped_classes_apply_only_if_they_fit_the_labels(
     write_study(tmp_path, 'data.factory = "clips.py:create"\n', files)
     names = load_job_dataset(load_scenario(tmp_path / "scenario.toml"), None).class_names
     assert (len(names), names[0] == "a") == (class_count, is_named)
+
+
+def parse_names(names, is_attribute):
+    clips = Clips("abc")
+    if is_attribute:
+        clips.classes = names
+    return _parse_result(
+        {"train": clips, "test": clips, "class_names": None if is_attribute else names}
+    )[1]
+
+
+@pytest.mark.parametrize("is_attribute", [False, True])
+@pytest.mark.parametrize(
+    "names",
+    [
+        {"crow": 2, "wren": 0, "owl": np.int64(1)},
+        {2: "crow", 0: "wren", 1: "owl"},
+        {"2": "crow", "0": "wren", "1": "owl"},  # from JSON
+        {"wren": 1, "owl": 2, "crow": 3},
+        {"wren": "Troglodytes", "owl": "Strix", "crow": "Corvus"},
+        dict.fromkeys(["wren", "owl", "crow"]).keys(),
+        np.array(["wren", "owl", "crow"], "S"),
+    ],
+)
+def test_names_follow_their_indices_except_in_a_stored_job(names, is_attribute):
+    assert parse_names(names, is_attribute) == ["wren", "owl", "crow"]
+    with use_reader_rules(ReaderRules(learning_format=5)):
+        assert parse_names(names, is_attribute) == list(map(str, names))
+
+
+@pytest.mark.parametrize("is_attribute", [False, True])
+@pytest.mark.parametrize("names", [{"wren", "owl", "crow"}, {"wren": 3, "owl": 1, "crow": 2}])
+def test_names_without_a_known_order_are_refused(names, is_attribute):
+    with pytest.raises(InputError, match="in the order of the labels"):
+        parse_names(names, is_attribute)
+
+
+def test_mappings_of_the_splits_are_compared_by_their_indices():
+    train, test = Clips("ab"), Clips("ab")
+    train.classes, test.classes = {"a": 0, "b": 1}, {"a": 1, "b": 0}
+    with pytest.raises(InputError, match="`classes` differ"):
+        _parse_result({"train": train, "test": test})
+    train.classes, test.classes = {"a", "b"}, {"b", "a"}
+    assert _parse_result({"train": train, "test": test, "class_names": "ba"})[1] == ["b", "a"]

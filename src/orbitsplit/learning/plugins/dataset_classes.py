@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from orbitsplit.errors import InputError
 from orbitsplit.tables.reader_rules import get_reader_rules
 
-_WRAPPER_FORMAT = 6  # Earlier jobs read only the outermost data set's `classes`.
+_WRAPPER_FORMAT = 6  # Earlier jobs read only the outermost `classes`, in their order of iteration.
 _COMPARED_LABEL_COUNT = 32
 
 
@@ -21,7 +21,7 @@ class _ClassList(NamedTuple):
     is_certain: bool  # whether the split is known to have that data set's labels
 
 
-def find_class_names(datasets: Mapping[str, Any], given_names: Any) -> Any:
+def find_class_names(datasets: Mapping[str, Any], given_names: Any) -> list[str] | None:
     """Return `given_names`, or else the splits' `classes`, or None.
 
     `ImageFolder` numbers the classes of each directory by itself, so raise InputError if they differ.
@@ -43,8 +43,34 @@ def find_class_names(datasets: Mapping[str, Any], given_names: Any) -> Any:
                 "labels would name other classes; give each the same list. A data set that "
                 "renumbers another's labels needs its own `classes`"
             )
-    certain_names = (each.names for each in lists if each.is_certain)
-    return next(certain_names, None) if given_names is None else given_names
+    if given_names is None:
+        given_names = next((each.dataset.classes for each in lists if each.is_certain), None)
+    if given_names is None:
+        return None
+    if (names := _order_names(given_names)) is None:
+        raise InputError(
+            f"the class names are a {type(given_names).__name__} that does not number them from 0; "
+            "return `class_names` as a list in the order of the labels"
+        )
+    return list(map(str, names))
+
+
+def _order_names(names: Iterable[Any]) -> list[Any] | None:
+    """Return them by label, as from `label2id` or `id2label`, or None if that order is unknown."""
+    if get_reader_rules().learning_format < _WRAPPER_FORMAT:
+        return list(names)
+    if isinstance(names, set | frozenset):
+        return None
+    if isinstance(names, Mapping):
+        labels = list(map(str, range(len(names))))
+        for indices, values in ((names.values(), names), (names, names.values())):
+            name_by_label = dict(zip(map(str, indices), values, strict=True))
+            if name_by_label.keys() == set(labels):
+                return _order_names([name_by_label[label] for label in labels])
+        numbers = [value for value in names.values() if isinstance(value, int | np.integer)]
+        if numbers != sorted(numbers):  # They may be indices from 1, or counts of clips.
+            return None
+    return [name.decode(errors="replace") if isinstance(name, bytes) else name for name in names]
 
 
 def has_classes(dataset: Any) -> bool:
@@ -56,7 +82,8 @@ def _iterate_class_lists(
     dataset: Any, owner: str, is_certain: bool, parent_ids: tuple[int, ...]
 ) -> Iterator[_ClassList]:
     if has_classes(dataset):
-        yield _ClassList(list(dataset.classes), dataset, owner, is_certain)
+        names = _order_names(dataset.classes) or sorted(dataset.classes, key=str)
+        yield _ClassList(names, dataset, owner, is_certain)
         return
     if get_reader_rules().learning_format < _WRAPPER_FORMAT or id(dataset) in parent_ids:
         return

@@ -141,8 +141,7 @@ def _parse_result(result: object) -> tuple[dict[str, Any], list[str] | None]:
         datasets[split] = result[name]
     if not datasets.keys() >= {"train", "test"}:
         raise InputError(f"expected the keys 'train' and 'test', not {list(result)}")
-    names = find_class_names(datasets, result.get("class_names"))
-    return datasets, None if names is None else list(map(str, names))
+    return datasets, find_class_names(datasets, result.get("class_names"))
 
 
 def _write_arrays(source: _Source, splits: Sequence[str], directory: Path) -> None:
