@@ -54,3 +54,10 @@ def test_linked_package_is_imported(tmp_path, link_level):
     run_header(
         tmp_path, "import heads", {"PYTHONPATH": f"{site}:{Path(orbitsplit.__file__).parents[1]}"}
     )
+
+
+@pytest.mark.parametrize("name", [".venv", "venv"])
+def test_environment_of_the_command_may_be_in_the_study(tmp_path, name):
+    """A console script puts its own directory on `sys.path`."""
+    directory = write_files(tmp_path / "study" / name, {"pyvenv.cfg": "", "bin/orbitsplit": ""})
+    run_header(tmp_path, "", {"PYTHONPATH": directory / "bin"})

@@ -106,9 +106,11 @@ class Workspace:
         except BaseException:
             self._private_directory.close()
             raise
-        # An import lists each of these, which must not fail the job.
+        # An import lists each of these and its parents, which must not fail the job.
         *copies, working_directory = (
-            str(self.directory / "absent") if artifacts.is_placeholder(path) else path
+            str(self.directory / "absent")
+            if any(map(artifacts.is_placeholder, (Path(path), *Path(path).parents)))
+            else path
             for path in map(self.locate_path, snapshot.import_directories)
         )
         self.import_directories = [*copies, *list_library_directories(), working_directory]
