@@ -329,7 +329,7 @@ class Schedule:
         is_refused = bool(self._second_launchers) and "in use by" in job.read_log_tail()
         if exit_status not in (0, *RETRYABLE_STATUSES) and not (exit_status == 2 and is_refused):
             self.defects.append(f"{job.name} exited with {exit_status}\n{job.read_log_tail()}")
-        is_needed = not self._list_live_machines() and not self.counts["exit_0"]
+        is_needed = not self._list_live_machines()  # A late command may have begun a replacement.
         if exit_status and restarts_commands and (is_needed or self._random.random() < 0.6):
             is_due = self._create_timeout(self._random.uniform(0, LEASE_TIMEOUT_S))
             self._timers.append((is_due, partial(self._start_command, machine)))
