@@ -3,16 +3,18 @@
 import contextlib
 import itertools
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 pytest.importorskip("distributed")
 
 import distributed
-from tests.cluster.loopback import WAIT_TIMEOUT_S, wait_until
+from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, wait_until
 
-from orbitsplit.experiment.cluster.connection import SchedulerConnection
+from orbitsplit.errors import JobError
+from orbitsplit.experiment.cluster.connection import REPLY_TIMEOUT_S, SchedulerConnection, _Client
+from orbitsplit.experiment.cluster.workers import WorkerTable
 
 
 def test_calls_fail_until_the_scheduler_continues(cluster):
@@ -59,3 +61,24 @@ def test_connection_is_replaced_if_dask_stops_reconnecting(cluster, monkeypatch)
         cluster.restart_scheduler()
         assert wait_until(is_reconnected)
         assert next(call_counter) > 2
+
+
+def test_scheduler_that_restarts_with_another_version_is_refused(cluster, tmp_path):
+    source = "from orbitsplit.backends import build_identity\nbuild_identity.SOURCE_DIGEST = 'old'"
+    with contextlib.closing(SchedulerConnection(cluster.address)) as connection:
+        table, former_id = WorkerTable(connection), connection.get_client_id()
+        table.update_workers(0)
+        cluster.kill_scheduler()
+        cluster.environment |= patch_environment(tmp_path / "patch", source)
+        cluster.restart_scheduler()
+        wait_until(lambda: connection.get_live_id() not in (None, former_id))
+        with pytest.raises(JobError, match=r"the scheduler at .* runs another version"):
+            table.update_workers(0)
+
+
+def test_finalizer_of_a_client_does_not_wait_for_the_start_of_another(cluster):
+    """The collector can run it in a thread that holds this lock, as a client does while it starts."""
+    with _Client(cluster.address, set_as_default=False) as client, ThreadPoolExecutor() as threads:
+        with distributed.utils.LoopRunner._lock:
+            is_done = wait([threads.submit(client.__del__)], REPLY_TIMEOUT_S).done
+        assert is_done

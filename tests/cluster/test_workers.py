@@ -1,12 +1,15 @@
 """The wait for a cluster's workers, on a virtual clock."""
 
+import contextlib
 from unittest.mock import Mock
 
 import pytest
 
 pytest.importorskip("distributed")
 
-from orbitsplit.experiment.cluster import workers
+from orbitsplit.errors import JobError
+from orbitsplit.experiment import launcher
+from orbitsplit.experiment.cluster import executor, matching, workers
 
 
 def test_silent_worker_delays_a_command_only_once_and_briefly(monkeypatch):
@@ -58,3 +61,87 @@ def test_worker_with_a_full_disk_is_probed_again(monkeypatch):
             table.update_workers(0)
         assert table.list_timely_workers() == expected
         clock.monotonic.return_value += workers.EXCLUSION_TIME_S
+
+
+@pytest.fixture
+def table(monkeypatch):
+    """Worker "a" has answered. Any other does so 10 s after the start."""
+    sleeps_s = [100.0]
+    clock = Mock(monotonic=lambda: sum(sleeps_s), sleep=sleeps_s.append)
+    for module in (workers, matching):
+        monkeypatch.setattr(module, "time", clock, raising=False)
+    monkeypatch.setattr(workers, "_read_probe", lambda *_: Mock(attempts=[], former_entries=[]))
+    client = Mock(list_workers=lambda: ["a"], get_metadata=lambda *_: {})
+    client.submit = lambda *_, workers: Mock(
+        done=lambda: workers == ["a"] or (workers != ["silent"] and sum(sleeps_s) > 110)
+    )
+    (table := workers.WorkerTable(client)).wait_for_workers()
+    return table
+
+
+def set_workers(table, names):
+    table._client.list_workers = lambda: names
+    for _ in range(2):
+        table.update_workers(0)
+
+
+@pytest.mark.parametrize(("name", "expected"), [("b", ["b"]), ("silent", ["a"])])
+def test_worker_that_is_starting_gets_a_job_that_all_others_refuse(table, tmp_path, name, expected):
+    matcher, task = matching.WorkerMatcher(table), Mock(directory=str(tmp_path))
+    set_workers(table, ["a", name])
+    assert matcher.has_alternative(task, "a")
+    matcher.record_refusal(task, "a", is_mismatch=False)
+    matcher.wait_for_alternative(task)
+    assert matcher.match_workers(task)[0] == expected
+    assert not matcher.has_alternative(task, expected[0])
+
+
+def test_job_that_its_last_worker_has_lost_waits_for_one_that_restarts(table, tmp_path):
+    matcher, task = matching.WorkerMatcher(table), Mock(directory=str(tmp_path))
+    workers.time.sleep(20)
+    for names in (["a", "b"], ["a"]):
+        set_workers(table, names)
+    matcher.record_loss(task, "a")
+    table._client.list_workers = lambda: ["a", "c"][: 1 + (workers.time.monotonic() > 125)]
+    matcher.wait_for_alternative(task)
+    assert matcher.match_workers(task)[0] == ["c"]
+
+
+def test_worker_that_restarts_at_its_address_gets_its_lost_job_again(table, tmp_path):
+    matcher, task = matching.WorkerMatcher(table), Mock(directory=str(tmp_path))
+    workers.time.sleep(20)
+    set_workers(table, ["a", "b"])
+    matcher.record_loss(task, "a")
+    assert matcher.match_workers(task)[0] == ["b"]
+    set_workers(table, ["b"])
+    set_workers(table, ["a", "b"])
+    assert matcher.match_workers(task)[0] == ["a", "b"]
+
+
+def test_only_an_unexpected_error_of_a_clean_up_is_raised(table):
+    def start_failing_call(error):
+        future = Mock(status="error", exception=lambda timeout: error)
+        table._client.submit = lambda *_, **__: future
+        table.start_call("a", print)
+
+    for error in (OSError(), workers.ScratchError()):
+        start_failing_call(error)
+    table.finish_calls()
+    for error in (TypeError("unexpected"), OSError()):
+        start_failing_call(error)
+    with pytest.raises(TypeError, match="unexpected"):
+        table.finish_calls()
+
+
+@pytest.mark.parametrize("error_type", [KeyboardInterrupt, JobError])
+def test_only_an_interrupted_command_abandons_its_repairs(monkeypatch, error_type):
+    for module, name in (
+        (launcher, "LocalExecutor"),
+        (executor, "SchedulerConnection"),
+        (executor, "WorkerTable"),
+    ):
+        monkeypatch.setattr(module, name, Mock(return_value=Mock(listed_attempts=[])))
+    with pytest.raises(error_type), contextlib.ExitStack() as stack:
+        launcher.enter_executor(stack, "address", True).wait_for_repairs = wait = Mock()
+        raise error_type
+    assert wait.called == (error_type is JobError)

@@ -74,8 +74,7 @@ def test_refusal_by_a_later_worker_keeps_the_run(tmp_path, monkeypatch, name):
         return "invalid_input"
 
     executor = ScriptedExecutor(execute_task)
-    executor.close = lambda: None
-    monkeypatch.setattr(launcher, "create_executor", lambda *_: executor)
+    monkeypatch.setattr(launcher, "enter_executor", lambda *_: executor)
     assert run_job(SCENARIO_PATH, tmp_path / "run", **OPTIONS).summary["status"] == "failed"
     assert (tmp_path / "run" / name).exists()
 

@@ -129,7 +129,7 @@ def run_job(
             scenario = create_fork_scenario(scenario, *source, store)
         if resume:
             scenario = inherit_forks(scenario, directory, has_source=source is not None)
-        executor = stack.enter_context(contextlib.closing(create_executor(cluster, verify)))
+        executor = enter_executor(stack, cluster, verify)
         for sweep_directory in {path.resolve() for path in list_sweep_directories(directory)}:
             _enter_sweep(stack, sweep_directory)
         output = stack.enter_context(
@@ -240,20 +240,22 @@ def plan_scenarios(
         return plans, {name: results[task].size for name, task in tasks.items()}
 
 
-def create_executor(cluster: str | None, verify: bool) -> Executor:
-    """Return the executor for a Dask scheduler's address, or for this machine."""
-    local = LocalExecutor()  # First, so that its fork server starts while Dask is imported.
+def enter_executor(stack: contextlib.ExitStack, cluster: str | None, verify: bool) -> Executor:
+    """Return the executor for a Dask scheduler's address, or for this machine. `stack` closes it."""
     if cluster is None:
-        return local
+        return stack.enter_context(contextlib.closing(LocalExecutor()))
+    local = LocalExecutor()  # First, so that its fork server starts while Dask is imported.
     try:
         try:
             from orbitsplit.experiment.cluster.executor import ClusterExecutor
         except ModuleNotFoundError as error:
             raise InputError(f"--cluster {cluster} needs the `cluster` extra: {error}") from error
-        return ClusterExecutor(cluster, verify, local)
+        executor = ClusterExecutor(cluster, verify, local)
     except BaseException:
         local.close()
         raise
+    stack.push(lambda _, error, __: executor.close(isinstance(error, KeyboardInterrupt)))
+    return executor
 
 
 def check_process_limit(process_limit: int | None) -> None:

@@ -17,7 +17,7 @@ from orbitsplit.experiment.job_reuse import (
 )
 from orbitsplit.experiment.job_snapshot import SnapshotStore
 from orbitsplit.experiment.joining.replacement import finish_replacements
-from orbitsplit.experiment.launcher import PathLike, check_process_limit, create_executor
+from orbitsplit.experiment.launcher import PathLike, check_process_limit, enter_executor
 from orbitsplit.experiment.output_directory import (
     open_output_directory,
     remove_report,
@@ -97,8 +97,7 @@ def run_sweep(
         ).run_sweep()
     with contextlib.ExitStack() as stack:
         # The executor's processes start while the scenarios load.
-        executor = create_executor(cluster, verify)
-        stack.callback(executor.close)
+        executor = enter_executor(stack, cluster, verify)
         record = read_sweep_record(directory)
         with accept_absent_code(use_snapshot):
             jobs = load_jobs(sweep, overrides, directory, record)

@@ -53,6 +53,7 @@ class SchedulerConnection:
         self._handlers: dict[str, Callable[[Any], None]] = {}  # by topic
         self._is_closed = threading.Event()
         self._silent_id = ""  # of the last client whose scheduler has not answered in time
+        self._checked_id = ""  # of the last client whose scheduler has this version
         self._reconnect_lock = threading.Lock()  # held while the background thread runs
         try:
             self._connect()
@@ -65,14 +66,17 @@ class SchedulerConnection:
         threading.Thread(target=self._watch_scheduler, daemon=True).start()
 
     def check_scheduler_version(self) -> None:
-        """The scheduler imports each task's function, so another version would fail every job."""
+        """The scheduler imports each task's function, so another version would fail every job.
+
+        It asks once for each connection.
+        """
+        if (client_id := self.get_client_id()) == self._checked_id:
+            return
         name = f"{build_identity.__name__}:SOURCE_DIGEST"
         try:
             digest = self._await_client(
                 lambda client: client.run_on_scheduler(pkgutil.resolve_name, name)
             )
-        except OSError:  # The wait for a worker reports a scheduler that stays silent.
-            return
         except (ImportError, AttributeError):
             digest = ""
         if digest != build_identity.SOURCE_DIGEST:
@@ -81,6 +85,7 @@ class SchedulerConnection:
                 f"the scheduler at {self._address} runs another version of orbitsplit than the "
                 "launcher: install the same one, and restart the scheduler"
             )
+        self._checked_id = client_id
 
     def is_connected(self) -> bool:
         return self._is_intact(*self._current)

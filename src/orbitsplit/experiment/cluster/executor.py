@@ -5,7 +5,6 @@ Checks, the unpacking of results and reports run on the launcher's machine.
 
 import contextlib
 import logging
-import sys
 import threading
 import time
 from collections import deque
@@ -44,7 +43,6 @@ _logger = logging.getLogger(__name__)
 class ClusterExecutor:
     def __init__(self, address: str, verify: bool, local: LocalExecutor) -> None:
         self._client = SchedulerConnection(address)
-        self._client.check_scheduler_version()
         self._verify = verify
         self._local = local
         self._local_tasks: dict[Task, Task] = {}  # as started, to as requested
@@ -150,7 +148,7 @@ class ClusterExecutor:
         return results
 
     def wait_for_repairs(self) -> None:
-        while self._repairs and not isinstance(sys.exception(), KeyboardInterrupt):
+        while self._repairs:
             next(iter(self._repairs)).join(POLL_INTERVAL_S)
             self._workers.update_workers()
             self._release_repaired_results()
@@ -164,7 +162,7 @@ class ClusterExecutor:
         for thread in threads:
             thread.join(max(deadline_s - time.monotonic(), 0))
 
-    def close(self) -> None:
+    def close(self, is_interrupted: bool = False) -> None:
         for job in self._jobs:
             job.end_attempts()
         if self._spanning:
@@ -173,11 +171,11 @@ class ClusterExecutor:
         self._local.close()
         if self._client.is_connected():
             self._calls.outboxes.close()
-        self.wait_for_repairs()
-        self._retained.release_superseded()
-        self._workers.finish_calls()
-        self._workers.links.close()
-        self._client.close()
+        with contextlib.closing(self._client), contextlib.closing(self._workers.links):
+            if not is_interrupted:
+                self.wait_for_repairs()
+            self._retained.release_superseded()
+            self._workers.finish_calls()
 
     def _prepare_waits(self, task: Task) -> None:
         self._workers.timeout_s = task.cluster_timeout_s
@@ -392,6 +390,7 @@ class ClusterExecutor:
         return sorted(job_counts, key=rank_worker)
 
     def _wait_for_worker(self, task: Task) -> str:
+        self._matcher.wait_for_alternative(task)
         if worker := self._choose_worker(task):
             return worker
         self._workers.wait_for_workers()

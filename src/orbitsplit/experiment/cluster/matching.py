@@ -2,6 +2,7 @@
 
 import logging
 import math
+import time
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from pathlib import Path
@@ -9,7 +10,8 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.backends.instruction_sets import limit_instruction_set
-from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.experiment.cluster.tasks import MachineProfile
+from orbitsplit.experiment.cluster.workers import START_POLL_INTERVAL_S, WorkerTable
 from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.platform_choice import find_machine_record
 from orbitsplit.records.machine import MachineIdentity, Platform, rank_instruction_set
@@ -24,7 +26,8 @@ class WorkerMatcher:
         self._workers = workers
         self._unable: dict[str, set[str]] = defaultdict(set)  # workers, by the job's directory
         self._mismatched: dict[str, set[str]] = defaultdict(set)
-        self._lost: dict[str, set[str]] = defaultdict(set)
+        # With each one's profile at the loss. A worker that has joined again has another.
+        self._lost: dict[str, dict[str, MachineProfile]] = defaultdict(dict)
         self._reported_workers: set[str] = set()
 
     def select_platform(self, instruction_set: str) -> Platform:
@@ -58,17 +61,27 @@ class WorkerMatcher:
 
     def record_loss(self, task: Task, worker: str) -> None:
         """A worker whose disk is full can fail every call, and yet stay in the cluster."""
-        self._lost[task.directory].add(worker)
+        self._lost[task.directory][worker] = self._workers.profiles[worker]
 
     def has_alternative(self, task: Task, worker: str) -> bool:
-        return bool(self._workers.machines.keys() - self._unable[task.directory] - {worker})
+        live = {*self._workers.machines, *self._workers.list_starting_workers()}
+        return bool(live - self._unable[task.directory] - {worker})
+
+    def wait_for_alternative(self, task: Task) -> None:
+        """Wait while every worker has refused or lost `task`, except those that are starting."""
+        workers = self._workers
+        while True:
+            tried = self._unable[task.directory] | self._list_lost_workers(task)
+            if workers.machines.keys() - tried or not workers.list_starting_workers() - tried:
+                return
+            time.sleep(START_POLL_INTERVAL_S)
+            workers.update_workers()
+            workers.write_heartbeat()
 
     def list_equal_workers(self, task: Task) -> list[str]:
         """Return those to which the running `task` can move without a risk to its digests."""
         workers, identity = self.match_workers(task)
-        return (
-            [name for name in workers if name not in self._lost[task.directory]] if identity else []
-        )
+        return sorted(set(workers) - self._list_lost_workers(task)) if identity else []
 
     def match_workers(self, task: Task) -> tuple[list[str], MachineIdentity | None]:
         """Return the workers that may take `task`, and the identity that they must prove."""
@@ -85,9 +98,13 @@ class WorkerMatcher:
         candidates = matching or select_capable_workers(
             workers, willing or workers.machines, task.instruction_set
         )
-        preferred = candidates - self._lost[task.directory]
+        preferred = candidates - self._list_lost_workers(task)
         is_timely = not all(map(workers.is_late, preferred))
         return sorted(preferred if is_timely else candidates), identity if matching else None
+
+    def _list_lost_workers(self, task: Task) -> set[str]:
+        losses = self._lost[task.directory].items()
+        return {worker for worker, profile in losses if self._workers.profiles[worker] is profile}
 
 
 def select_capable_workers(

@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
-from orbitsplit.errors import ClusterTimeoutError, JobError
+from orbitsplit.errors import ClusterTimeoutError, InputError, JobError
 from orbitsplit.experiment.capacity import Resources
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.attempt_store import AttemptState
@@ -44,6 +44,7 @@ class WorkerTable:
         self.machines: dict[str, Resources] = {}  # by worker address
         self.profiles: dict[str, tasks.MachineProfile] = {}  # likewise, with those that have left
         self._probes: dict[str, Any] = {}  # the future of each worker that has yet to answer
+        self._change_times_s: dict[str, float] = {}  # of its last probe or departure, by `_clock_s`
         self._exclusions: dict[str, str] = {}  # why each of these workers gets no job
         self._retry_times_s: dict[str, float] = {}  # at which each of them is probed again
         self.session_id = uuid.uuid4().hex
@@ -84,6 +85,7 @@ class WorkerTable:
             self._disconnected_s = self._disconnected_s or now_s
             self._warn_of_wait(self._disconnected_s)
         with contextlib.suppress(OSError):  # The workers' silence shows if the failure lasts.
+            self._client.check_scheduler_version()
             self._update_table(self._client.list_workers(), now_s)
             self._disconnected_s = None
 
@@ -100,6 +102,7 @@ class WorkerTable:
                 machines[worker] = self.machines[worker]
             elif probe is None or probe.status in ("cancelled", "lost"):
                 probes[worker] = self._submit_probe(worker)
+                self._change_times_s[worker] = self._clock_s
             elif not probe.done() or _get_scratch_error(probe):  # The next update excludes it.
                 probes[worker] = probe
             elif profile := _read_probe(self._client, worker, probe):
@@ -110,6 +113,7 @@ class WorkerTable:
                 machines[worker], self.profiles[worker] = profile.size, profile
                 self.listed_attempts.extend((worker, state) for state in profile.attempts)
                 self._answered_s = min(self._answered_s, now_s)
+        self._change_times_s |= dict.fromkeys(self.machines.keys() - machines.keys(), self._clock_s)
         self.machines, self._probes = machines, probes
         for worker in filter(None, self._sessions.keys() - workers):
             self._sessions.pop(worker).release()
@@ -140,6 +144,12 @@ class WorkerTable:
 
     def list_timely_workers(self) -> list[str]:
         return [worker for worker in self.machines if not self.is_late(worker)]
+
+    def list_starting_workers(self) -> set[str]:
+        """Return those that have just joined and have yet to answer, or just left and may restart."""
+        start_s = self._clock_s - RETURN_TIMEOUT_S
+        recent = {worker for worker, time_s in self._change_times_s.items() if time_s > start_s}
+        return recent - self.machines.keys() - self._exclusions.keys()
 
     def has_disk_space(self, worker: str, jobs: Iterable[Task]) -> bool:
         """Return whether the peaks of `jobs` fit at once in what was free when `worker` joined."""
@@ -186,7 +196,9 @@ class WorkerTable:
         with contextlib.suppress(OSError):
             future = self._client.submit(function, *arguments, workers=[worker])
             with self._call_lock:
-                self._started_calls = [call for call in self._started_calls if not call.done()]
+                self._started_calls = [
+                    call for call in self._started_calls if call.status != "finished"
+                ]
                 self._started_calls.append(future)
 
     def finish_calls(self) -> None:
@@ -267,9 +279,13 @@ def _report_former_entries(worker: str, profile: tasks.MachineProfile) -> None:
 
 
 def _wait_for_futures(futures: list[Any]) -> None:
-    with contextlib.suppress(*tasks.WORKER_LOSS_ERRORS):
-        for future in futures:
-            future.exception(timeout=LATE_TIMEOUT_S)
+    """Raise an error that is caused neither by a worker's loss nor by its files."""
+    deadline_s = time.monotonic() + LATE_TIMEOUT_S
+    for future in futures:
+        with contextlib.suppress(InputError, JobError, *tasks.WORKER_LOSS_ERRORS):
+            timeout_s = max(deadline_s - time.monotonic(), START_POLL_INTERVAL_S)
+            if error := future.exception(timeout=timeout_s):
+                raise error
 
 
 def _get_scratch_error(future: Any) -> ScratchError | None:
