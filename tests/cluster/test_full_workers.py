@@ -8,11 +8,13 @@ import pytest
 pytest.importorskip("distributed")
 
 from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json, wait_for_version
+from tests.experiment.test_deletion import read_files
 
 from orbitsplit import run_job, run_sweep
 from orbitsplit.backends.build_identity import compute_build_digest
 from orbitsplit.experiment.cluster.matching import WorkerMatcher
 from orbitsplit.experiment.cluster.tasks import MachineType
+from orbitsplit.records.layout import RUN_ID_FILE
 from orbitsplit.records.machine import MachineIdentity, Platform, record_machine
 
 # This worker is preferred as a root, and its disk is full from version 2 on.
@@ -79,23 +81,34 @@ shutil.disk_usage = lambda path: usage
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker checks its disk")
+@pytest.mark.parametrize("command", ["sweep", "run"])
 def test_extension_that_fits_no_worker_leaves_its_job_complete(
-    start_cluster, scenario_path, tmp_path
+    start_cluster, scenario_path, tmp_path, command
 ):
     (path := tmp_path / "sweep.toml").write_text(f'base = "{scenario_path}"\ngrid.seed = [1]\n')
     directory = tmp_path / "sweep"
     run_sweep(path, directory, overrides={"stop.max_versions": 2}, process_limit=1, report=False)
+    job_directory = directory / "jobs/seed-1"
+    files = read_files(job_directory)
     cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", SMALL_DISK))
     for worker in cluster.workers[1:]:
         worker.terminate()
         worker.wait()
-    arguments = ["sweep", path, "--output", directory, "--processes=1", "--set=stop.max_versions=4"]
-    cluster.start_command(*arguments).wait(WAIT_TIMEOUT_S)
-    summary = read_json(directory / "jobs/seed-1/summary.json")
-    if summary["status"] != "finished" and "of disk" not in summary["reason"]:
-        pytest.fail(f"the job failed for another reason: {summary['reason']}")
-    assert summary["status"] == "finished", summary["reason"]
+    arguments = {
+        "sweep": [path, "--output", directory],
+        "run": [scenario_path, "--set=seed=1", "--output", job_directory, "--resume"],
+    }[command] + ["--processes=1", "--set=stop.max_versions=4"]
+    options = {"span_machines": "auto", "stderr": subprocess.PIPE, "text": True}
+    launcher = cluster.start_command(command, *arguments, **options)
+    errors = launcher.communicate(timeout=WAIT_TIMEOUT_S)[1]
+    assert "of disk" in errors + (directory / "results.csv").read_text()
+    assert launcher.returncode == {"sweep": 1, "run": 2}[command]
+    (job_directory / RUN_ID_FILE).unlink()  # A job gets it when it first uses a cluster.
+    assert read_files(job_directory) == files
+    result = run_sweep(
+        path, directory, overrides={"stop.max_versions": 4}, process_limit=1, report=False
+    )
+    assert result.verdict.passed and read_json(job_directory / "summary.json")["version_count"] == 4
 
 
 def test_worker_runs_only_the_jobs_whose_peaks_fit_its_disk(start_sweep, tmp_path):
@@ -132,7 +145,9 @@ def test_job_leaves_the_only_matching_worker_if_that_is_full(tmp_path, other_cpu
         worker: SimpleNamespace(machine_type=MachineType(Platform("avx2", cpu), ""))
         for worker, cpu in (("full", "cpu"), ("other", other_cpu))
     }
-    workers = SimpleNamespace(machines=profiles, profiles=profiles, is_late=lambda _: False)
+    workers = SimpleNamespace(
+        machines=profiles, profiles=profiles, is_late=lambda _: False, list_starting_workers=list
+    )
     matcher, task = (
         WorkerMatcher(workers),
         SimpleNamespace(directory=str(tmp_path), instruction_set="avx2"),

@@ -119,3 +119,23 @@ def test_restarts_end_if_a_stored_job_stays_unreadable(study):
     (path := study.output / "jobs/seed-1/events.log").unlink()
     path.mkdir()
     assert "8 attempts have failed" in study.start_command().expect_exit(75).stderr
+
+
+def test_job_that_is_hidden_during_its_inspection_is_not_refused(study, monkeypatch):
+    """As in an unmount that has ended when the command gets the refusal."""
+
+    def inspect_hidden_job(self):
+        monkeypatch.undo()
+        (study.output / "jobs/seed-1").rename(study.directory / "hidden")
+        try:
+            self.inspect_jobs()
+        finally:
+            (study.directory / "hidden").rename(study.output / "jobs/seed-1")
+
+    study.write_sweep([1], 1)
+    study.run_sweep()
+    study.write_sweep([1], 2)
+    monkeypatch.setattr(
+        "orbitsplit.experiment.scheduler.Scheduler.inspect_jobs", inspect_hidden_job
+    )
+    assert study.run_sweep().verdict.passed

@@ -7,6 +7,7 @@ import itertools
 import json
 import os
 import shutil
+import stat
 import struct
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
@@ -106,6 +107,20 @@ def lock_directory(directory: Path, is_shared: bool = False) -> Iterator[None]:
                         del _held_locks[path]
                 return
             write_atomically(path, b"")  # A copy from `cp -al` must not share the lock.
+
+
+def share_job_files(directory: Path) -> None:
+    """Let a group that may write a sweep's job continue it. The user's own files keep their modes."""
+    with contextlib.suppress(OSError):
+        if not directory.stat().st_mode & stat.S_IWGRP or is_replaced(directory):
+            return
+        entries = list_entries(directory)
+        for name in (*entries.shared_directories, *entries.own, LOCK_FILE, *_FACTORY_NAMES):
+            permit_group_writes(directory / name)
+        for name in (*entries.own, *_FACTORY_NAMES):
+            for path in sorted((directory / name).rglob("*")):
+                if name != ARTIFACT_DIRECTORY or path.is_dir():
+                    permit_group_writes(path)
 
 
 def resolve_output_path(path: str | os.PathLike[str]) -> Path:

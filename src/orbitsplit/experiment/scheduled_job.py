@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal
 from msgspec.structs import replace
 
 from orbitsplit.experiment.continuation.decision import Continuation
+from orbitsplit.experiment.continuation.extension_undo import ExtensionUndo
 from orbitsplit.experiment.continuation.stored_job import StoredJob
 from orbitsplit.experiment.executor import DiskSize, JobSize, TaskKind
 from orbitsplit.experiment.inputs import describe_inputs
@@ -42,6 +43,7 @@ class ScheduledJob:
     verdict: "Verdict | None" = None
     stored: StoredJob = field(default_factory=StoredJob)  # Before the current attempt.
     continuation: Continuation = field(default_factory=lambda: Continuation("start"))
+    undo: ExtensionUndo | None = None  # of a complete job, while it is extended
     restart_reasons: list[str] = field(default_factory=list)
     attempt_count: int = 0  # Since the last attempt that made progress.
     was_preempted: bool = False  # It then runs after the other jobs.

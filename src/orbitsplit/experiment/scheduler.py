@@ -21,6 +21,7 @@ from orbitsplit.experiment.capacity import (
     measure_machine,
 )
 from orbitsplit.experiment.continuation.decision import Refusal, Request, decide_continuation
+from orbitsplit.experiment.continuation.extension_undo import ExtensionUndo
 from orbitsplit.experiment.continuation.installation import finish_installation
 from orbitsplit.experiment.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.continuation.transaction import apply_continuation
@@ -33,6 +34,7 @@ from orbitsplit.experiment.output_directory import (
     lock_directory,
     read_json,
     require_own_directory,
+    share_job_files,
     write_json,
 )
 from orbitsplit.experiment.retries import (
@@ -66,7 +68,7 @@ from orbitsplit.records.layout import (
     VERDICT_FILE,
 )
 from orbitsplit.records.machine import read_machine_record, write_machine_record
-from orbitsplit.records.permissions import share_file
+from orbitsplit.records.permissions import create_shared_directory, share_file
 from orbitsplit.records.run import Run
 from orbitsplit.records.run_id import claim_run_id
 from orbitsplit.scenario import list_factories
@@ -401,11 +403,11 @@ class Scheduler:
                     continue
                 if kind == "job":
                     reason = job.refusal or self._input_monitors[job.name].find_change()
-                    if reason and job.stored.summary and job.continuation.action == "extend":
-                        if not self.is_sweep:
-                            raise InputError(f"{job.directory}: {reason}")
-                        self._skip_job(job, reason)  # It is still complete.
-                        continue
+                    if job.stored.summary and job.continuation.action == "extend":
+                        if reason:
+                            self._skip_job(job, reason)  # It is still complete.
+                            continue
+                        job.undo = ExtensionUndo(job.directory)
                     self._prepare_attempt(job)
                     if reason:
                         self._end_job(job, create_failure_summary(reason))
@@ -435,10 +437,12 @@ class Scheduler:
         """
         if not self.is_sweep or job.name in self._locks:
             return True
-        job.directory.mkdir(parents=True, exist_ok=True)
+        for directory in (job.directory.parent, job.directory):
+            create_shared_directory(directory)
         self._locks[job.name] = contextlib.ExitStack()
         try:
             self._locks[job.name].enter_context(lock_directory(job.directory))
+            self._locks[job.name].callback(share_job_files, job.directory)
         except InputError as error:
             raise JobError(str(error)) from error
         finish_installation(job.directory)
@@ -452,8 +456,10 @@ class Scheduler:
         if job.name in self._locks:
             self._locks.pop(job.name).close()
 
-    def _skip_job(self, job: ScheduledJob, reason: str) -> None:
+    def _skip_job(self, job: ScheduledJob, reason: str, is_refused: bool = True) -> None:
         """Report the job as failed, without writing to its directory."""
+        if not self.is_sweep:
+            raise (InputError if is_refused else JobError)(f"{job.directory}: {reason}")
         self._unlock_job(job)
         job.state, job.summary, job.verdict = "ended", create_failure_summary(reason), None
 
@@ -489,6 +495,10 @@ class Scheduler:
         if summary is None:
             job.state, job.stored = "pending", read_stored_job(job.directory)
             self._decide_continuation(job)
+            return
+        undo, job.undo = job.undo, None
+        if summary["status"] == "failed" and undo and undo.restore_files():
+            self._skip_job(job, summary["reason"], result.outcome == "invalid_input")
         else:
             self._end_job(job, summary, result.has_current_verdict)
 

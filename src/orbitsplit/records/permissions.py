@@ -57,12 +57,18 @@ def create_shared_directory(path: Path) -> None:
 def permit_group_writes(path: Path) -> None:
     """Let a group write `path` if it may read it, and replace it. A umask of 022 forbids that."""
     with contextlib.suppress(OSError):  # It is another user's, or the file system has no modes.
-        parent, status = path.parent.stat(), path.stat()
+        parent, status = path.parent.stat(), path.lstat()
         is_shared = parent.st_mode & (stat.S_IWGRP | stat.S_ISVTX) == stat.S_IWGRP
-        is_read_only = status.st_mode & (stat.S_IRGRP | stat.S_IWGRP) == stat.S_IRGRP
+        is_read_only = status.st_mode & 0o260 == 0o240  # for the group, but not for its owner
         is_shared &= status.st_gid == parent.st_gid
         if is_shared and is_read_only and not _has_acl(path.parent):
             path.chmod(status.st_mode | stat.S_IWGRP)
+
+
+def inherit_group(directory: Path, model: Path) -> None:
+    """Give the files that are created under `directory` the group that they would get in `model`."""
+    if (status := model.stat()).st_mode & stat.S_ISGID:
+        _admit_group(directory, Access(directory.stat().st_mode | stat.S_ISGID, status.st_gid))
 
 
 def share_file(path: Path, model: Path, source: Path) -> None:

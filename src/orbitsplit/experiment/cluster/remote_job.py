@@ -29,6 +29,7 @@ from orbitsplit.records.files import write_volatile
 from orbitsplit.records.layout import (
     CACHE_DIRECTORY,
     CHECKPOINT_COPY_DIRECTORY,
+    FORMER_SUMMARY_FILE,
     MACHINE_FILE,
     METRICS_FILE,
     PROGRESS_DIRECTORY,
@@ -256,15 +257,16 @@ class RemoteJob:
         result = msgspec.structs.replace(result, task=self.task)
         is_refused = result.outcome == "invalid_input" or result.is_system_error
         is_refused |= result.is_disk_full
-        has_copy = (self._directory / CHECKPOINT_COPY_DIRECTORY).exists()
+        names = (CHECKPOINT_COPY_DIRECTORY, FORMER_SUMMARY_FILE)
+        has_records = any((self._directory / name).exists() for name in names)
         if result.is_declined or (is_refused and attempt.has_alternative):
             self._calls.start_call(worker, tasks.release_attempt, attempt_id, "")
             attempt.is_mismatched = result.is_declined
             attempt.is_declined = True  # It lasts until the executor has replaced it.
         elif result.outcome == "lost":
             self.end_attempt(attempt, result)
-        elif has_copy and result.outcome == "invalid_input":
-            # A worker that refuses a job has at most unpacked the copy, which must stay.
+        elif has_records and result.outcome == "invalid_input":
+            # A worker that refuses a job has at most unpacked those records, which must stay.
             self._calls.start_call(worker, tasks.release_attempt, attempt_id, "")
             self._finish_job(attempt, result)
         else:

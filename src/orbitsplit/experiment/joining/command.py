@@ -54,7 +54,7 @@ from orbitsplit.experiment.sweep_record import (
 )
 from orbitsplit.records import layout
 from orbitsplit.records.files import sync_directory
-from orbitsplit.records.permissions import create_shared_directory
+from orbitsplit.records.permissions import create_shared_directory, inherit_group
 from orbitsplit.records.private_directory import PrivateDirectory, remove_orphans
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
@@ -144,6 +144,7 @@ class JoinedCommand:
         stack.enter_context(
             lock_output_directory(self.directory, has_sweep_record, "; it is not a sweep", True)
         )
+        inherit_group(local_directory, self.directory)
         if read_heartbeat(self.directory, is_lock_own=True):
             raise InputError(f"{self.directory} is in use by another launcher")
         # A killed launcher leaves its cache behind.
@@ -305,7 +306,10 @@ class JoinedCommand:
                     raise OSError(errno.EIO, str(error)) from error
                 raise
             require_feasible_job(jobs)
-            scheduler.inspect_jobs()
+            try:
+                scheduler.inspect_jobs()
+            except (InputError, JobError):  # A brief unmount may have hidden a job's files.
+                scheduler.inspect_jobs()
         self._publish_generation(scheduler, bool(open_jobs))
         self._has_begun = True
         table = ResultTable(table_path, jobs, self.progress_callback)

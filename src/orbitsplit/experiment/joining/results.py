@@ -19,6 +19,7 @@ from orbitsplit.experiment.joining.replacement import (
     rename_once,
     replace_job,
 )
+from orbitsplit.experiment.output_directory import share_job_files
 from orbitsplit.experiment.scheduled_job import ScheduledJob
 from orbitsplit.records import layout
 from orbitsplit.records.checksums import hash_bytes
@@ -97,6 +98,7 @@ def stage_result(job_directory: Path, epoch_directory: Path) -> Path:
         remove_entries(job_directory, [layout.CHECKPOINT_REQUEST_FILE])  # of a late handover
         copy_tree(job_directory, target)
         remove_entries(target, [layout.RUN_ID_FILE])  # The job's directory keeps its own.
+        share_job_files(target)
         sync_tree(target)
         sync_directory(epoch_directory)
     except OSError:

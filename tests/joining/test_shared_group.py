@@ -1,0 +1,47 @@
+"""Any user of the output directory's group can continue each job of a sweep."""
+
+import os
+import stat
+
+import pytest
+from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_files
+
+from orbitsplit.records.layout import LOCK_FILE
+from orbitsplit.records.ownership import list_entries
+
+
+@pytest.mark.parametrize("mask", ["022", "027"])
+@pytest.mark.parametrize("join", [False, True])
+def test_group_may_write_the_records_of_a_job(study, mask, join):
+    groups = {12345} if os.geteuid() == 0 else set(os.getgroups()) - {os.getegid()}
+    group_id = min(groups, default=os.getegid())
+    study.output.mkdir()
+    os.chown(study.output, -1, group_id)
+    study.output.chmod(0o2775)
+    write_files(study.directory, {"strategy.py": format_strategy('Path("note.txt").touch()')})
+    study.write_sweep([1], 1, STRATEGY_SETTINGS)
+    former_mask = os.umask(int(mask, 8))
+    try:
+        study.run_sweep(join=join)
+    finally:
+        os.umask(former_mask)
+    directory = study.output / "jobs/seed-1"
+    names = [*list_entries(directory).own, LOCK_FILE, "nodes/relay-0/node.store"]
+    paths = {directory.parent, *directory.glob("**"), *(directory / name for name in names)}
+    paths.remove(directory / "verdict.json")  # It is only ever replaced.
+    statuses = {path: path.stat() for path in paths}
+    assert not [
+        path
+        for path, status in statuses.items()
+        if status.st_gid != group_id or not status.st_mode & stat.S_IWGRP
+    ]
+
+
+def test_directory_that_no_group_may_write_shares_nothing(study):
+    study.write_sweep([1], 1)
+    former_mask = os.umask(0o022)
+    try:
+        study.run_sweep(join=False)
+    finally:
+        os.umask(former_mask)
+    assert not [path for path in study.output.rglob("*") if path.stat().st_mode & stat.S_IWGRP]
