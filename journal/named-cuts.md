@@ -38,6 +38,9 @@ A trace sees only the branches that it takes, so two checks remain in the job.
 
 Before the job, the reference's small step and its evaluation also run the undivided model.
 
+A submodule that `forward` calls twice is no cut, because its name denotes two positions and `model.cut` has no index of the call. With parameters, the first position would also put one tensor on both nodes.
+Taking the last call would guess, and the guess decides what the sensors compute and send. A second instance of a layer without parameters, such as `nn.ReLU`, gives that position its own name and changes no result.
+
 ## Wrong guesses
 
 | Guess | Result |

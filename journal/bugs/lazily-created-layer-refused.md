@@ -14,7 +14,10 @@ The constructor draws from the global generator. A new object runs it and the wi
 
 ## Fix
 
-Open. The message and the manual say to create the layer in `__init__`. Repeating the call on the new object was considered and not tried: it would change the state that the rest of its round reads.
+Open. The message and the manual say to create the layer in `__init__`.
+
+A prototype repeated the call on the new object after a mismatch, and compared that result. The test's job then finished. So did one whose first call also zeroes its clips, which a plain loop does once and the job in every round.
+That is the hidden state which the check must refuse, so the prototype was dropped. Undoing the constructor's draws instead would give equal weights to the layers of an augmentation that creates several random ones.
 
 ## Test
 
