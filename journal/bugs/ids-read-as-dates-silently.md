@@ -19,6 +19,8 @@ Whenever several skipped numbers could be ids, the import's warning names them a
 
 Refusing all of those was rejected, because `260501/SPECIES/` is a documented layout. Telling `owl` from `marsh` needs a list of all species' names in every language, so that case keeps an expected failure.
 
+Variants of the index, which is the remedy, showed that `110,124` from a spreadsheet became the species 110 and 124. It is now refused, unless other labels show that it is a list.
+
 ## Cost
 
 A survey with dates such as `260501` gets one warning.

@@ -418,3 +418,24 @@ def test_ids_that_look_like_dates_are_told_from_named_sites(tmp_path):
     create_files(tmp_path, [f"{name}/{site}/0.wav" for name in ids for site in ("marsh", "ridge")])
     with contextlib.suppress(InputError):
         assert set(list_usable(tmp_path, "species")) == {(name,) for name in ids}
+
+
+@pytest.mark.parametrize(
+    ("labels", "expected"),
+    [
+        (["110,124", "110,125"], None),
+        (["4,765", "4", "517"], None),
+        (["110,124", "110", "124"], ["110", "124", "110", "124"]),
+        (["12,137", "3,7"], ["12", "137", "3", "7"]),
+        (["110;124", "5"], ["110", "124", "5"]),
+    ],
+)
+def test_id_with_a_thousands_separator_is_no_list(tmp_path, labels, expected):
+    create_files(tmp_path, [f"{index}.wav" for index in range(len(labels))])
+    rows = (f'{index}.wav,"{label}"' for index, label in enumerate(labels))
+    source = write_index(tmp_path, "file,species", *rows)
+    if expected is None:
+        with pytest.raises(InputError, match="may be one id with a thousands separator"):
+            find_recordings(source)
+    else:
+        assert [name for (name,) in list_usable(source, "species")] == expected

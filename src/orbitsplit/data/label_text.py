@@ -17,6 +17,7 @@ _OUTSIDE_PARENTHESES = r"(?![^()]*\))"
 _SEPARATOR = re.compile(rf"(?:[;|]|,(?!\s)){_OUTSIDE_PARENTHESES}")
 # These also occur within names, as in "Owl, Tawny".
 _POSSIBLE_SEPARATOR = re.compile(rf"(?:[,+&]|\sand\s){_OUTSIDE_PARENTHESES}")
+_GROUPED_NUMBER = re.compile(r"[1-9]\d{0,2}(,\d{3})+")
 _SPECIES_CODE = re.compile(r"[a-z]{6}|[a-z]{0,6}\d+|[A-Z]{4}")  # eBird's, or a banding code
 # Words of species' names that have the form of a code.
 _ADJECTIVE = re.compile(
@@ -34,6 +35,7 @@ def expand_labels(recordings: list[Recording], no_call_class: str | None) -> lis
     A label that denies a call becomes its file's unannotated time, as an empty table does.
     """
     examples = {row.species: row for row in recordings if row.species and not row.skip_reason}
+    _check_grouped_numbers(examples)
     vocabulary = _Vocabulary(examples)
     species_lists = {label: vocabulary.split_label(row) for label, row in examples.items()}
     special_names = {*_NON_EVENT_DIRECTORIES, normalize_name(no_call_class or "")}
@@ -69,6 +71,19 @@ def expand_labels(recordings: list[Recording], no_call_class: str | None) -> lis
                 warning = f"{row.species!r} is read as a list; if it is one name, join it with '_'"
             expanded += [replace(row, species=name, warning=warning) for name in species]
     return [*expanded, *denials.values()]
+
+
+def _check_grouped_numbers(examples: dict[str, Recording]) -> None:
+    """`4,765` is a list only beside other lists with commas, or if each number is a label alone."""
+    numbers = list(filter(_GROUPED_NUMBER.fullmatch, examples))
+    if len(numbers) < sum("," in label for label in examples):
+        return
+    for label in numbers:
+        if not examples.keys() >= {*label.split(",")}:
+            raise InputError(
+                f"{examples[label].label}: the label {label!r} may be one id with a thousands "
+                "separator, or several; remove the commas, or separate species with ';'"
+            )
 
 
 def _denies_call(name: str) -> bool:
