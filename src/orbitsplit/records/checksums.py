@@ -102,6 +102,17 @@ def discard_final_checksums(run_directory: Path) -> None:
         write_checksums(run_directory, {name: checksums[name] for name in names})
 
 
+def describe_changed_files(run_directory: Path) -> list[str]:
+    """Name each file outside the subdirectories that differs from its recorded checksum."""
+    return [
+        f"{name} differs from its SHA-256 in {layout.CHECKSUM_FILE}"
+        for name, digest in read_checksums(run_directory).items()
+        if "/" not in name
+        and (path := run_directory / name).is_file()
+        and hash_file(path) != digest
+    ]
+
+
 def list_version_names(number: int) -> list[str]:
     """Return the paths of the version's manifest, model and sum."""
     stem = format_version_stem(number)
@@ -211,8 +222,13 @@ class RecordChecker:
         for number in range(version_count):
             yield from self.list_version_files(number)
         for name in self._checksums:
-            match = _NUMBERED_NAME.fullmatch(name)
-            if layout.SUMMARY_FILE in self._checksums or not match or int(match[1]) < version_count:
+            number = int(match[1]) if (match := _NUMBERED_NAME.fullmatch(name)) else -1
+            # A damaged line can name a file that no replay writes. Only an earlier format's sums
+            # are not listed above.
+            is_listed = name.startswith(_VERSION_PREFIXES) and not (
+                match and self.is_earlier_version(number)
+            )
+            if layout.SUMMARY_FILE in self._checksums or (number < version_count and not is_listed):
                 yield name
         yield from self._synced_byte_counts
         for pattern in layout.LOG_PATTERNS:

@@ -37,7 +37,7 @@ def format_version_stem(version: int) -> str:
 
 def hash_file(path: Path) -> str:
     """Return the SHA-256 of the content of `path`, in hexadecimal."""
-    with path.open("rb") as stream:
+    with add_path_to_errors(path), path.open("rb") as stream:
         return hashlib.file_digest(stream, "sha256").hexdigest()
 
 

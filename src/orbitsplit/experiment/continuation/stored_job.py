@@ -17,8 +17,9 @@ from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table, is_report_ke
 from orbitsplit.experiment.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.output_directory import list_sweep_directories, read_json
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import ignore_absence, read_checksums
 from orbitsplit.records.clock import find_clock
-from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.files import FORMAT_VERSION, hash_file
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run, check_format_version, read_complete_summary
 from orbitsplit.records.watermark import Watermark, find_short_logs, fit_watermark
@@ -134,9 +135,13 @@ def _has_stale_scenario(run: Run) -> bool:
 
 
 def _has_earlier_records(run: Run, summary: Mapping[str, Any]) -> bool:
-    """Return whether a log or the clock precedes the job's end, and a replay can write it again."""
+    """Return whether a replay can repair the summary, or a log or clock that precedes the end."""
     if run.format_history.has_earlier_part() or summary.get("unplanned_faults"):
         return False
+    with ignore_absence():
+        digest = read_checksums(run.path).get(layout.SUMMARY_FILE)
+        if digest and digest != hash_file(run.path / layout.SUMMARY_FILE):
+            return True
     with contextlib.suppress(InputError):  # The verdict reports a damaged watermark.
         if (run.path / layout.WATERMARK_FILE).exists() or find_short_logs(run.path):
             return True
