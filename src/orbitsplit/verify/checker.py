@@ -12,6 +12,7 @@ from pathlib import Path
 
 from orbitsplit.errors import InputError
 from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
+from orbitsplit.records.checksums import describe_changed_files, ignore_absence
 from orbitsplit.records.formats import check_directory_format
 from orbitsplit.records.layout import (
     AVAILABILITY_LOG,
@@ -144,6 +145,11 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
             checks[promise].omissions.append(
                 f"when relays could train, because {AVAILABILITY_LOG} is not the one that the job wrote"
             )
+    if violated_checks := [check for check in checks.values() if not check.passed]:
+        with ignore_absence():
+            notes = describe_changed_files(run.path)
+            for check in violated_checks:
+                check.notes += notes
     return Verdict(str(run.path), records.state, list(checks.values()), quantities)
 
 

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from orbitsplit.records import partial_versions
+from orbitsplit.records.files import read_file
 from orbitsplit.records.layout import VERSION_DIRECTORY
 from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.units import to_microseconds
@@ -74,7 +75,7 @@ class ManifestHeader(NamedTuple):
         )
 
     def read_manifest(self) -> Manifest:
-        return _DECODER.decode(self.path.read_bytes())
+        return _DECODER.decode(read_file(self.path))
 
 
 _DECODER = msgspec.json.Decoder(Manifest)
@@ -83,11 +84,11 @@ _DECODER = msgspec.json.Decoder(Manifest)
 def read_header(path: Path) -> ManifestHeader | str:
     """Return the header of the manifest at `path`, or why it is invalid."""
     try:
-        manifest = _DECODER.decode(data := path.read_bytes())
+        manifest = _DECODER.decode(data := read_file(path))
     except msgspec.DecodeError as error:
         return f"{VERSION_DIRECTORY}/{path.name} is invalid: {error}"
     try:
-        file_digest = compute_hex_digest(path.with_suffix(".safetensors").read_bytes())
+        file_digest = compute_hex_digest(read_file(path.with_suffix(".safetensors")))
     except FileNotFoundError:
         file_digest = None
     entries = manifest.contributions
