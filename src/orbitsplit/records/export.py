@@ -10,6 +10,7 @@ import msgspec
 
 from orbitsplit.errors import InputError
 from orbitsplit.records import events
+from orbitsplit.records.checksums import describe_changed_files
 from orbitsplit.records.events import Row
 from orbitsplit.records.fork_time import read_fork_time_us
 from orbitsplit.records.layout import (
@@ -172,7 +173,8 @@ def _omit_source_rows(run: Run, rows: Iterable[Row]) -> Iterable[Row]:
 def _require_whole_logs(run: Run, patterns: Iterable[str]) -> None:
     for name in find_short_logs(run.path):
         if any(fnmatch(name, pattern) for pattern in patterns):
-            raise InputError(f"{run.path / name} is absent, or lacks rows that were synced")
+            message = f"{run.path / name} is absent, or lacks rows that were synced"
+            raise InputError("; ".join([message, *describe_changed_files(run.path)]))
 
 
 def _encode_lines(entries: Iterable[Entry]) -> str:

@@ -130,7 +130,9 @@ class Run:
         """The content of `scenario.toml`."""
         path = self.path / SCENARIO_FILE
         try:
-            return tomllib.loads(path.read_text(encoding="utf-8"))
+            if settings := tomllib.loads(path.read_text(encoding="utf-8")):
+                return settings
+            raise ValueError("it has no setting")
         except (OSError, ValueError) as error:
             raise InputError(f"{path}: {error}") from error
 
@@ -186,6 +188,8 @@ class Run:
                 raise ValueError(f"it is truncated before version {number}, the job's final one")
             stream = io.TextIOWrapper(io.BytesIO(lines), "utf-8")
             for cells in csv.DictReader(stream):
+                if "version" not in cells:
+                    raise ValueError("its header lacks the column version")
                 is_whole = columns is None or "is_drain" not in cells
                 keys = cells if is_whole else filter(cells.__contains__, columns or ())
                 row = {key: parse_cell(cells[key]) for key in keys}

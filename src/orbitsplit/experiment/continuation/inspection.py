@@ -21,6 +21,7 @@ from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.experiment.job.resolved_inputs import find_input_difference
 from orbitsplit.experiment.job.summary import describe_run
 from orbitsplit.experiment.migration.disks import find_migration_obstacle
+from orbitsplit.records.checksums import describe_changed_files
 from orbitsplit.records.layout import (
     EVENT_LOG,
     NODE_DIRECTORY,
@@ -57,6 +58,7 @@ def check_resolved_inputs(world: World, run_directory: Path) -> None:
     if world.scenario.data.factory:
         check_samples(sample_splits(world.dataset), stored)
     if difference := find_input_difference(stored, describe_run(world)):
+        difference = "; ".join([difference, *describe_changed_files(run_directory)])
         raise ChangedJobError(
             f"{run_directory}: the job's input files now give other values than at its start: "
             f"{difference}. Continue it with its own release and libraries"

@@ -142,13 +142,13 @@ def _convert_earlier_arguments(arguments: dict[str, Any]) -> dict[str, Any]:
 
 def read_recorded_inputs(directory: Path) -> dict[str, str]:
     """Return the inputs of the job in `directory`, as this release describes them."""
-    recorded = read_json(directory / layout.INPUTS_FILE, dict[str, str])
+    recorded = read_json(path := directory / layout.INPUTS_FILE, dict[str, str])
     recorded = {
         key: value
         for key, value in (recorded | read_opened_log(directory)).items()
         if not key.endswith("strategy.revision")
     }
-    with contextlib.suppress(InputError, SettingError):
+    try:
         table = _revert_edits(Run(directory).stored_settings, recorded)
         scenario = convert_scenario(upgrade_table(table))
         if "strategy.logit_smoothing" not in recorded:  # Format 1 lists values without effect.
@@ -160,7 +160,10 @@ def read_recorded_inputs(directory: Path) -> dict[str, str]:
         if infer_earlier_format(table):
             scenario = reset_ignored_keys(scenario)
         return describe_settings(scenario) | recorded
-    return recorded
+    except json.JSONDecodeError as error:
+        raise InputError(f"{path}: the value {error.doc} is not JSON") from error
+    except (InputError, SettingError):
+        return recorded
 
 
 @functools.lru_cache(maxsize=2)

@@ -1,0 +1,100 @@
+"""A command on a run with one damaged record gives the right result, or names that file."""
+# ruff: noqa: F811
+
+import io
+import json
+import os
+import shutil
+
+import pytest
+from tests.disk_damage import flip_bit
+from tests.experiment.interruptions import assert_same_record
+from tests.experiment.test_mixed_records import damage_file, mix_stages, resume_job, stages  # noqa: F401
+
+from orbitsplit import InputError, load_run, verify_run
+from orbitsplit.records.export import write_history
+
+
+def replace_text(path, text, replacement):
+    content = path.read_text()
+    assert text in content
+    path.write_text(content.replace(text, replacement, 1))
+
+
+def test_violation_names_the_file_that_fails_its_checksum(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    os.truncate(path := directory / "contacts.csv", path.read_text().index("\n", 500) + 1)
+    check = verify_run(directory).get_check("F2")
+    assert not check.passed and "contacts.csv differs from its SHA-256" in check.detail
+
+
+@pytest.mark.parametrize("name", ["versions/000001.jsoo", "audit/000000.safetensors"])
+def test_resume_needs_no_file_that_only_a_damaged_checksum_line_names(stages, tmp_path, name):
+    directory = mix_stages(stages, tmp_path / "run")
+    original_name = name.replace("jsoo", "json").replace("000000", "000001")
+    replace_text(directory / "checksums.sha256", original_name, name)
+    assert resume_job(directory).summary["status"] == "finished"
+    assert_same_record(directory, stages / "complete")
+
+
+def test_error_names_metrics_with_a_damaged_header(stages, tmp_path):
+    flip_bit((directory := mix_stages(stages, tmp_path / "run")) / "metrics.csv", 0)
+    with pytest.raises(InputError, match=r"metrics\.csv"):
+        verify_run(directory)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "05",
+        pytest.param(
+            "7", marks=pytest.mark.xfail(strict=True, reason="inputs.json has no checksum")
+        ),
+    ],
+)
+def test_refusal_names_damaged_inputs(stages, tmp_path, value):
+    path = mix_stages(stages, tmp_path / "run") / "inputs.json"
+    replace_text(path, '"training.batch_size": "4"', f'"training.batch_size": "{value}"')
+    with pytest.raises(InputError, match=r"inputs\.json"):
+        resume_job(path.parent)
+
+
+def test_refusal_names_a_damaged_run_file(stages, tmp_path):
+    path = mix_stages(stages, tmp_path / "run") / "run.json"
+    digest = json.loads(path.read_text())["resolved_inputs"]["relays"]
+    replace_text(path, digest, digest[::-1])
+    with pytest.raises(InputError, match=r"run\.json differs from its SHA-256"):
+        resume_job(path.parent)
+
+
+def test_export_names_a_damaged_final_watermark(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    replace_text(directory / "final-watermark.json", 'relay-0.log":', 'relay-0.log":9')
+    with pytest.raises(InputError, match=r"final-watermark\.json differs from its SHA-256"):
+        write_history(
+            load_run(directory), io.StringIO(), links=False, fleet=False, contribution=None
+        )
+
+
+def test_empty_scenario_is_named_and_refuses_no_resume(stages, tmp_path):
+    os.truncate((directory := mix_stages(stages, tmp_path / "run")) / "scenario.toml", 0)
+    with pytest.raises(InputError, match=r"scenario\.toml: it has no setting"):
+        verify_run(directory)
+    resume_job(directory)
+    assert_same_record(directory, stages / "complete")
+
+
+@pytest.mark.parametrize("name", ["000001.json", "000001.safetensors"])
+def test_verify_names_an_unreadable_version(stages, tmp_path, name):
+    damage_file(mix_stages(stages, tmp_path / "run") / "versions" / name, "read_error")
+    with pytest.raises(OSError, match=name):
+        verify_run(tmp_path / "run")
+
+
+@pytest.mark.parametrize("text", ['"stop_time_s": ', '"stop_time_s'])
+def test_resume_replaces_a_damaged_summary(stages, tmp_path, text):
+    """The first has another value, and the second another key."""
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    replace_text(directory / "summary.json", text, f"{text}-")
+    resume_job(directory)
+    assert_same_record(directory, stages / "complete")
