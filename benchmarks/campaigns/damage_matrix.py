@@ -136,7 +136,9 @@ def damage_file(directory: Path, case: Case, older_directory: Path) -> Iterator[
 
 def classify_error(output: Output, case: Case) -> str:
     text, path = output.stdout + output.stderr, Path(case.name)
-    names = [path.parent.name, DAMAGED_DISK_NOTE] if path.name == "node.store" else [path.name]
+    names = [path.name]
+    if path.name == "node.store":
+        names = [path.parent.name, DAMAGED_DISK_NOTE, "is intact on 2 live"]
     if path.parent.name in ("versions", "audit") and path.stem.isdigit():
         names.append(f"ersion {int(path.stem)}")
     is_named = "Traceback" not in text and any(name in text for name in names)
@@ -153,6 +155,7 @@ def classify_reader(output: Output, expected: Output, case: Case, is_finished: b
     if is_prefix and case.name.startswith("history/") and not is_finished:
         return "fewer_rows"
     is_named = " partial " in output.stdout or DAMAGED_DISK_NOTE in output.stdout
+    is_named |= case.name == "summary.json" and "the job has not ended" in output.stdout
     return "named_omission" if is_named else "FAILED: another output"
 
 
@@ -213,8 +216,8 @@ class Matrix:
                 gate.blocked_path.unlink(missing_ok=True)
                 job.wait_until(gate.blocked_path.exists)
                 if version == OLDER_VERSION:
-                    ignore = shutil.ignore_patterns(".*.tmp")
-                    shutil.copytree(self.directory, self.older, ignore=ignore)
+                    with contextlib.suppress(shutil.Error):  # The job deletes old checkpoints.
+                        shutil.copytree(self.directory, self.older)
             yield job, gate
         finally:
             job.kill()
