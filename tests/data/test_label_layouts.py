@@ -439,3 +439,14 @@ def test_id_with_a_thousands_separator_is_no_list(tmp_path, labels, expected):
             find_recordings(source)
     else:
         assert [name for (name,) in list_usable(source, "species")] == expected
+
+
+@pytest.mark.parametrize("subject", ["file", "recording", "session", "survey"])
+def test_start_of_a_recording_is_refused_only_if_it_may_be_an_offset(tmp_path, subject):
+    create_files(tmp_path, ["a.wav"])
+    header = f"file,species,{subject}_start,{subject}_end"
+    source = write_index(tmp_path, header, "a.wav,owl,2026-05-01 06:00:00,2026-05-01 06:00:03")
+    assert list_usable(source, "segment_s") == [(None,)]
+    for cells in ("5,8", "5.0 s,8.0 s", "0 days 00:00:05,0 days 00:00:08"):
+        with pytest.raises(InputError, match="did you mean start_s"):
+            find_recordings(write_index(tmp_path, header, f"a.wav,owl,{cells}"))

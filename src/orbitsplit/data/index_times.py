@@ -16,7 +16,9 @@ from orbitsplit.tables.unknown_columns import report_unused_columns
 
 _TIME_UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
 _SUBJECT = "(t|time|segment|clip|call|event|selection|annotation|label|window|file)?"
-_START = re.compile(f"{_SUBJECT}(start|begin|onset|offset|from){_TIME_UNIT}")
+_START = re.compile(
+    f"({_SUBJECT}|recording|session|survey)(start|begin|onset|offset|from){_TIME_UNIT}"
+)
 # Alone, one of these is as likely a temperature or a position.
 _LOWER = re.compile(f"({_SUBJECT}([tx]min|mint|mintime)|(t|time)(0|1|min)){_TIME_UNIT}")
 _UPPER = re.compile(f"({_SUBJECT}([tx]max|maxt|maxtime)|(t|time)(1|2|max)){_TIME_UNIT}")
@@ -93,7 +95,8 @@ def _read_times(table: Table) -> dict[str, NDArray[np.float64]]:
 
 
 def _parse_time(cell: str) -> float:
-    """Return the seconds of `2.5`, `2,5` or `0:02.5`, or else NaN."""
+    """Return the seconds of `2.5`, `2,5 s`, `0:02.5` or `0 days 00:00:02.5`, or else NaN."""
+    cell = re.sub(r"^0 days?,? |s(ec(ond)?s?)?$", "", cell)
     try:
         parts = map(float, reversed(cell.replace(",", ".").split(":", 2)))
         return float(sum(part * 60**index for index, part in enumerate(parts)))

@@ -83,7 +83,8 @@ _CHARGE_WORDS = {"level", "soc", "charge", "remaining", "cycles"}  # other subje
 # These have a height, a capacity or a data rate of their own.
 _OTHER_OBJECTS = {"wave", "snow", "fence", "cover", "sd", "card"}
 _OTHER_STREAMS = {"audio", "last", "fiber", "fibre", "serial", "file", "recordings"}
-_OTHER_INTERVALS = {"deployment", "file", "date", "utc"}  # Their start is no offset in a recording.
+# Their start is usually a date. The index's reader refuses one whose cells could be offsets.
+_OTHER_INTERVALS = {"deployment", "file", "recording", "session", "survey", "date", "utc"}
 _PREPOSITION = re.compile(r"\b(?:above|below|over|at|in|of|per)\b")
 # These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
 _MEASURES = {"length", "duration", "peak"}

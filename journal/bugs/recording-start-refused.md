@@ -1,0 +1,25 @@
+# An index with the dates of its recordings was refused
+
+## Found by
+
+An independent test of the readers against the former release.
+
+## Symptom
+
+`recording_start` with `2026-05-01 06:00:00` was taken for `start_s`. `file_start` with `5.0 s` or `0 days 00:00:05` labelled whole files, with only a warning.
+
+## Cause
+
+Only four subjects of a start were left to the check of the cells, and that check read bare numbers only.
+
+## Fix
+
+Recordings, sessions and surveys are left to it too, and it reads seconds with a unit and pandas' durations. Accepting every column of dates was rejected, because `call_start` can be the time of a call within a long file.
+
+## Cost
+
+A further subject, such as `visit_start`, still needs a rename.
+
+## Test
+
+`test_start_of_a_recording_is_refused_only_if_it_may_be_an_offset` in `tests/data/test_label_layouts.py`.
