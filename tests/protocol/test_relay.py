@@ -6,8 +6,16 @@ from collections import Counter, defaultdict
 
 import pytest
 from msgspec.structs import replace
-from tests.protocol.harness import WINDOW_S, create_header, create_ring_scenario, run_job
+from tests.protocol.harness import (
+    WINDOW_S,
+    create_header,
+    create_ring_scenario,
+    create_trial,
+    run_job,
+)
+from tests.seeded import contact_plans
 from tests.seeded.promises import select_rows
+from tests.seeded.split_scenarios import format_group
 
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.consensus.record import Outcome
@@ -27,6 +35,31 @@ def test_a_rolled_back_relay_learns_its_acknowledgement_again(tmp_path):
     assert sum(len(numbers) > 1 for numbers in versions.values()) >= 3
     assert all(len(set(numbers)) == 1 for numbers in versions.values())
     assert not select_rows(history, events.ContributionSuperseded)
+
+
+def test_outcome_waits_for_paused_holders_although_six_successors_were_replaced(tmp_path):
+    """Only the first three holders have the version that merged the rolled-back relay's work."""
+    faults = [
+        {"kind": "link_outage", "targets": ["relay-0"], "at_s": 1445, "duration_s": 480},
+        {"targets": ["relay-0"], "at_s": 2450, "duration_s": 5500, "disk": "old"},
+        {"kind": "pause", "targets": ["archive"] * 3, "at_s": 4000, "duration_s": 5000},
+        *(
+            {"kind": "pause", "targets": ["archive"] * 2, "at_s": at_s, "duration_s": 1500}
+            for at_s in (4400, 4900, 5400)
+        ),
+    ]
+    settings = {"faults": faults, "round.duration_s": 480}
+    scenario = create_ring_scenario(tmp_path, relay_count=4, overrides=settings)
+    rows = format_group(range(15), 0, 20_000, 10_000)
+    for (index, start_s), relay in itertools.product(enumerate(range(0, 20_000, 300)), range(4)):
+        names = f"satellite-{5 + index % 5 if index else 0}", f"relay-{relay}"
+        rows += contact_plans.format_contact(*names, start_s, start_s + 300, 64)
+    contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
+    trial = create_trial(scenario, 10_000)
+    trial.simulate()
+    assert trial.world.branch_counts["archive_holder_replaced"] >= 9
+    assert trial.world.branch_counts["outcome_from_archive"]
+    assert not select_rows(trial.read_history(), events.ContributionSuperseded)
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,6 @@ from orbitsplit.protocol.network import Network
 from orbitsplit.protocol.stored import StoredVersion
 
 POLL_TICK_COUNT = 6  # at most half a pass window
-MAX_FORMER_HOLDER_COUNT = 6
 CANDIDATE_COUNT = 6  # polled at once for a replacement, because some may be down as well
 UNKNOWN_INCARNATION = -1
 
@@ -198,12 +197,13 @@ class ArchiveIndex:
         return polled
 
     def _replace_holder(self, index: int, silent: int, candidate: int) -> None:
+        """List `silent` until the shard is complete, because it may have a version's last copy."""
         self._context.count_branch("archive_holder_replaced")
         shard = self.archive.shards[index]
         kept = [holder for holder in shard.holders if holder.satellite != silent]
         former = [other for other in shard.former_holders if other not in (silent, candidate)]
         holders = (*kept, Holder(candidate, UNKNOWN_INCARNATION, 0))
-        self._set_shard(index, Shard(holders, (*former, silent)[-MAX_FORMER_HOLDER_COUNT:]))
+        self._set_shard(index, Shard(holders, (*former, silent)))
 
     def _rank_candidates(self, partners: list[int], excluded: Collection[int]) -> list[int]:
         """Return the satellites outside `excluded` as holders beside `partners`, the best first.
