@@ -25,7 +25,7 @@ Those 1,600 seeds had not been run before. Both columns were judged by this rele
 
 That is a third, and the goal was a quarter. The last two kinds did not improve significantly. Two of the six misses without a fault were then traced and fixed, so the table precedes that change.
 After it, 7 of 600 other seeds without a fault miss, against 15. They are every fourth from 5,085,000,002, and those 7 were not read.
-Of 650 ordinary seeds with `--checker`, from 63,000,000, 2,063,000,000 and 4,063,000,000, none has a violation or a disagreement. Seed 62000066 missed F1 during the work and did not before: a rotation's commit on slow crosslinks outlasted the pass after a replica was paused.
+Of 650 ordinary seeds with `--checker`, from 63,000,000, 2,063,000,000 and 4,063,000,000, none has a violation or a disagreement. Seed 62000066 missed F1 during the work and did not before: a rotation's commit on slow crosslinks outlasted the pass after a replica was paused. [That is fixed](bugs/failed-offer-began-a-commit.md).
 The rate of the ordinary seeds was not compared, for the reason above. These trials weight the causes differently, so the third does not carry over to them.
 
 ## The rules

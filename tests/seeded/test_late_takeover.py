@@ -33,11 +33,6 @@ def test_round_leaves_in_time_after_a_partition_without_a_quorum():
     Trial(19_002_624).run()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="a known miss of F1: with a replica paused, the rotation's commit takes 158 s on slow "
-    "and lossy crosslinks, against the planned 75 s",
-)
 def test_rotation_ends_in_time_although_a_replica_is_paused():
+    """Four uploads arrive during the offer to it, and their commit would outlast the pass."""
     Trial(62_000_066).run()

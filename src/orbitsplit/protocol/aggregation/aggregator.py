@@ -369,10 +369,15 @@ class Aggregator:
         return self._context.now_us >= handoff_us and not self.round.has_handoff()
 
     def _is_rotation_urgent(self) -> bool:
-        """Return whether the commit of a new contribution would make a due rotation late."""
+        """Return whether the commit of a new contribution could make a due rotation late.
+
+        After an offer, that commit would begin only once the offer has failed.
+        """
         context, leader = self._context, self.leader
         write_us = context.now_us + leader.is_writing * context.timing.write_us
-        return self._is_rotation_due() and leader.would_delay_handoff(write_us)
+        return self._is_rotation_due() and (
+            leader.succession.is_offered() or leader.would_delay_handoff(write_us)
+        )
 
     def _find_offer_us(self) -> int:
         """Return when the handoff begins. It waits for an overdue round's first upload to end.
